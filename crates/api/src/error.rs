@@ -87,7 +87,7 @@ impl IntoResponse for ApiError {
 
 impl From<HistoryError> for ApiError {
     fn from(error: HistoryError) -> Self {
-        if let HistoryError::Gap { .. } | HistoryError::ChallengeNotRecorded(_) = error {
+        if let HistoryError::Gap { .. } | HistoryError::ChallengeNotRecorded { .. } = error {
             return ErrorCode::HistoryIncomplete.with_message(error);
         }
         tracing::error!(%error, "a history query failed");

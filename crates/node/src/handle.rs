@@ -23,6 +23,7 @@ pub(crate) type Ticket = oneshot::Sender<BatchOutcome>;
 /// The result of work that the sequencer handed out, which bounds the queue of these.
 pub(crate) enum Completion {
     LogSynced,
+    ArchiveSynced,
     Reports(Vec<EvaluatorReport>),
     Served(ServedRequest),
     Links(Vec<LinkConditions>),

@@ -1,6 +1,7 @@
 //! Declares, once per key and chain, that a validator has signed nothing.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 
 use proofledger_storage::Storage;
 use proofledger_types::Chain;
@@ -26,16 +27,17 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
         return Ok(Initialization::Repeated { marker_file });
     }
     Storage::initialize(&config.data_directory, &chain, own_id)?;
-    mark_key_as_used(config, &chain);
+    mark_key_as_used(&marker_file);
     Ok(Initialization::Created)
 }
 
 /// Creates the marker beside the key file, where it outlives the data directory. A read-only key
 /// directory is no error: the peers also detect a repeated initialization.
-pub(crate) fn mark_key_as_used(config: &NodeConfig, chain: &Chain) {
-    let _ = std::fs::File::create_new(get_marker_file(config, chain));
+pub(crate) fn mark_key_as_used(marker_file: &Path) {
+    let directory = marker_file.with_file_name(".");
+    let _ = File::create_new(marker_file).and_then(|_| File::open(directory)?.sync_all());
 }
 
-fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {
+pub(crate) fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {
     config.key_file.with_added_extension(format!("{:.16}.initialized", chain.id().to_string()))
 }

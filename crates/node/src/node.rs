@@ -15,11 +15,12 @@ use proofledger_validator::{
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-use tracing::info;
+use tracing::{info, warn};
 
+use crate::archive_queue::{ArchiveQueue, count_bytes};
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
-use crate::initialization::mark_key_as_used;
+use crate::initialization::get_marker_file;
 use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
@@ -28,8 +29,11 @@ use crate::watchdog::run_watchdog;
 use crate::workers::{RoutedEffects, WorkerContext};
 use crate::{Extension, NodeConfig};
 
-/// The replay at start-up writes to the archive in groups of this many commands.
+/// The replay at start-up writes to the archive in groups of this many commands or bytes.
 const REPLAY_ARCHIVE_GROUP_SIZE: usize = 64;
+const REPLAY_ARCHIVE_GROUP_BYTES: usize = 8 << 20;
+/// A hung disk must not prevent the exit.
+const EXIT_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
     let runtime = build_runtime(config)?;
@@ -51,9 +55,6 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
     let (sequencer, evaluator) = restore_state(config, identity.clone(), &storage, &feeds)?;
-    if evaluator.commit_state().index() > 0 {
-        mark_key_as_used(config, &chain);
-    }
     let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
     let mut transport = bind_transport(config, &identity, own_index, sequencer.epoch())?;
@@ -98,11 +99,18 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         move || run_watchdog(&handle.heartbeats, &feeds)
     })?;
 
-    let context = WorkerContext { storage, feeds, sequencer: handle.clone() };
+    let archive = Arc::new(ArchiveQueue::default());
+    let marker_file = get_marker_file(config, &chain);
+    let context = WorkerContext {
+        marker_file,
+        storage,
+        archive: archive.clone(),
+        feeds,
+        sequencer: handle.clone(),
+    };
     let mut sequencer_loop = SequencerLoop {
         workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
         log_commands: Vec::new(),
-        archive_commands: Vec::new(),
         peer_metrics,
         serving_bytes: vec![0; sequencer.epoch().committee().size()],
         epoch: sequencer.epoch().clone(),
@@ -114,7 +122,11 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         sent_bytes,
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
-    runtime.block_on(serve_api(config, api, supervisor))
+    runtime.block_on(serve_api(config, api, supervisor))?;
+    if !archive.sync_commands(EXIT_SYNC_TIMEOUT) {
+        warn!(timeout = ?EXIT_SYNC_TIMEOUT, "exiting before the history has been synced");
+    }
+    Ok(())
 }
 
 pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
@@ -150,12 +162,15 @@ pub(crate) fn restore_state(
     let mut routed = RoutedEffects::default();
     let (sequencer, evaluator) = restore(identity, registry, storage, Duration::ZERO, |effect| {
         routed.route_effect(feeds, effect);
-        if routed.archive_commands.len() >= REPLAY_ARCHIVE_GROUP_SIZE {
+        if routed.archive_commands.len() >= REPLAY_ARCHIVE_GROUP_SIZE
+            || count_bytes(&routed.archive_commands) >= REPLAY_ARCHIVE_GROUP_BYTES
+        {
             storage.archive(take(&mut routed.archive_commands))?;
         }
         Ok(())
     })?;
     storage.archive(routed.archive_commands)?;
+    storage.history().hide_records_after(evaluator.ledger().read().get_status().checkpoint_index);
     let (epoch, protocol_version) = (sequencer.epoch().index(), sequencer.epoch().config().version);
     let (commit_index, elapsed) = (evaluator.commit_state().index(), started_at.elapsed());
     info!(commit_index = commit_index.0, %epoch, protocol_version, ?elapsed, "restored the state");

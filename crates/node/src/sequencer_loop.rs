@@ -3,15 +3,13 @@
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::TrySendError;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Transport, TransportEvent};
 use proofledger_types::{Epoch, Round, ValidatorIndex};
 use proofledger_validator::{
-    ArchiveCommand, Effect, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer,
-    estimate_answer_bytes,
+    Effect, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
 
 use crate::Extension;
@@ -39,8 +37,6 @@ pub(crate) struct SequencerLoop<E> {
     pub peer_metrics: PeerMetrics,
     /// Commands wait here for the next sync, so the log thread wakes once a round.
     pub log_commands: Vec<LogCommand>,
-    /// Commands that found the archive's queue full. This thread must not wait for the disk.
-    pub archive_commands: Vec<ArchiveCommand>,
     /// For each peer, the estimated size of the answers that are being read from disk.
     pub serving_bytes: Vec<usize>,
 }
@@ -93,6 +89,7 @@ impl<E: Extension> SequencerLoop<E> {
         for completion in self.inbox.completions.try_iter() {
             match completion {
                 Completion::LogSynced => self.sequencer.handle_log_synced(now),
+                Completion::ArchiveSynced => self.sequencer.handle_archive_synced(),
                 Completion::Reports(reports) => {
                     reports
                         .into_iter()
@@ -111,6 +108,7 @@ impl<E: Extension> SequencerLoop<E> {
 
     fn execute_effects(&mut self) -> anyhow::Result<()> {
         let (mut evaluator_inputs, mut frames) = (Vec::new(), FrameCache::default());
+        let mut archive_commands = Vec::new();
         while let Some(effect) = self.sequencer.poll_effect() {
             match effect {
                 Effect::Send { to, envelope } => self.send_message([to], &envelope, &mut frames),
@@ -124,12 +122,17 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Effect::Stop(error) => return Err(error.into()),
                 Effect::Log(command) => {
+                    // Queries must learn of the skipped verdicts before the ledger passes them.
+                    if let LogCommand::InstallSnapshot(snapshot) = &command {
+                        let checkpoint = snapshot.certified.checkpoint.clone();
+                        self.workers.history.set_snapshot_checkpoint(checkpoint);
+                    }
                     self.log_commands.push(command);
                     if let Some(LogCommand::Sync) = self.log_commands.last() {
                         self.workers.log.send(take(&mut self.log_commands))?;
                     }
                 }
-                Effect::Archive(command) => self.archive_commands.push(command),
+                Effect::Archive(command) => archive_commands.push(command),
                 Effect::Evaluate(EvaluatorInput::CheckSignatures(check)) => {
                     self.workers.attester.send(check)?;
                 }
@@ -148,13 +151,8 @@ impl<E: Extension> SequencerLoop<E> {
                 }
             }
         }
-        if !self.archive_commands.is_empty()
-            && let Err(TrySendError::Full(commands)) =
-                self.workers.archive.try_send(take(&mut self.archive_commands))
-        {
-            self.archive_commands = commands;
-        }
-        self.sequencer.set_archive_busy(!self.archive_commands.is_empty());
+        self.workers.archive.push_commands(archive_commands);
+        self.sequencer.set_archive_bytes(self.workers.archive.byte_count());
         if !evaluator_inputs.is_empty() {
             self.workers.evaluator.send((Instant::now(), evaluator_inputs))?;
         }

@@ -1,13 +1,14 @@
 //! The threads that do the sequencer's disk and ledger work.
 
 use std::iter::repeat;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, Sender, SyncSender};
+use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use proofledger_api::Feeds;
-use proofledger_storage::{LogWriter, Storage};
+use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
 use proofledger_validator::{
@@ -17,13 +18,12 @@ use proofledger_validator::{
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::Extension;
+use crate::archive_queue::ArchiveQueue;
 use crate::evaluation_priority::EvaluationPriority;
 use crate::frames::encode_frame;
 use crate::handle::{Completion, SequencerHandle};
+use crate::initialization::mark_key_as_used;
 use crate::supervisor::Supervisor;
-
-/// The evaluator waits while this many groups of commands await the archive.
-const MAX_QUEUED_ARCHIVE_GROUPS: usize = 256;
 
 /// The queues to the worker threads. The sequencer's backlog limits bound `log` and `evaluator`,
 /// and the peer budgets bound `server`.
@@ -35,7 +35,8 @@ pub(crate) struct Workers {
     pub attester: Sender<SignatureCheck>,
     /// There is one check at a time.
     pub promise_checker: Sender<PromiseCheck>,
-    pub archive: SyncSender<Vec<ArchiveCommand>>,
+    pub archive: Arc<ArchiveQueue>,
+    pub history: Arc<History>,
     pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
 }
 
@@ -49,7 +50,9 @@ pub(crate) struct ServedRequest {
 /// What the worker threads share.
 #[derive(Clone)]
 pub(crate) struct WorkerContext {
+    pub marker_file: PathBuf,
     pub storage: Arc<Storage>,
+    pub archive: Arc<ArchiveQueue>,
     pub feeds: Arc<Feeds>,
     pub sequencer: Arc<SequencerHandle>,
 }
@@ -87,9 +90,8 @@ impl WorkerContext {
         let ((server, requests), context) = (mpsc::channel(), self.clone());
         supervisor.spawn_thread("server", move || context.run_server(&requests))?;
 
-        let ((archive, commands), context) =
-            (mpsc::sync_channel(MAX_QUEUED_ARCHIVE_GROUPS), self.clone());
-        supervisor.spawn_thread("archive", move || context.run_archive(&commands))?;
+        let context = self.clone();
+        supervisor.spawn_thread("archive", move || context.run_archive())?;
 
         let ledger = evaluator.ledger().clone();
         let attester =
@@ -102,18 +104,19 @@ impl WorkerContext {
             })?;
 
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
-        let workers = Workers {
+        supervisor.spawn_thread("evaluator", move || {
+            context.run_evaluator(&mut evaluator, &inputs, &*extension)
+        })?;
+        let (archive, history) = (self.archive.clone(), self.storage.history().clone());
+        Ok(Workers {
             log,
             evaluator: input_sender,
             attester,
             promise_checker,
-            archive: archive.clone(),
+            archive,
+            history,
             server,
-        };
-        supervisor.spawn_thread("evaluator", move || {
-            context.run_evaluator(&mut evaluator, &inputs, &archive, &*extension)
-        })?;
-        Ok(workers)
+        })
     }
 
     /// Starts a thread that passes the report of each check to the sequencer.
@@ -138,10 +141,17 @@ impl WorkerContext {
         writer: &mut LogWriter,
         groups: &Receiver<Vec<LogCommand>>,
     ) -> anyhow::Result<()> {
+        let mut is_key_marked = false;
         for commands in groups {
             let sync_count =
                 commands.iter().filter(|command| matches!(command, LogCommand::Sync)).count();
             let _task = self.sequencer.heartbeats.log.start_task();
+            // An own block is sent only after this write. A start before `init` logs no block.
+            let is_block = |command: &_| matches!(command, LogCommand::AppendBlock(_));
+            if !is_key_marked && commands.iter().any(is_block) {
+                mark_key_as_used(&self.marker_file);
+                is_key_marked = true;
+            }
             writer.execute(commands)?;
             for _ in 0..sync_count {
                 self.sequencer.send_completion(Completion::LogSynced);
@@ -166,21 +176,21 @@ impl WorkerContext {
         Ok(())
     }
 
-    fn run_archive(&self, groups: &Receiver<Vec<ArchiveCommand>>) -> anyhow::Result<()> {
-        for mut commands in groups {
-            commands.extend(groups.try_iter().take(MAX_QUEUED_ARCHIVE_GROUPS).flatten());
-            let _task = self.sequencer.heartbeats.archive.start_task();
-            self.storage.archive(commands)?;
+    fn run_archive(&self) -> anyhow::Result<()> {
+        loop {
+            let sync_count = self.archive.write_batch(|commands| {
+                let _task = self.sequencer.heartbeats.archive.start_task();
+                self.storage.archive(commands)
+            })?;
             self.feeds.notify_history();
+            (0..sync_count).for_each(|_| self.sequencer.send_completion(Completion::ArchiveSynced));
         }
-        Ok(())
     }
 
     fn run_evaluator(
         &self,
         evaluator: &mut Evaluator,
         groups: &Receiver<(Instant, Vec<EvaluatorInput>)>,
-        archive: &SyncSender<Vec<ArchiveCommand>>,
         extension: &impl Extension,
     ) -> anyhow::Result<()> {
         let mut priority = EvaluationPriority::new()?;
@@ -194,13 +204,12 @@ impl WorkerContext {
             extension.rewrite_effects(&mut effects);
             let mut routed = RoutedEffects::default();
             effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
+            self.archive.push_commands(routed.archive_commands);
             if !routed.reports.is_empty() {
                 self.sequencer.send_completion(Completion::Reports(routed.reports));
             }
             drop(task);
-            if !routed.archive_commands.is_empty() {
-                archive.send(routed.archive_commands)?;
-            }
+            self.archive.wait_for_capacity(evaluator.epoch().limits().backlog_bytes);
         }
         Ok(())
     }

@@ -12,11 +12,16 @@ pub enum HistoryError {
     #[error("this validator has not yet fetched the history of checkpoints {first} to {last}")]
     Gap { first: CheckpointIndex, last: CheckpointIndex },
     #[error(
-        "this validator has no record of the slot or customer of challenge {0}, which has expired, \
-         precedes an upgrade or was closed while it caught up; ask another validator, or start at a \
-         later cursor"
+        "this validator has no record of the slot or customer of challenge {challenge}, which has \
+         expired, was closed in protocol version 1 or was closed while it caught up; ask another \
+         validator, or start at cursor {next_recorded}"
     )]
-    ChallengeNotRecorded(ChallengeId),
+    ChallengeNotRecorded { challenge: ChallengeId, next_recorded: ChallengeId },
+    #[error(
+        "stored checkpoint {0} contradicts the certified hash chain, as after a restored backup \
+         from before `proofledger recover`; the next start fetches the history from the peers"
+    )]
+    Fork(CheckpointIndex),
     #[error("the history database is corrupt: row {key} of table {table} is missing or damaged")]
     Corrupt { table: &'static str, key: String },
     #[error(
@@ -63,8 +68,8 @@ pub enum StorageError {
     WrongChain { path: PathBuf, expected: Digest, actual: Digest },
     #[error("{} belongs to validator {actual}, but this is validator {expected}", path.display())]
     WrongValidator { path: PathBuf, expected: ValidatorId, actual: ValidatorId },
-    #[error(transparent)]
-    History(#[from] HistoryError),
+    #[error("{}: {cause}", path.display())]
+    History { path: PathBuf, cause: HistoryError },
 }
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
@@ -76,4 +81,12 @@ pub(crate) fn access_path<T>(path: &Path, access: impl FnOnce() -> io::Result<T>
 
 pub(crate) fn report_corruption(path: &Path, cause: impl ToString) -> StorageError {
     StorageError::Corrupt { path: path.to_owned(), cause: cause.to_string() }
+}
+
+/// Runs `access` and attributes its error to the history database at `path`.
+pub(crate) fn access_history<T>(
+    path: &Path,
+    access: impl FnOnce() -> Result<T, HistoryError>,
+) -> Result<T> {
+    access().map_err(|cause| StorageError::History { path: path.to_owned(), cause })
 }

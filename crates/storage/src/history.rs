@@ -3,6 +3,7 @@
 mod challenge_list;
 mod checksummed_file;
 mod details;
+mod hash_chain;
 mod records;
 mod repair;
 mod schema;
@@ -11,7 +12,7 @@ mod slot_history;
 mod view;
 mod writer;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 use proofledger_types::api::{CheckpointInfo, Page, VerdictInfo};
@@ -36,8 +37,19 @@ type Result<T> = std::result::Result<T, HistoryError>;
 /// return, and `limit` is capped at `MAX_PAGE_ITEMS`.
 pub struct History {
     database: Database,
+    path: PathBuf,
+    bounds: Mutex<Bounds>,
+}
+
+/// What the validator's state says about the stored records.
+#[derive(Clone, Default)]
+struct Bounds {
     /// The checkpoint of the snapshot from which evaluation last started.
-    snapshot_checkpoint: Mutex<Option<Checkpoint>>,
+    snapshot_checkpoint: Option<Checkpoint>,
+    /// Queries see no record after both this index and the snapshot.
+    evaluated_index: Option<CheckpointIndex>,
+    /// A stored record that contradicts the certified hash chain. Every read then fails.
+    forked_index: Option<CheckpointIndex>,
 }
 
 impl History {
@@ -49,15 +61,34 @@ impl History {
     /// file is renamed, and replaced with an empty one.
     pub fn open(path: &Path) -> Result<Self> {
         let database = repair::open_database(path)?;
-        let history = Self { database, snapshot_checkpoint: Mutex::new(None) };
+        let history = Self { database, path: path.to_owned(), bounds: Mutex::default() };
         let writer = history.begin_write()?;
-        create_tables(&writer.0)?;
+        create_tables(&writer.transaction)?;
         writer.commit_durably()?;
         Ok(history)
     }
 
-    pub fn begin_write(&self) -> Result<HistoryWriter> {
-        Ok(HistoryWriter(self.database.begin_write()?))
+    pub fn begin_write(&self) -> Result<HistoryWriter<'_>> {
+        let transaction = self.database.begin_write()?;
+        Ok(HistoryWriter { history: self, transaction, last_index: CheckpointIndex(0) })
+    }
+
+    /// Hides each record after `index` from queries until it is inserted again. A crash can leave
+    /// records that the log does not reach, and `recover` can continue the chain without them.
+    pub fn hide_records_after(&self, index: CheckpointIndex) {
+        self.bounds.lock().evaluated_index = Some(index);
+    }
+
+    fn get_snapshot_index(&self) -> CheckpointIndex {
+        let bounds = self.bounds.lock();
+        bounds.snapshot_checkpoint.as_ref().map_or(CheckpointIndex(0), |snapshot| snapshot.index)
+    }
+
+    /// Ends all queries, and renames the file so that the next start backfills the history.
+    fn report_fork(&self, index: CheckpointIndex) -> HistoryError {
+        self.bounds.lock().forked_index = Some(index);
+        let error = HistoryError::Fork(index);
+        repair::quarantine_database(&self.path, &error).map_or_else(Into::into, |()| error)
     }
 
     pub fn get_certified_checkpoint(
@@ -173,7 +204,12 @@ impl History {
     }
 
     fn begin_read(&self) -> Result<View> {
-        let snapshot_checkpoint = self.snapshot_checkpoint.lock().clone();
-        View::new(self.database.begin_read()?, snapshot_checkpoint)
+        let Bounds { snapshot_checkpoint, evaluated_index, forked_index } =
+            self.bounds.lock().clone();
+        forked_index.map_or(Ok(()), |index| Err(HistoryError::Fork(index)))?;
+        let snapshot_index = snapshot_checkpoint.as_ref().map(|snapshot| snapshot.index);
+        let last_index = evaluated_index.map(|index| index.max(snapshot_index.unwrap_or(index)));
+        let last_index = last_index.unwrap_or(CheckpointIndex::MAX);
+        View::new(self.database.begin_read()?, snapshot_checkpoint, last_index)
     }
 }

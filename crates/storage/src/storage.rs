@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::Mutex;
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
@@ -12,11 +13,11 @@ use proofledger_types::{
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment,
-    RecoveryPlan, Store, StoreError, StoreResult,
+    RecoveryPlan, Snapshot, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
-use crate::error::Result;
+use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
 use crate::import::{read_plan, remove_plan};
 use crate::log::{Appender, Log};
@@ -33,6 +34,8 @@ pub struct Storage {
     /// The largest of all known epochs.
     gc_depth: AtomicU64,
     history: Arc<History>,
+    /// Those of the handovers. No certificate of a later epoch proves a closing checkpoint.
+    closing_certificates: Mutex<Vec<Certificate>>,
     log: Arc<Log>,
     snapshots: Snapshots,
     directory: Arc<Directory>,
@@ -83,14 +86,19 @@ impl Storage {
 
         let history_path = directory.path().join(HISTORY_FILE);
         if !directory.contains_file(HISTORY_FILE)? {
-            directory.create_file(&history_path, |path| Ok(History::create_file(&path)?))?;
+            directory.create_file(&history_path, |path| {
+                access_history(&path, || History::create_file(&path))
+            })?;
         }
-        let history = Arc::new(History::open(&history_path)?);
+        let history = Arc::new(access_history(&history_path, || History::open(&history_path))?);
         if let Some(certified) = snapshots.get_latest_checkpoint() {
             history.set_snapshot_checkpoint(certified.checkpoint);
         }
+        let certificates = handovers.into_iter().map(|handover| handover.certified.certificate);
+        let (gc_depth, closing_certificates) =
+            (gc_depth.into(), Mutex::new(certificates.collect()));
         let storage =
-            Arc::new(Self { gc_depth: gc_depth.into(), history, log, snapshots, directory });
+            Arc::new(Self { gc_depth, history, closing_certificates, log, snapshots, directory });
         Ok((storage.clone(), LogWriter { storage, appender }))
     }
 
@@ -120,30 +128,9 @@ impl Storage {
 
     /// Carries out `commands`, then prunes the log. With a snapshot, this can take seconds.
     pub fn archive(&self, commands: Vec<ArchiveCommand>) -> Result<()> {
-        let mut writer = self.history.begin_write()?;
-        let mut snapshots = Vec::new();
-        for command in commands {
-            match command {
-                ArchiveCommand::AddRecord(record) => writer.insert_record(&record)?,
-                ArchiveCommand::AddChallengeCustomers { first, customers } => {
-                    writer.insert_challenge_customers(first, &customers)?
-                }
-                ArchiveCommand::AddCertificate { certificate, timing } => {
-                    writer.insert_certificate(&certificate)?;
-                    timing
-                        .map(|timing| writer.insert_timing(certificate.index, timing))
-                        .transpose()?;
-                }
-                ArchiveCommand::SaveSnapshot(snapshot) => snapshots.push(snapshot),
-            }
-            record_archive_step();
-        }
-        match snapshots.into_iter().max_by_key(|snapshot| snapshot.certified.checkpoint.index) {
-            None => writer.commit()?,
-            Some(newest) => {
-                writer.commit_durably()?;
-                self.snapshots.save_snapshot(&newest, Priority::Background)?;
-            }
+        let path = self.directory.path().join(HISTORY_FILE);
+        if let Some(snapshot) = access_history(&path, || self.write_history(commands))? {
+            self.snapshots.save_snapshot(&snapshot, Priority::Background)?;
         }
         // Deleting a segment can take tens of milliseconds, which the log thread cannot afford.
         let Some(CertifiedCheckpoint { checkpoint, .. }) = self.snapshots.get_latest_checkpoint()
@@ -153,6 +140,50 @@ impl Storage {
         let retained_rounds = 2 * self.gc_depth.load(Ordering::Relaxed) + RETENTION_MARGIN_ROUNDS;
         let min_round = checkpoint.commit_round.saturating_sub(retained_rounds);
         self.log.prune_segments(checkpoint.commit_index, min_round)
+    }
+
+    /// Applies `commands` in one transaction, and returns their newest snapshot.
+    fn write_history(
+        &self,
+        commands: Vec<ArchiveCommand>,
+    ) -> Result<Option<Arc<Snapshot>>, HistoryError> {
+        let mut writer = self.history.begin_write()?;
+        let (mut snapshots, mut customer_lists, mut has_sync) = (Vec::new(), Vec::new(), false);
+        for command in commands {
+            match command {
+                ArchiveCommand::AddRecord(record) => writer.insert_record(&record)?,
+                ArchiveCommand::AddChallengeCustomers { first, customers } => {
+                    customer_lists.push((first, customers))
+                }
+                ArchiveCommand::AddCertificate { certificate, timing } => {
+                    writer.insert_certificate(&certificate)?;
+                    timing
+                        .map(|timing| writer.insert_timing(certificate.index, timing))
+                        .transpose()?;
+                }
+                ArchiveCommand::SaveSnapshot(snapshot) => snapshots.push(snapshot),
+                ArchiveCommand::Sync => has_sync = true,
+            }
+            record_archive_step();
+        }
+        // They follow the records, which can remove the customers of an abandoned history.
+        for (first, customers) in customer_lists {
+            writer.insert_challenge_customers(first, &customers)?;
+        }
+        // A crash can lose the command for such a certificate, and no replay repeats it.
+        let mut certificates = self.closing_certificates.lock().clone();
+        certificates
+            .extend(self.snapshots.get_latest_checkpoint().map(|latest| latest.certificate));
+        for certificate in certificates {
+            if writer.has_signed_record(&certificate)? {
+                writer.insert_certificate(&certificate)?;
+            }
+        }
+        match has_sync || !snapshots.is_empty() {
+            true => writer.commit_durably()?,
+            false => writer.commit()?,
+        }
+        Ok(snapshots.into_iter().max_by_key(|snapshot| snapshot.certified.checkpoint.index))
     }
 }
 
@@ -192,6 +223,8 @@ impl LogWriter {
                 LogCommand::SaveHandover(handover) => {
                     appender.sync_records()?;
                     save_handover(&self.storage.directory, &handover)?;
+                    let certificate = handover.certified.certificate.clone();
+                    self.storage.closing_certificates.lock().push(certificate);
                     let gc_depth = handover.next_epoch.parameters.gc_depth;
                     self.storage.gc_depth.fetch_max(gc_depth, Ordering::Relaxed);
                     appender.raise_gc_depth(gc_depth);

@@ -15,8 +15,8 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake, StakeTally,
-    ValidatorIndex,
+    Chain, Checkpoint, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake,
+    StakeTally, ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -173,8 +173,13 @@ impl CatchUp {
         self.snapshot.record_payload(byte_count);
     }
 
-    pub fn add_history_gap(&mut self, gap: HistoryGap) {
-        self.backfill.add_gap(gap);
+    pub fn add_history_gap(&mut self, gap: HistoryGap, latest_snapshot: &Checkpoint) {
+        self.backfill.add_gap(gap, latest_snapshot.closed_challenge_end);
+    }
+
+    pub fn handle_history_synced(&mut self) {
+        self.has_new_response = true;
+        self.backfill.handle_synced();
     }
 
     pub fn inherit_backfill(&mut self, previous: Self) {
@@ -214,7 +219,7 @@ impl CatchUp {
                 .handle_state(&self.chain, bytes)
                 .inspect(|()| self.downloader.reset_latencies()),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.chain, peer, blob, &bytes)
+                self.backfill.handle_blob(&self.chain, blob, &bytes)
             }
         };
         if outcome.is_none() {
@@ -259,7 +264,7 @@ impl CatchUp {
         self.commits.take_commit(commit_index)
     }
 
-    /// Returns the backfilled history. No more is fetched until it has been taken.
+    /// Returns the backfilled history. Fetching pauses while too much of it awaits a sync.
     pub fn take_history(&mut self) -> Vec<ArchiveCommand> {
         self.backfill.take_commands()
     }
@@ -306,9 +311,7 @@ impl CatchUp {
         if !prefers_snapshot || is_stalled || self.needs_commits_too {
             blobs.extend(self.commits.plan_blobs(link));
         }
-        if self.has_asked_every_peer() {
-            self.backfill.accept_fallback();
-        }
+        self.finish_backfill_search();
         blobs.extend(self.backfill.plan_blob());
         let (claims, asked_peers) = (&self.claims, self.backfill.asked_peers());
         let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
@@ -318,13 +321,14 @@ impl CatchUp {
             BlobId::SnapshotCheckpoint | BlobId::Snapshot(_) => {
                 claims[peer.to_usize()].snapshot_commit_index > complete
             }
-            BlobId::Checkpoints { .. } => asked_peers.is_none_or(|peers| !peers.contains(&peer)),
-            BlobId::Records { .. } => true,
+            BlobId::Checkpoints { .. } | BlobId::Records { .. } => !asked_peers.contains(&peer),
         };
         let has_late_chunk = self.downloader.has_late_chunk(now);
         let mut requests = self.downloader.plan_requests(now, link, &blobs, can_serve);
         for (peer, request) in &requests {
-            if let CatchUpRequest::Chunk { blob: BlobId::Checkpoints { .. }, .. } = request {
+            if let CatchUpRequest::Chunk { blob, .. } = request
+                && matches!(blob, BlobId::Checkpoints { .. } | BlobId::Records { .. })
+            {
                 self.backfill.record_request(*peer);
             }
         }
@@ -361,19 +365,19 @@ impl CatchUp {
         requests
     }
 
-    /// Returns whether the backfill's search for certificates has reached a quorum and every
-    /// responsive peer, and no answer is outstanding. Silent peers would cost a timeout in each batch.
-    fn has_asked_every_peer(&self) -> bool {
-        let (Some(peers), Some((blob, _))) =
-            (self.backfill.asked_peers(), self.backfill.plan_blob())
-        else {
-            return false;
-        };
-        let committee = self.epoch.committee();
-        let validators = peers.iter().copied().chain([self.own_index]);
-        committee.is_quorum(StakeTally::from_validators(committee, validators).stake())
+    /// Ends the search for the backfill's blob once it has reached every responsive peer, and no
+    /// answer is outstanding. Silent peers would cost a timeout in each batch.
+    fn finish_backfill_search(&mut self) {
+        let (peers, committee) = (self.backfill.asked_peers(), self.epoch.committee());
+        if let Some((blob, _)) = self.backfill.plan_blob()
+            && !peers.is_empty()
             && self.downloader.iter_responsive_peers().all(|peer| peers.contains(&peer))
             && !self.downloader.is_downloading(blob)
+        {
+            let validators = peers.iter().copied().chain([self.own_index]);
+            let stake = StakeTally::from_validators(committee, validators).stake();
+            self.backfill.finish_search(committee.is_quorum(stake));
+        }
     }
 
     /// Asks every peer to attest the commits from `start`.

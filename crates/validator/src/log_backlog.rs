@@ -63,6 +63,12 @@ impl LogBacklog {
         self.finished_count + self.requested.len() as u64
     }
 
+    /// Makes a sync due within the idle interval, and returns its number.
+    pub fn request_sync(&mut self) -> u64 {
+        self.add_bytes(1);
+        self.finished_count + self.requested.len() as u64 + 1
+    }
+
     pub fn is_syncing(&self) -> bool {
         !self.requested.is_empty()
     }

@@ -86,7 +86,11 @@ pub struct Sequencer<Ticket> {
     log: LogBacklog,
     /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
     stall_delay: QueueDelay,
-    is_archive_busy: bool,
+    /// The memory of the records that await the archive.
+    archive_bytes: usize,
+    /// The log sync of the last installed snapshot. Backfilled records wait for it, because a
+    /// restart serves no record after its state.
+    snapshot_sync_number: u64,
     phase: NodePhase,
     /// The commit whose evaluation ends the catch-up. It is set once the validator is not behind.
     catch_up_target: Option<CommitIndex>,
@@ -133,7 +137,11 @@ impl<Ticket> Sequencer<Ticket> {
             signing_floor,
             store.read_recovery_plan()?,
         );
-        store.read_history_gaps()?.into_iter().for_each(|gap| core.catch_up.add_history_gap(gap));
+        if let Some(snapshot) = store.read_snapshot_checkpoint()? {
+            for gap in store.read_history_gaps()? {
+                core.catch_up.add_history_gap(gap, &snapshot.checkpoint);
+            }
+        }
         let mut effects = VecDeque::new();
         let settled_round = core.order.settled_round();
         core.witness.handle_evaluated(&EvaluatedPayload {
@@ -157,7 +165,8 @@ impl<Ticket> Sequencer<Ticket> {
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),
             stall_delay: QueueDelay::default(),
-            is_archive_busy: false,
+            archive_bytes: 0,
+            snapshot_sync_number: 0,
             phase: NodePhase::Starting,
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
@@ -234,9 +243,14 @@ impl<Ticket> Sequencer<Ticket> {
         self.handle_streams_synced(now);
     }
 
-    /// While the archive is busy, the backfill pauses and there is no [`Effect::Archive`].
-    pub fn set_archive_busy(&mut self, is_busy: bool) {
-        self.is_archive_busy = is_busy;
+    /// Reports that the oldest unreported [`ArchiveCommand::Sync`] has completed.
+    pub fn handle_archive_synced(&mut self) {
+        self.core.catch_up.handle_history_synced();
+    }
+
+    /// Reports the memory of the records that await the archive. Too much pauses the catch-up.
+    pub fn set_archive_bytes(&mut self, byte_count: usize) {
+        self.archive_bytes = byte_count;
     }
 
     /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.

@@ -100,7 +100,33 @@ pub enum ArchiveCommand {
     AddCertificate { certificate: Certificate, timing: Option<CertificateTiming> },
     /// Makes every earlier command durable, then saves the snapshot unless a newer one is stored.
     SaveSnapshot(Arc<Snapshot>),
+    /// Makes every earlier command durable. The host then calls `Sequencer::handle_archive_synced`,
+    /// once for each `Sync`. It ends the records of a backfill, which no replay restores.
+    Sync,
 }
+
+impl ArchiveCommand {
+    /// Returns about how much memory the command's record or customers take.
+    pub fn count_history_bytes(&self) -> usize {
+        let heap_bytes = match self {
+            Self::AddRecord(record) => {
+                let CheckpointRecord { missing, details, slashes, .. } = &**record;
+                size_of::<CheckpointRecord>()
+                    + size_of_val(&missing.slots[..])
+                    + size_of_val(&missing.challenges[..])
+                    + size_of_val(&slashes[..])
+                    + borsh::object_length(details).expect("details have an encoding")
+            }
+            Self::AddChallengeCustomers { customers, .. } => size_of_val(&customers[..]),
+            Self::AddCertificate { .. } | Self::SaveSnapshot(_) | Self::Sync => 0,
+        };
+        size_of::<Self>() + heap_bytes
+    }
+}
+
+/// The latest challenges whose slots and customers the history keeps. They take 512 MiB, and last
+/// 3.7 hours at 5,000 challenges a second.
+pub const RETAINED_CHALLENGE_COUNT: u64 = 1 << 26;
 
 /// Consecutive checkpoints, skipped by a snapshot install, whose records the history lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -200,6 +200,7 @@ impl<'a> Checker<'a> {
                 ArchiveWrite::Certificate(certificate)
             }
             ArchiveCommand::SaveSnapshot(snapshot) => ArchiveWrite::Snapshot(snapshot),
+            ArchiveCommand::Sync => ArchiveWrite::Sync,
         }))
     }
 

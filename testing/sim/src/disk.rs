@@ -58,6 +58,7 @@ pub enum ArchiveWrite {
     Record(Arc<CheckpointRecord>),
     Certificate(Certificate),
     Snapshot(Arc<Snapshot>),
+    Sync,
 }
 
 #[derive(Clone)]
@@ -275,6 +276,7 @@ impl Disk {
                     certificate
                 });
             }
+            ArchiveWrite::Sync => self.unsynced_archive.clear(),
             ArchiveWrite::Snapshot(snapshot) => {
                 self.unsynced_archive.clear();
                 self.save_snapshot(snapshot);

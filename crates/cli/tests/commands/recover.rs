@@ -154,3 +154,26 @@ fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
         assert_eq!(certified["checkpoint"]["closed_period"]["is_void"], false);
     }
 }
+
+#[test]
+fn validator_that_started_on_an_empty_directory_cannot_be_initialized_again() {
+    let mut network = Network::start(ProofScheme::Token);
+    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    validator.kill().unwrap();
+    validator.wipe_data().unwrap();
+    let entries = validator.get_config_file().with_file_name(".").read_dir().unwrap();
+    for path in entries.map(|entry| entry.unwrap().path()) {
+        if path.extension().is_some_and(|extension| extension == "initialized") {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    validator.start().unwrap();
+    wait_until(|| network.query_consensus_status()["phase"] == "ready");
+    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    validator.kill().unwrap();
+    validator.wipe_data().unwrap();
+    let data_directory = validator.get_data_directory();
+    let config_option = network.get_config_option(0);
+    network.directory.run_command(&format!("init {config_option}"));
+    assert!(!data_directory.join("identity").exists());
+}

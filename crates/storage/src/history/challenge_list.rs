@@ -9,6 +9,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{ClosedChallenge, Page};
 use proofledger_types::{ChallengeId, Checkpoint, CustomerId, SlotId, Verdict};
+use proofledger_validator::RETAINED_CHALLENGE_COUNT;
 
 use super::schema::*;
 use super::view::{Sequence, View, join_chunks};
@@ -29,7 +30,7 @@ pub struct ChallengeFilter {
     pub customer: Option<CustomerId>,
 }
 
-impl HistoryWriter {
+impl HistoryWriter<'_> {
     /// Stores the customers of the closed challenges from `first` on.
     pub fn insert_challenge_customers(
         &mut self,
@@ -73,12 +74,35 @@ impl History {
 }
 
 impl View {
-    /// Returns the first challenge that has not expired, which may await a backfill.
+    /// Returns the first challenge that has not expired. Its slot need not be stored.
     fn find_oldest_challenge(&self) -> Result<u64> {
-        let first_row = CHALLENGED_SLOTS.open(&self.transaction)?.iter_rows(..)?.next();
-        let first_key = first_row.transpose()?.map_or(0, |(key, _)| key);
-        let awaits_backfill = self.get_coverage(Sequence::Challenges, first_key.saturating_sub(1));
-        Ok(if awaits_backfill.is_err() { first_key.saturating_sub(1) } else { first_key })
+        let last_row = CLOSED_CHALLENGES.open(&self.transaction)?.iter_rows(..)?.next_back();
+        let end = last_row.transpose()?.map_or(0, |(last_challenge, _)| last_challenge + 1);
+        Ok(end.saturating_sub(RETAINED_CHALLENGE_COUNT))
+    }
+
+    /// Returns the error for a list that `filter` cannot continue at `challenge`.
+    fn report_unrecorded(
+        &self,
+        filter: ChallengeFilter,
+        challenge: ChallengeId,
+    ) -> Result<HistoryError> {
+        let next_key = match filter.customer {
+            Some(_) => self.find_next_key(CHALLENGE_CUSTOMERS, challenge.0 + 1)?,
+            None => self.find_next_key(CHALLENGED_SLOTS, challenge.0 + 1)?,
+        };
+        let end = self.get_coverage(Sequence::Challenges, challenge.0)?.end;
+        let next_recorded = ChallengeId(next_key.unwrap_or(end));
+        Ok(HistoryError::ChallengeNotRecorded { challenge, next_recorded })
+    }
+
+    fn find_next_key<T: BorshDeserialize>(
+        &self,
+        schema: Schema<u64, T>,
+        start: u64,
+    ) -> Result<Option<u64>> {
+        let row = schema.open(&self.transaction)?.iter_rows(start..)?.next();
+        Ok(row.transpose()?.map(|(key, _)| key))
     }
 
     /// Returns the value of each of `challenges`, or `None` where `schema` has no row.
@@ -125,7 +149,7 @@ impl View {
                     let first =
                         challenges.start + order_index(0, challenges.end - challenges.start);
                     return match challenge.0 == first {
-                        true => Err(HistoryError::ChallengeNotRecorded(challenge)),
+                        true => Err(self.report_unrecorded(filter, challenge)?),
                         false => Ok(Page { items, next_cursor: Some(challenge.0) }),
                     };
                 };

@@ -8,20 +8,19 @@ use proofledger_types::{
     ChallengeId, Checkpoint, CheckpointRecord, DetailChunk, DetailProof, Obligation, Period,
     SlotId, VERDICT_CHUNK_SPAN, VerdictDetails,
 };
+use proofledger_validator::RETAINED_CHALLENGE_COUNT;
 
 use super::schema::*;
 use super::view::View;
 use super::{History, HistoryWriter, Result};
 
-/// Their slots and customers take 512 MiB. At 5,000 challenges a second, they last 3.7 hours.
-const RETAINED_CHALLENGE_COUNT: u64 = 1 << 26;
 /// A row of this many slots or customers fits in 4 KiB.
 const CHALLENGES_PER_ROW: usize = 1000;
 
-impl HistoryWriter {
+impl HistoryWriter<'_> {
     pub(super) fn insert_details(&self, record: &CheckpointRecord) -> Result<()> {
         let CheckpointRecord { checkpoint, details, .. } = record;
-        let (mut groups, tree) = (DETAILS.open_mut(&self.0)?, details.build_tree());
+        let (mut groups, tree) = (DETAILS.open_mut(&self.transaction)?, details.build_tree());
         for (group_index, chunks) in details.chunks.chunks(CHUNKS_PER_GROUP).enumerate() {
             let group =
                 ChunkGroup { chunks: chunks.to_vec(), path: get_group_path(&tree, group_index) };
@@ -38,7 +37,7 @@ impl HistoryWriter {
         first: ChallengeId,
         values: &[T],
     ) -> Result<()> {
-        let mut rows = schema.open_mut(&self.0)?;
+        let mut rows = schema.open_mut(&self.transaction)?;
         for (row, key) in
             values.chunks(CHALLENGES_PER_ROW).zip((first.0..).step_by(CHALLENGES_PER_ROW))
         {

@@ -9,8 +9,10 @@ use super::{History, Result};
 
 impl History {
     /// Declares that the records through `checkpoint` are certified, whether or not they are stored.
-    pub(crate) fn set_snapshot_checkpoint(&self, checkpoint: Checkpoint) {
-        *self.snapshot_checkpoint.lock() = Some(checkpoint);
+    pub fn set_snapshot_checkpoint(&self, checkpoint: Checkpoint) {
+        let current = &mut self.bounds.lock().snapshot_checkpoint;
+        current.take_if(|current| current.index < checkpoint.index);
+        current.get_or_insert(checkpoint);
     }
 
     pub(crate) fn read_checkpoint(
@@ -57,7 +59,10 @@ impl History {
             }
             first_index = run_end + 1;
         }
-        if first_index <= snapshot.index {
+        // The backfill of a record that contradicts the snapshot reveals the fork.
+        let stored = headers.find_value(snapshot.index)?;
+        if stored.is_none_or(|header| header.checkpoint != *snapshot) {
+            let first_index = first_index.min(snapshot.index);
             let (last_index, last_digest) = (snapshot.index, snapshot.compute_digest());
             gaps.push(HistoryGap { first_index, last_index, last_digest });
         }

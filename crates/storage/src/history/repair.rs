@@ -12,6 +12,7 @@ use tracing::{error, info};
 
 use super::Result;
 use super::checksummed_file::{ChecksummedFile, get_checksum_path, is_damage, write_checksums};
+use super::hash_chain::check_links;
 use super::schema::check_tables;
 use crate::HistoryError;
 
@@ -58,8 +59,8 @@ fn has_usable_checksums(path: &Path) -> io::Result<bool> {
     Ok(actual == expected)
 }
 
-/// Checks every page against redb's own hash tree, and every row against its checksum. It creates
-/// the database if there is none.
+/// Checks every page against redb's own hash tree, every row against its checksum, and the hash
+/// chain. It creates the database if there is none.
 fn check_database(path: &Path) -> Result<()> {
     if let Ok(mut file) = File::open(path) {
         let byte_count = file.metadata()?.len();
@@ -77,14 +78,16 @@ fn check_database(path: &Path) -> Result<()> {
     let database =
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
     check_tables(&database.begin_read()?)?;
+    check_links(&database.begin_read()?)?;
     Ok(database.close()?)
 }
 
 /// Renames the file and keeps it, because no other validator may have its records.
-fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
+pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
     let mut candidates = (1..).map(|number| path.with_added_extension(format!("damaged-{number}")));
     let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
     fs::rename(path, &kept_path)?;
+    File::open(path.with_file_name("."))?.sync_all()?;
     error!(
         %cause,
         kept_path = %kept_path.display(),
@@ -95,7 +98,9 @@ fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
 
 impl HistoryError {
     fn is_damage(&self) -> bool {
-        let Self::Database(error) = self else { return matches!(self, Self::Corrupt { .. }) };
+        let Self::Database(error) = self else {
+            return matches!(self, Self::Corrupt { .. } | Self::Fork(_));
+        };
         match &**error {
             redb::Error::Io(cause) => is_damage(cause),
             error => matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_)),

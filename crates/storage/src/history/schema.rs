@@ -283,6 +283,10 @@ impl<K: Key, V: BorshSerialize + BorshDeserialize> WritableTable<'_, K, V> {
         if self.find_value(key)?.is_none() { self.insert_row(key, value) } else { Ok(()) }
     }
 
+    pub fn remove_rows_from(&mut self, key: K) -> Result<()> {
+        Ok(self.rows.retain_in(key.to_stored().., |_, _| false)?)
+    }
+
     pub fn remove_row(&mut self, key: K) -> Result<()> {
         self.rows.remove(key.to_stored())?;
         Ok(())

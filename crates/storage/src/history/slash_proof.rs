@@ -12,12 +12,13 @@ const MAX_PROOF_SLASHES: u64 = 128;
 /// A slash is usually listed one or two checkpoints after its miss.
 const MAX_SEARCHED_CHECKPOINTS: usize = 64;
 
-impl HistoryWriter {
+impl HistoryWriter<'_> {
     pub(super) fn insert_slash_paths(&self, record: &CheckpointRecord) -> Result<()> {
         if !record.checkpoint.has_slash_tree() {
             return Ok(());
         }
-        let (mut paths, tree) = (SLASH_PATHS.open_mut(&self.0)?, build_slash_tree(&record.slashes));
+        let (mut paths, tree) =
+            (SLASH_PATHS.open_mut(&self.transaction)?, build_slash_tree(&record.slashes));
         for (group_index, group) in record.slashes.chunks(SLASHES_PER_GROUP).enumerate() {
             let row = (record.checkpoint.index, get_group_path(&tree, group_index));
             paths.insert_row(group[group.len() - 1].sequence, &row)?;

@@ -82,15 +82,17 @@ pub struct View {
 }
 
 impl View {
+    /// No record after `last_index` counts as certified.
     pub fn new(
         transaction: ReadTransaction,
         snapshot_checkpoint: Option<Checkpoint>,
+        last_index: CheckpointIndex,
     ) -> Result<Self> {
         let certificates = CERTIFICATES.open(&transaction)?;
         let mut certified_runs = Vec::new();
-        for run in RUNS.open(&transaction)?.iter_rows(..)? {
+        for run in RUNS.open(&transaction)?.iter_rows(..=last_index)? {
             let (first, last) = run?;
-            if let Some(row) = certificates.iter_rows(first..=last)?.next_back() {
+            if let Some(row) = certificates.iter_rows(first..=last.min(last_index))?.next_back() {
                 certified_runs.push((first, row?.0));
             }
         }

@@ -4,29 +4,36 @@ use proofledger_types::api::CertificateTiming;
 use proofledger_types::{Certificate, CheckpointIndex, CheckpointRecord, Slash, VerdictChunk};
 use redb::{Durability, WriteTransaction};
 
-use super::Result;
 use super::schema::*;
+use super::{History, Result};
 
 /// One atomic update of the history. Dropping it discards the update.
-pub struct HistoryWriter(pub(super) WriteTransaction);
+pub struct HistoryWriter<'a> {
+    pub(super) history: &'a History,
+    pub(super) transaction: WriteTransaction,
+    /// The highest index of an inserted record.
+    pub(super) last_index: CheckpointIndex,
+}
 
-impl HistoryWriter {
+impl HistoryWriter<'_> {
     /// Stores an authentic record, unless its checkpoint is already stored.
     pub fn insert_record(&mut self, record: &CheckpointRecord) -> Result<()> {
         let checkpoint = &record.checkpoint;
         let index = checkpoint.index;
+        let slashes = checkpoint.slash_count - record.slashes.len() as u64..checkpoint.slash_count;
+        let header = Header { checkpoint: checkpoint.clone(), slashes };
+        self.resolve_conflicts(&header)?;
+        self.last_index = self.last_index.max(index);
         if !self.extend_runs(index)? {
             return Ok(());
         }
-        let slashes = checkpoint.slash_count - record.slashes.len() as u64..checkpoint.slash_count;
-        let header = Header { checkpoint: checkpoint.clone(), slashes };
-        HEADERS.open_mut(&self.0)?.insert_row(index, &header)?;
+        HEADERS.open_mut(&self.transaction)?.insert_row(index, &header)?;
         if let Some(closed) = checkpoint.closed_period {
-            CLOSED_PERIODS.open_mut(&self.0)?.insert_row(closed.period, &index)?;
+            CLOSED_PERIODS.open_mut(&self.transaction)?.insert_row(closed.period, &index)?;
         }
         if checkpoint.closed_challenge_start < checkpoint.closed_challenge_end {
             let last_challenge = checkpoint.closed_challenge_end.0 - 1;
-            CLOSED_CHALLENGES.open_mut(&self.0)?.insert_row(last_challenge, &index)?;
+            CLOSED_CHALLENGES.open_mut(&self.transaction)?.insert_row(last_challenge, &index)?;
         }
         self.insert_verdicts(record)?;
         self.insert_details(record)?;
@@ -37,7 +44,7 @@ impl HistoryWriter {
 
     /// Stores the first verified certificate of an index. It takes effect with the record it signs.
     pub fn insert_certificate(&mut self, certificate: &Certificate) -> Result<()> {
-        CERTIFICATES.open_mut(&self.0)?.insert_new_row(certificate.index, certificate)
+        CERTIFICATES.open_mut(&self.transaction)?.insert_new_row(certificate.index, certificate)
     }
 
     /// Stores the first timing of checkpoint `index`. A replay does not see the original rounds.
@@ -46,25 +53,33 @@ impl HistoryWriter {
         index: CheckpointIndex,
         timing: CertificateTiming,
     ) -> Result<()> {
-        TIMINGS.open_mut(&self.0)?.insert_new_row(index, &timing)
+        TIMINGS.open_mut(&self.transaction)?.insert_new_row(index, &timing)
     }
 
     /// Makes the update visible. A crash loses it unless [`Self::commit_durably`] follows.
     pub fn commit(mut self) -> Result<()> {
-        self.0.set_durability(Durability::None)?;
-        Ok(self.0.commit()?)
+        self.transaction.set_durability(Durability::None)?;
+        self.publish_update()
     }
 
     /// Makes this update and all earlier ones visible and durable.
     pub fn commit_durably(mut self) -> Result<()> {
         // Without the saved allocator state, opening after a crash reads the whole database.
-        self.0.set_quick_repair(true);
-        Ok(self.0.commit()?)
+        self.transaction.set_quick_repair(true);
+        self.publish_update()
+    }
+
+    fn publish_update(self) -> Result<()> {
+        self.transaction.commit()?;
+        if let Some(index) = &mut self.history.bounds.lock().evaluated_index {
+            *index = self.last_index.max(*index);
+        }
+        Ok(())
     }
 
     /// Adds `index` to the runs, and returns whether it is new.
     fn extend_runs(&self, index: CheckpointIndex) -> Result<bool> {
-        let mut runs = RUNS.open_mut(&self.0)?;
+        let mut runs = RUNS.open_mut(&self.transaction)?;
         let first = match runs.iter_rows(..=index)?.next_back().transpose()? {
             Some((_, last)) if last >= index => return Ok(false),
             Some((first, last)) if last + 1 == index => first,
@@ -78,8 +93,8 @@ impl HistoryWriter {
 
     fn insert_verdicts(&self, record: &CheckpointRecord) -> Result<()> {
         let CheckpointRecord { checkpoint, missing, .. } = record;
-        let mut verdicts = VERDICTS.open_mut(&self.0)?;
-        let mut missed_challenges = MISSED_CHALLENGES.open_mut(&self.0)?;
+        let mut verdicts = VERDICTS.open_mut(&self.transaction)?;
+        let mut missed_challenges = MISSED_CHALLENGES.open_mut(&self.transaction)?;
         let tree = missing.build_tree(checkpoint);
         let mut remaining_chunks = missing.iter_chunks(checkpoint);
         for group_index in 0.. {
@@ -104,8 +119,8 @@ impl HistoryWriter {
     }
 
     fn insert_slashes(&self, slashes: &[Slash]) -> Result<()> {
-        let mut rows = SLASHES.open_mut(&self.0)?;
-        let mut slashed_slots = SLASHED_SLOTS.open_mut(&self.0)?;
+        let mut rows = SLASHES.open_mut(&self.transaction)?;
+        let mut slashed_slots = SLASHED_SLOTS.open_mut(&self.transaction)?;
         let get_bucket = |slash: &Slash| (slash.period, slash.slot.0 / SLOTS_PER_BUCKET);
         for mut row in slashes.chunks(SLASHES_PER_ROW).map(<[_]>::to_vec) {
             let row_key = row[row.len() - 1].sequence;
@@ -121,7 +136,7 @@ impl HistoryWriter {
     }
 
     fn index_providers(&self, slashes: &[Slash]) -> Result<()> {
-        let mut provider_slashes = PROVIDER_SLASHES.open_mut(&self.0)?;
+        let mut provider_slashes = PROVIDER_SLASHES.open_mut(&self.transaction)?;
         let get_key = |slash: &Slash| (slash.provider.0, slash.sequence);
         let mut sorted: Vec<_> = slashes.iter().collect();
         sorted.sort_by_cached_key(|slash| slash.provider);

@@ -168,9 +168,17 @@ pub struct Market {
 
 impl Market {
     pub fn build_records(&self, count: u64) -> Vec<CheckpointRecord> {
-        let mut records: Vec<CheckpointRecord> = Vec::new();
-        let mut slashed = std::collections::HashSet::new();
-        for index in 1..=count {
+        let mut records = Vec::new();
+        self.extend_records(&mut records, count);
+        records
+    }
+
+    /// Appends records until there are `count`.
+    pub fn extend_records(&self, records: &mut Vec<CheckpointRecord>, count: u64) {
+        let slashes = records.iter().flat_map(|record| &record.slashes);
+        let mut slashed: std::collections::HashSet<_> =
+            slashes.map(|slash| (slash.slot, slash.period)).collect();
+        for index in records.len() as u64 + 1..=count {
             let last = records.last();
             let previous = last.map(|record| record.checkpoint.clone()).unwrap_or_default();
             let mut slashes = last.map_or(Vec::new(), |record| self.slash_misses(record));
@@ -209,7 +217,6 @@ impl Market {
             record.checkpoint.slashes_digest = record.checkpoint.hash_slashes(&record.slashes);
             records.push(record);
         }
-        records
     }
 
     /// Nobody owes the slot after every second missing one.

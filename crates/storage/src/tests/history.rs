@@ -349,10 +349,16 @@ fn challenges_are_listed_by_slot_and_customer_in_both_orders() {
                 && (customer.is_none() || customer == entry.customer)
         });
         let filter = ChallengeFilter { slot, customer };
-        let ascending = collect_pages(|cursor| history.list_challenges(filter, cursor, limit));
+        let first = all[0].challenge.0;
+        let ascending =
+            collect_pages_from(first, |cursor| history.list_challenges(filter, cursor, limit));
         assert_eq!(ascending, (expected.clone(), None));
         expected.reverse();
-        let get_page = |cursor| history.list_challenges_descending(filter, cursor, limit);
+        // The page after the last recorded challenge is an error, which another test covers.
+        let get_page = |cursor| {
+            let page = history.list_challenges_descending(filter, cursor, limit)?;
+            Ok(Page { next_cursor: page.next_cursor.filter(|&cursor| cursor >= first), ..page })
+        };
         assert_eq!(collect_pages_from(u64::MAX, get_page), (expected, None));
     }
 }
@@ -368,8 +374,96 @@ fn a_list_by_customer_stops_at_challenges_whose_customer_is_unknown() {
     let page = list(Some(CustomerId(0)), unknown.0 - 70).unwrap();
     assert_eq!((page.items.len(), page.next_cursor), (10, Some(unknown.0)));
     let result = list(Some(CustomerId(0)), unknown.0);
-    assert!(matches!(result, Err(HistoryError::ChallengeNotRecorded(id)) if id == unknown));
+    assert!(
+        matches!(result, Err(HistoryError::ChallengeNotRecorded { challenge: id, .. }) if id == unknown)
+    );
     assert_eq!(list(None, unknown.0).unwrap().items[0].customer, None);
+}
+
+#[test]
+fn list_of_challenges_fails_where_their_slots_are_absent() {
+    let mut omitted = RECORDS[..6].to_vec();
+    omitted[4].details.challenged_slots.clear();
+    // The first three records are of protocol version 1, and the fourth closes no challenge.
+    for (records, recorded) in [(&RECORDS[..6], &RECORDS[4]), (&omitted[..], &RECORDS[5])] {
+        let (_directory, storage) = create_storage(records);
+        let (history, filter) = (storage.history(), ChallengeFilter::default());
+        let first = recorded.checkpoint.closed_challenge_start;
+        let page = history.list_challenges_descending(filter, first.0 + 9, 100).unwrap();
+        assert_eq!((page.items.len(), page.next_cursor), (10, Some(first.0 - 1)));
+        for result in [
+            history.list_challenges(filter, 0, 100),
+            history.list_challenges_descending(filter, first.0 - 1, 100),
+        ] {
+            let Err(HistoryError::ChallengeNotRecorded { next_recorded, .. }) = result else {
+                panic!("{result:?}")
+            };
+            assert_eq!(next_recorded, first);
+        }
+    }
+}
+
+#[test]
+fn crash_keeps_the_history_before_a_sync() {
+    let (directory, storage) = create_storage(&RECORDS[..6]);
+    storage.archive(vec![ArchiveCommand::Sync]).unwrap();
+    assert_history(&directory.copy_files().open_storage().unwrap().0, &RECORDS[..6]);
+}
+
+/// Returns a history that shares its first four records with `RECORDS`, and then has more misses.
+fn build_abandoned_records(count: usize) -> Vec<CheckpointRecord> {
+    let mut records = RECORDS[..4].to_vec();
+    Market { miss_interval: 5, ..MARKET }.extend_records(&mut records, count as u64);
+    records
+}
+
+#[test]
+fn records_that_the_log_does_not_reach_are_hidden_and_then_replaced() {
+    let abandoned = build_abandoned_records(14);
+    let (_directory, storage) = create_storage(&abandoned);
+    storage.history().hide_records_after(CheckpointIndex(4));
+    assert_lists(storage.history(), &RECORDS[..4], None);
+    archive_records(&storage, &RECORDS[4..8]);
+    assert_lists(storage.history(), &RECORDS[..8], None);
+    archive_records(&storage, &RECORDS[8..]);
+    assert_history(&storage, &RECORDS);
+}
+
+#[test]
+fn history_that_contradicts_a_snapshot_is_not_served_and_is_renamed() {
+    // The stored records end below the gap, within it, and above the snapshot.
+    for stored_count in [5, 6, 10, 14] {
+        let directory = DataDirectory::new();
+        let (storage, mut writer) = directory.open_storage().unwrap();
+        archive_records(&storage, &build_abandoned_records(stored_count));
+        let snapshot = build_snapshot(RECORDS[9].checkpoint.clone(), 10);
+        writer.execute([LogCommand::InstallSnapshot(snapshot)]).unwrap();
+        let [gap] = storage.read_history_gaps().unwrap()[..] else { panic!("expected one gap") };
+        let mut backfill = RECORDS[gap.first_index.0 as usize - 1..10].iter().rev();
+        let result =
+            backfill.try_for_each(|record| storage.archive(vec![build_record_command(record)]));
+        assert!(result.unwrap_err().to_string().contains("history.redb: stored checkpoint"));
+        let result = storage.history().list_slashes(None, 0, 1);
+        assert!(matches!(result, Err(HistoryError::Fork(_))), "{result:?}");
+
+        drop((storage, writer));
+        let storage = directory.open_storage().unwrap().0;
+        assert_eq!(directory.list_files("damaged-1").len(), 1);
+        assert_eq!(storage.read_history_gaps().unwrap()[0].first_index, 1);
+    }
+}
+
+#[test]
+fn closing_checkpoint_gets_the_certificate_of_its_handover() {
+    let (directory, _) = create_storage(&RECORDS[..3]);
+    let certified = build_snapshot(RECORDS[2].checkpoint.clone(), 10).certified.clone();
+    let next_epoch =
+        EpochDescriptor { index: EpochIndex(1), ..CHAIN.genesis_epoch().descriptor().clone() };
+    let handover = Arc::new(Handover { certified: certified.clone(), next_epoch });
+    directory.open_storage().unwrap().1.execute([LogCommand::SaveHandover(handover)]).unwrap();
+    let storage = directory.open_storage().unwrap().0;
+    archive_records(&storage, &RECORDS[3..4]);
+    assert_eq!(storage.history().get_period_checkpoint(0).unwrap(), Some(certified));
 }
 
 #[test]

@@ -3,20 +3,25 @@
 //! It walks the hash chain backward from a trusted digest. Checkpoints come first, because they
 //! bound the size of their records.
 //!
-//! The evidence for a checkpoint is the hash chain up to the next certificate, and a peer can omit
-//! certificates undetected. Honest peers can lack them too. So an answer that leaves a long chain
+//! A peer can omit two things undetected: certificates, which lengthens the evidence for a verdict,
+//! and the slots of challenges. Honest peers can lack them too. So an answer with such an omission
 //! is used only after every other peer has been asked for a better one.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use proofledger_types::{
-    Certificate, Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Limits,
+    Certificate, Chain, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, Limits,
     MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId, ValidatorIndex, VerdictDetails,
 };
 use tracing::info;
 
 use super::{BlobRequest, decode_items, measure_blob};
-use crate::{ArchiveCommand, BlobId, HistoryGap};
+use crate::{ArchiveCommand, BlobId, HistoryGap, RETAINED_CHALLENGE_COUNT};
+
+/// Fetching pauses while the records that await their sync take this many chunks of memory.
+const MAX_UNSYNCED_CHUNKS: usize = 4;
+/// The most slashes that are fetched for a record whose predecessor no peer holds.
+const MAX_UNKNOWN_SLASH_COUNT: u64 = 1 << 21;
 
 /// An authenticated checkpoint whose record is still to be fetched.
 struct Header {
@@ -25,11 +30,16 @@ struct Header {
     max_record_bytes: u64,
 }
 
-/// The best answer so far to a request whose answers had too few certificates.
-struct Fallback {
-    headers: Vec<Header>,
-    successor_count: u64,
-    asked_peers: BTreeSet<ValidatorIndex>,
+/// The best answer so far to the planned request, if every answer omitted something.
+enum Fallback {
+    Headers { headers: Vec<Header>, successor_count: u64 },
+    Records(Vec<CheckpointRecord>),
+}
+
+/// The records that one [`ArchiveCommand::Sync`] covers.
+struct UnsyncedGroup {
+    record_count: u64,
+    byte_count: usize,
 }
 
 pub(super) struct Backfill {
@@ -40,8 +50,16 @@ pub(super) struct Backfill {
     headers: Vec<Header>,
     /// The lowest certificate that the backfill of the first gap has kept.
     certified_index: Option<CheckpointIndex>,
+    /// How many checkpoints below the last of the gap a request names. It shrinks while no peer
+    /// answers, because peers refuse a range that they hold only in part.
+    batch_size: u64,
+    /// The peers that have been asked for the planned blob.
+    asked_peers: BTreeSet<ValidatorIndex>,
     fallback: Option<Fallback>,
+    /// Honest peers have deleted the slots of earlier challenges.
+    first_retained_challenge: u64,
     commands: Vec<ArchiveCommand>,
+    unsynced_groups: VecDeque<UnsyncedGroup>,
 }
 
 impl Backfill {
@@ -51,30 +69,48 @@ impl Backfill {
             gaps: Vec::new(),
             headers: Vec::new(),
             certified_index: None,
+            batch_size: limits.backfill_checkpoints as u64,
+            asked_peers: BTreeSet::new(),
             fallback: None,
+            first_retained_challenge: 0,
             commands: Vec::new(),
+            unsynced_groups: VecDeque::new(),
         }
     }
 
-    pub fn add_gap(&mut self, gap: HistoryGap) {
+    /// `closed_challenge_end` is that of the latest snapshot.
+    pub fn add_gap(&mut self, gap: HistoryGap, closed_challenge_end: ChallengeId) {
+        self.first_retained_challenge =
+            closed_challenge_end.0.saturating_sub(RETAINED_CHALLENGE_COUNT);
         self.gaps.push(gap);
     }
 
+    /// Returns the number of records that are not yet durable.
     pub fn count_missing_records(&self) -> u64 {
-        self.gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index).sum()
+        let unfetched = self.gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index);
+        unfetched.chain(self.unsynced_groups.iter().map(|group| group.record_count)).sum()
     }
 
     pub fn take_commands(&mut self) -> Vec<ArchiveCommand> {
         std::mem::take(&mut self.commands)
     }
 
+    pub fn handle_synced(&mut self) {
+        self.unsynced_groups.pop_front().expect("the host reports each sync once");
+        if self.count_missing_records() == 0 {
+            info!("backfilled the verdict history");
+        }
+    }
+
     pub fn plan_blob(&self) -> Option<BlobRequest> {
-        let gap = self.gaps.first().filter(|_| self.commands.is_empty())?;
+        let unsynced_bytes: usize = self.unsynced_groups.iter().map(|group| group.byte_count).sum();
+        let max_bytes = MAX_UNSYNCED_CHUNKS * self.limits.blob_chunk_bytes;
+        let gap = self.gaps.first().filter(|_| unsynced_bytes < max_bytes)?;
         if self.headers.is_empty() {
             // The checkpoint before the batch gives the slash count of the batch's first record.
             let start = gap
                 .last_index
-                .saturating_sub(self.limits.backfill_checkpoints as u64)
+                .saturating_sub(self.batch_size)
                 .max(gap.first_index - 1)
                 .max(CheckpointIndex(1));
             let count = gap.last_index + 1 - start;
@@ -90,29 +126,54 @@ impl Backfill {
         Some((BlobId::Records { start: gap.last_index + 1 - u64::from(count), count }, max_bytes))
     }
 
-    /// Returns the peers that have been asked for more certificates, while a search is in progress.
-    pub fn asked_peers(&self) -> Option<&BTreeSet<ValidatorIndex>> {
-        self.fallback.as_ref().map(|fallback| &fallback.asked_peers)
+    pub fn asked_peers(&self) -> &BTreeSet<ValidatorIndex> {
+        &self.asked_peers
     }
 
-    /// Notes a request to `peer` for the planned checkpoints.
+    /// Notes a request to `peer` for the planned blob.
     pub fn record_request(&mut self, peer: ValidatorIndex) {
-        self.fallback.iter_mut().for_each(|fallback| _ = fallback.asked_peers.insert(peer));
+        self.asked_peers.insert(peer);
     }
 
-    /// Ends the search for more certificates with its best answer.
-    pub fn accept_fallback(&mut self) {
-        if let Some(Fallback { headers, .. }) = self.fallback.take() {
-            let certified = headers.iter().find(|header| header.certificate.is_some());
-            let next_index = self.get_next_certified_index();
-            self.certified_index =
-                Some(certified.map_or(next_index, |header| header.checkpoint.index));
-            self.headers = headers;
+    /// Ends a search in which no peer gave a complete answer. The best answer is used only if
+    /// `has_asked_quorum`. Without any, a shorter range is next, and after the shortest another gap.
+    pub fn finish_search(&mut self, has_asked_quorum: bool) {
+        if self.fallback.is_some() {
+            return if has_asked_quorum {
+                self.accept_fallback()
+            };
+        }
+        self.asked_peers.clear();
+        if !self.headers.is_empty() {
+            (self.headers, self.certified_index) = (Vec::new(), None);
+        }
+        match self.batch_size {
+            0 => {
+                self.gaps.rotate_left(1);
+                self.certified_index = None;
+            }
+            _ => self.batch_size /= 4,
+        }
+    }
+
+    fn accept_fallback(&mut self) {
+        self.asked_peers.clear();
+        match self.fallback.take() {
+            Some(Fallback::Headers { headers, .. }) => {
+                let certified = headers.iter().find(|header| header.certificate.is_some());
+                let next_index = self.get_next_certified_index();
+                self.certified_index =
+                    Some(certified.map_or(next_index, |header| header.checkpoint.index));
+                self.headers = headers;
+            }
+            Some(Fallback::Records(records)) => self.add_records(records),
+            None => {}
         }
     }
 
     /// Forgets the search, whose peers belong to an earlier committee.
     pub fn cancel_search(&mut self) {
+        self.asked_peers.clear();
         self.fallback = None;
     }
 
@@ -122,41 +183,57 @@ impl Backfill {
     }
 
     /// Uses `headers` unless the evidence for one of them would have too many successors.
-    fn offer_headers(&mut self, peer: ValidatorIndex, headers: Vec<Header>) {
+    fn offer_headers(&mut self, headers: Vec<Header>) {
         let (mut certified_index, mut successor_count) = (self.get_next_certified_index(), 0);
         for Header { checkpoint, certificate, .. } in headers.iter().rev() {
             certified_index = certificate.as_ref().map_or(certified_index, |_| checkpoint.index);
             successor_count = successor_count.max(certified_index - checkpoint.index);
         }
-        let fallback = self.fallback.get_or_insert_with(|| Fallback {
-            headers: Vec::new(),
-            successor_count: u64::MAX,
-            asked_peers: BTreeSet::from([peer]),
-        });
-        if successor_count < fallback.successor_count {
-            (fallback.headers, fallback.successor_count) = (headers, successor_count);
+        match self.fallback {
+            Some(Fallback::Headers { successor_count: best, .. }) if best <= successor_count => {}
+            _ => self.fallback = Some(Fallback::Headers { headers, successor_count }),
         }
         if successor_count <= self.limits.backfill_checkpoints as u64 {
             self.accept_fallback();
         }
     }
 
+    /// Uses `records` once they have the slots of all retained challenges, from any of the answers.
+    fn offer_records(&mut self, mut records: Vec<CheckpointRecord>) {
+        if let Some(Fallback::Records(earlier_records)) = self.fallback.take() {
+            for (record, earlier) in records.iter_mut().zip(earlier_records) {
+                if record.details.challenged_slots.is_empty() {
+                    *record = earlier;
+                }
+            }
+        }
+        let lacks_slots = records.iter().any(|CheckpointRecord { checkpoint, details, .. }| {
+            let closed = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
+            details.challenged_slots.is_empty()
+                && checkpoint.get_details_root().is_some()
+                && closed.end > closed.start.max(self.first_retained_challenge)
+        });
+        self.fallback = Some(Fallback::Records(records));
+        if !lacks_slots {
+            self.accept_fallback();
+        }
+    }
+
     /// Returns `None` if `bytes` do not belong to the hash chain.
-    pub fn handle_blob(
-        &mut self,
-        chain: &Chain,
-        peer: ValidatorIndex,
-        blob: BlobId,
-        bytes: &[u8],
-    ) -> Option<()> {
+    pub fn handle_blob(&mut self, chain: &Chain, blob: BlobId, bytes: &[u8]) -> Option<()> {
         match self.plan_blob().map(|(planned, _)| planned).filter(|&planned| planned == blob) {
             Some(BlobId::Checkpoints { count, .. }) => {
                 let headers = self.verify_headers(chain, decode_items(bytes, count as usize)?)?;
-                self.offer_headers(peer, headers);
+                self.offer_headers(headers);
                 Some(())
             }
             Some(BlobId::Records { count, .. }) => {
-                self.add_records(decode_items(bytes, count as usize)?)
+                let records: Vec<CheckpointRecord> = decode_items(bytes, count as usize)?;
+                let is_authentic = |(record, header): (&CheckpointRecord, &Header)| {
+                    record.checkpoint == header.checkpoint && record.verify_contents().is_ok()
+                };
+                let mut pairs = records.iter().rev().zip(self.headers.iter().rev());
+                pairs.all(is_authentic).then(|| self.offer_records(records))
             }
             _ => Some(()),
         }
@@ -174,8 +251,11 @@ impl Backfill {
             (checkpoint.compute_digest() == expected).then_some(checkpoint.previous_digest)
         })?;
         let last_certified = entries.iter().rposition(|(_, certificate)| certificate.is_some());
-        let mut previous_slash_count =
-            (entries[0].0.index == 1 && gap.first_index == 1).then_some(0);
+        let mut previous_slash_count = match &entries[..] {
+            [(first, _), ..] if first.index == 1 && gap.first_index == 1 => Some(0),
+            [(only, _)] => Some(only.slash_count.saturating_sub(MAX_UNKNOWN_SLASH_COUNT)),
+            _ => None,
+        };
         let (mut headers, mut has_certificate) = (Vec::new(), false);
         for (position, (checkpoint, certificate)) in entries.into_iter().enumerate() {
             let Some(earlier_slashes) = previous_slash_count.replace(checkpoint.slash_count) else {
@@ -210,27 +290,26 @@ impl Backfill {
         Some(headers)
     }
 
-    fn add_records(&mut self, records: Vec<CheckpointRecord>) -> Option<()> {
-        let start = self.headers.len() - records.len();
-        let is_authentic = |(record, header): (&CheckpointRecord, &Header)| {
-            record.checkpoint == header.checkpoint && record.verify_contents().is_ok()
-        };
-        records.iter().zip(&self.headers[start..]).all(is_authentic).then_some(())?;
+    fn add_records(&mut self, records: Vec<CheckpointRecord>) {
+        let (start, record_count) = (self.headers.len() - records.len(), records.len() as u64);
+        let mut commands = Vec::new();
         // Newest first, so that a crash leaves a single gap that ends at a trusted digest.
         for (record, header) in records.into_iter().zip(self.headers.drain(start..)).rev() {
             let gap = &mut self.gaps[0];
             (gap.last_index, gap.last_digest) =
                 (gap.last_index - 1, record.checkpoint.previous_digest);
-            self.commands.push(ArchiveCommand::AddRecord(record.into()));
+            commands.push(ArchiveCommand::AddRecord(record.into()));
             let add_certificate =
                 |certificate| ArchiveCommand::AddCertificate { certificate, timing: None };
-            self.commands.extend(header.certificate.map(add_certificate));
+            commands.extend(header.certificate.map(add_certificate));
         }
+        let byte_count = commands.iter().map(ArchiveCommand::count_history_bytes).sum();
+        self.unsynced_groups.push_back(UnsyncedGroup { record_count, byte_count });
+        self.commands.extend(commands.into_iter().chain([ArchiveCommand::Sync]));
+        self.batch_size = (2 * self.batch_size).clamp(1, self.limits.backfill_checkpoints as u64);
         if self.gaps[0].last_index < self.gaps[0].first_index {
-            let first_index = self.gaps.remove(0).first_index;
+            self.gaps.remove(0);
             self.certified_index = None;
-            info!(first_index = first_index.0, "backfilled the verdict history");
         }
-        Some(())
     }
 }

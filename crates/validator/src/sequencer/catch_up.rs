@@ -25,7 +25,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn advance_catch_up(&mut self, now: Duration) -> Result<(), FatalError> {
-        if !self.is_archive_busy {
+        if self.log.has_synced(self.snapshot_sync_number) {
             self.effects.extend(self.core.catch_up.take_history().into_iter().map(Effect::Archive));
         }
         let start_index = self.core.consensus.commit_state().index();
@@ -47,7 +47,7 @@ impl<Ticket> Sequencer<Ticket> {
     fn apply_fetched(&mut self, now: Duration) -> Result<bool, FatalError> {
         let LocalIndexes { committed, complete } = self.get_local_indexes();
         let limits = *self.core.epoch.limits();
-        if self.evaluation.evaluating_bytes().max(self.log.count_bytes())
+        if self.evaluation.evaluating_bytes().max(self.log.count_bytes()).max(self.archive_bytes)
             >= limits.catch_up_backlog_bytes
         {
             return Ok(false);
@@ -107,13 +107,16 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.order = payloads;
         }
         self.check_fetched_own_blocks(now);
-        self.core.catch_up.add_history_gap(HistoryGap {
-            first_index: self.outbox.certified_index() + 1,
+        let gap = HistoryGap {
+            // An abandoned history can have more checkpoints than the snapshot.
+            first_index: checkpoint.index.min(self.outbox.certified_index() + 1),
             last_index: checkpoint.index,
             last_digest: checkpoint.compute_digest(),
-        });
+        };
+        self.core.catch_up.add_history_gap(gap, checkpoint);
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.extend(later_epoch.map(LogCommand::StartEpoch).map(Effect::Log));
+        self.snapshot_sync_number = self.log.request_sync();
         self.effects.push_back(Effect::Evaluate(EvaluatorInput::Snapshot(snapshot)));
         self.dispatch_complete_commits(now);
         Ok(())

@@ -1,4 +1,4 @@
-//! The certificates of a backfilled verdict history.
+//! The backfill of the verdict history.
 
 use std::ops::Range;
 
@@ -27,9 +27,27 @@ fn omit_certificates(message: &mut PeerMessage) {
         entries.flat_map(|(checkpoint, _)| encode(&(checkpoint, None::<Certificate>))).collect();
 }
 
-/// Validator 3 loses its disk after 300 checkpoints. Validator 0 answers it one step sooner than the
-/// others. Returns the length of the hash chain in its evidence for period 0.
-fn count_successors_after_backfill(omitting_peers: Range<usize>) -> usize {
+/// Removes the slots of challenges from an answer, which leaves its records valid.
+fn omit_challenged_slots(message: &mut PeerMessage) {
+    if let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
+        blob: BlobId::Records { count, .. },
+        bytes: Some(bytes),
+        ..
+    }) = message
+    {
+        let mut unread = bytes.as_slice();
+        let records = (0..*count).flat_map(|_| {
+            let mut record: CheckpointRecord =
+                borsh::BorshDeserialize::deserialize(&mut unread).unwrap();
+            record.details.challenged_slots.clear();
+            encode(&record)
+        });
+        *bytes = records.collect();
+    }
+}
+
+/// Nobody proves the `slot_count` slots.
+fn start_cluster(slot_count: usize) -> Cluster {
     let parameters = Parameters {
         period_rounds: 80,
         min_round_interval_ms: 20,
@@ -38,27 +56,54 @@ fn count_successors_after_backfill(omitting_peers: Range<usize>) -> usize {
         signatures: SignatureMode::Simulated,
         ..Parameters::default()
     };
-    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
-    cluster.run_until(|cluster| {
-        cluster.get_validator(0).evaluator.ledger().read().get_status().checkpoint_index > 300
-    });
-    cluster.stop_validator(3);
-    cluster.erase_disk(3);
+    let registry = SEED.build_registry(2, 1, vec![ProviderId(0); slot_count]);
+    let mut cluster = Cluster::start_with_registry(parameters, registry, &[Stake(1); 4], 4);
     cluster.snapshot_threshold_commits = 1;
-    cluster.start_validator(3);
-    let mut delayed = Vec::new();
-    cluster.run_until(|cluster| {
-        let is_delayed = |packet: &mut Packet| packet.to == 3 && packet.from != 0;
-        let later = cluster.packets.extract_if(.., is_delayed).collect();
-        cluster.packets.extend(std::mem::replace(&mut delayed, later));
-        for packet in &mut cluster.packets {
-            if omitting_peers.contains(&packet.from) {
-                omit_certificates(&mut packet.message);
+    cluster
+}
+
+impl Cluster {
+    fn run_until_checkpoint(&mut self, validator: usize, index: u64) {
+        self.run_until(|cluster| {
+            let ledger = cluster.get_validator(validator).evaluator.ledger();
+            ledger.read().get_status().checkpoint_index >= index
+        });
+    }
+
+    fn get_readiness(&mut self, index: usize) -> (NodePhase, u64) {
+        let status = self.get_validator(index).sequencer.get_status();
+        (status.phase, status.backfill_checkpoint_count)
+    }
+
+    fn has_record(&mut self, validator: usize, index: u64) -> bool {
+        let history = self.get_validator(validator).storage.history();
+        matches!(history.get_certified_checkpoint(CheckpointIndex(index)), Ok(Some(_)))
+    }
+
+    /// Validator 3 loses its disk. Validator 0 answers it one step sooner than the others.
+    fn backfill_from_omitting_peers(&mut self, peers: Range<usize>, omit: fn(&mut PeerMessage)) {
+        self.restart_with_empty_disk(3);
+        let mut delayed = Vec::new();
+        self.run_until(|cluster| {
+            let is_delayed = |packet: &mut Packet| packet.to == 3 && packet.from != 0;
+            let later = cluster.packets.extract_if(.., is_delayed).collect();
+            cluster.packets.extend(std::mem::replace(&mut delayed, later));
+            for packet in &mut cluster.packets {
+                if peers.contains(&packet.from) {
+                    omit(&mut packet.message);
+                }
             }
-        }
-        let status = cluster.get_validator(3).sequencer.get_status();
-        (status.phase, status.backfill_checkpoint_count) == (NodePhase::Ready, 0)
-    });
+            cluster.get_readiness(3) == (NodePhase::Ready, 0)
+        });
+    }
+}
+
+/// Validator 3 loses its disk after 300 checkpoints.
+/// Returns the length of the hash chain in its evidence for period 0.
+fn count_successors_after_backfill(omitting_peers: Range<usize>) -> usize {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 301);
+    cluster.backfill_from_omitting_peers(omitting_peers, omit_certificates);
     let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
     let info = cluster.get_validator(3).storage.history().get_verdict(obligation).unwrap().unwrap();
     info.proof.certified.successors.len()
@@ -80,4 +125,111 @@ fn backfill_from_a_peer_that_omits_certificates_bounds_the_hash_chain_of_evidenc
 fn backfill_completes_if_no_peer_has_certificates() {
     let count = count_successors_after_backfill(0..3);
     assert!(count > Limits::default().backfill_checkpoints, "the evidence has {count} successors");
+}
+
+#[test]
+fn backfill_asks_other_peers_for_omitted_challenges() {
+    for omitting_peers in [0..1, 0..3] {
+        let mut cluster = start_cluster(1);
+        cluster.run_until_checkpoint(0, 5);
+        let (customer, slots, expiry_round) = (CustomerId(0), vec![SlotId(0)], Round(60));
+        let body = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
+        let key = SEED.derive_customer_seed(customer).to_signing_key();
+        let results = cluster.submit_and_wait(0, body.sign(&cluster.chain, &key)).results;
+        assert_eq!(results, [api::ItemResult::Filed { challenge: ChallengeId(0) }]);
+        cluster.run_until(|cluster| {
+            let snapshot = cluster.get_validator(0).storage.read_snapshot_checkpoint().unwrap();
+            snapshot.is_some_and(|snapshot| snapshot.checkpoint.closed_challenge_end.0 > 0)
+        });
+        cluster.backfill_from_omitting_peers(omitting_peers.clone(), omit_challenged_slots);
+        let history = cluster.get_validator(3).storage.history();
+        let count = history.list_challenges(Default::default(), 0, 10).map(|page| page.items.len());
+        assert_eq!(count.ok(), (omitting_peers.len() < 3).then_some(1));
+    }
+}
+
+#[test]
+fn records_count_as_missing_until_they_survive_a_crash() {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 45);
+    cluster.restart_with_empty_disk(3);
+    cluster.get_validator(3).is_archive_paused = true;
+    cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
+    assert!(!cluster.get_validator(3).pending_archive.is_empty());
+    assert_eq!(cluster.get_readiness(3), (NodePhase::Ready, 40));
+
+    // No snapshot may follow, because it syncs the history.
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    cluster.restart_with_empty_disk(3);
+    (0..2).for_each(|index| cluster.start_validator(index));
+    cluster.run_until(|cluster| cluster.has_record(3, 1) && cluster.get_readiness(3).1 == 0);
+    cluster.restart_with_disk(3, cluster.take_backup(3));
+    assert!(cluster.has_record(3, 1));
+    assert_eq!(cluster.get_readiness(3).1, 0);
+}
+
+#[test]
+fn backfill_pauses_while_its_records_await_the_disk() {
+    const MAX_PENDING_BYTES: usize = 12 << 20;
+    let mut cluster = start_cluster(30_000);
+    cluster.run_until_checkpoint(0, 205);
+    cluster.restart_with_empty_disk(3);
+    cluster.get_validator(3).is_archive_paused = true;
+    cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
+    let pending = &cluster.get_validator(3).pending_archive;
+    let byte_count: usize = pending.iter().map(ArchiveCommand::count_history_bytes).sum();
+    assert!((1..MAX_PENDING_BYTES).contains(&byte_count), "byte_count is {byte_count}");
+    let history = cluster.get_validator(0).storage.history();
+    let slash_count = history.get_latest_checkpoint().unwrap().unwrap().checkpoint.slash_count;
+    assert!(slash_count as usize * size_of::<Slash>() > MAX_PENDING_BYTES);
+    cluster.get_validator(3).is_archive_paused = false;
+    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 0));
+}
+
+#[test]
+fn records_that_no_peer_holds_do_not_block_the_backfill_of_others() {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 45);
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    for index in 0..4 {
+        std::fs::remove_file(cluster.get_directory(index).join("history.redb")).unwrap();
+        cluster.start_validator(index);
+    }
+    cluster.run_until_checkpoint(3, 50);
+    cluster.stop_validator(3);
+    cluster.run_until_checkpoint(0, 105);
+    cluster.start_validator(3);
+    cluster.run_until_checkpoint(3, 105);
+    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 40));
+    assert!((41..=100).all(|index| cluster.has_record(3, index)));
+
+    // Its only gap now includes the lost records.
+    cluster.restart_with_empty_disk(3);
+    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 40));
+    assert!((41..=100).all(|index| cluster.has_record(3, index)));
+}
+
+#[test]
+fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 10);
+    cluster.stop_validator(0);
+    cluster.run_until_checkpoint(3, 25);
+    (1..4).for_each(|index| cluster.stop_validator(index));
+    let [survivor, backup] = [0, 3].map(|index| cluster.take_backup(index));
+    cluster.start_validator(0);
+    (1..4).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+    cluster.run_until_checkpoint(0, 65);
+
+    cluster.restart_with_disk(3, backup);
+    cluster.get_validator(3).allows_fork = true;
+    cluster.run_until(|cluster| cluster.get_validator(3).error.is_some());
+    cluster.stop_validator(3);
+    cluster.start_validator(3);
+    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 0));
+    for index in (1..=60).map(CheckpointIndex) {
+        let [expected, actual] =
+            [0, 3].map(|other| cluster.get_validator(other).storage.read_record(index).unwrap());
+        assert_eq!(actual, expected);
+    }
 }

@@ -227,6 +227,9 @@ impl<'a> Cluster<'a> {
                     validator.sequencer.advance(self.now, self.now.as_millis() as u64);
                 }
                 Effect::Log(command) => validator.log.push(command),
+                Effect::Archive(ArchiveCommand::Sync) => {
+                    validator.sequencer.handle_archive_synced()
+                }
                 Effect::Archive(command) => validator.archive.push(command),
                 Effect::Evaluate(input) => validator.unevaluated.push(input),
                 Effect::Resolve(ticket, outcome) => {

@@ -37,6 +37,10 @@ pub struct Validator {
     pub deferred_checks: Option<Vec<PromiseCheck>>,
     /// The submissions that all other such checks have found pending.
     pub pending_batch_count: usize,
+    /// The commands of the backfill, which wait while `is_archive_paused`.
+    pub pending_archive: Vec<ArchiveCommand>,
+    pub is_archive_paused: bool,
+    pub allows_fork: bool,
     pub writer: LogWriter,
 }
 
@@ -130,6 +134,9 @@ impl Cluster {
         };
         let (mut sequencer, evaluator) =
             restore(config, self.registry.clone(), &*storage, self.now, handle_effect)?;
+        storage
+            .history()
+            .hide_records_after(evaluator.ledger().read().get_status().checkpoint_index);
         let admission = sequencer.admission().clone();
         for (peer_index, peer) in self.validators.iter_mut().enumerate() {
             if let Some(peer) = peer {
@@ -147,6 +154,9 @@ impl Cluster {
             withholds_votes: false,
             deferred_checks: None,
             pending_batch_count: 0,
+            pending_archive: Vec::new(),
+            is_archive_paused: false,
+            allows_fork: false,
             admission,
             outcome,
             storage,
@@ -251,10 +261,17 @@ impl Cluster {
                         validator.sequencer.advance(now, now.as_millis() as u64);
                     }
                 }
-                Effect::Archive(command) => validator.storage.archive(vec![command]).unwrap(),
+                Effect::Archive(command) => validator.pending_archive.push(command),
                 Effect::Evaluate(input) => validator.evaluate_input(now, input),
                 Effect::Resolve((), outcome) => validator.outcome = Some(outcome),
             }
+        }
+        if !validator.is_archive_paused && !validator.pending_archive.is_empty() {
+            let commands = std::mem::take(&mut validator.pending_archive);
+            for _ in commands.iter().filter(|command| matches!(command, ArchiveCommand::Sync)) {
+                validator.sequencer.handle_archive_synced();
+            }
+            validator.write_archive(commands);
         }
     }
 
@@ -380,6 +397,14 @@ impl Cluster {
 }
 
 impl Validator {
+    /// Only a test that sets `allows_fork` survives an error.
+    fn write_archive(&mut self, commands: Vec<ArchiveCommand>) {
+        if let Err(error) = self.storage.archive(commands) {
+            assert!(self.allows_fork, "{error}");
+            self.error.get_or_insert(FatalError::Store(error.into()));
+        }
+    }
+
     fn evaluate_input(&mut self, now: Duration, input: EvaluatorInput) {
         if let (Some(checks), EvaluatorInput::CheckPromise(check)) =
             (&mut self.deferred_checks, &input)
@@ -403,7 +428,7 @@ impl Validator {
                     if let ArchiveCommand::AddRecord(record) = &command {
                         self.slashes.extend(&record.slashes);
                     }
-                    self.storage.archive(vec![command]).unwrap();
+                    self.write_archive(vec![command]);
                 }
                 _ => {}
             }

@@ -116,6 +116,9 @@ impl Simulation<'_> {
                 .schedule
                 .retained_rounds
                 .saturating_add(2 * self.chain.genesis_epoch().parameters().gc_depth);
+            if let ArchiveWrite::Sync = write {
+                process.sequencer.handle_archive_synced();
+            }
             self.get_host(id).disk.write_archive(write);
             self.get_host(id).disk.prune_log(retained_rounds);
         }

@@ -1,0 +1,114 @@
+//! Keeps the stored records on one hash chain.
+//!
+//! After `recover`, a backup or a survivor can hold certified records that the chain has abandoned.
+
+use proofledger_types::{Certificate, CheckpointIndex};
+
+use super::schema::*;
+use super::{HistoryWriter, Result};
+use crate::HistoryError;
+
+impl Header {
+    /// Across a gap only the counters can be compared. That keeps the keys of their rows apart.
+    pub(super) fn can_precede(&self, later: &Self) -> bool {
+        let (earlier, Self { checkpoint: later, slashes }) = (&self.checkpoint, later);
+        if earlier.index + 1 == later.index {
+            return earlier.compute_digest() == later.previous_digest;
+        }
+        earlier.slash_count <= slashes.start
+            && earlier.closed_challenge_end <= later.closed_challenge_start
+            && earlier.period <= later.closed_period.map_or(later.period, |closed| closed.period)
+    }
+}
+
+impl HistoryWriter<'_> {
+    /// Fails if a stored record contradicts `header`. After the latest snapshot, `header` is from the
+    /// own ledger, so it replaces the contradicting records from its index on.
+    pub(super) fn resolve_conflicts(&mut self, header: &Header) -> Result<()> {
+        let index = header.checkpoint.index;
+        let headers = HEADERS.open_mut(&self.transaction)?;
+        let previous = headers.iter_rows(..index)?.next_back().transpose()?;
+        let next = headers.iter_rows(index..)?.next().transpose()?;
+        drop(headers);
+        if let Some((index, _)) = previous.filter(|(_, previous)| !previous.can_precede(header)) {
+            return Err(self.history.report_fork(index));
+        }
+        match next {
+            Some((_, next)) if next.checkpoint == header.checkpoint => Ok(()),
+            Some((next_index, next)) if next_index > index && header.can_precede(&next) => Ok(()),
+            Some((next_index, _)) if index <= self.history.get_snapshot_index() => {
+                Err(self.history.report_fork(next_index))
+            }
+            Some((next_index, _)) => {
+                tracing::warn!(%next_index, "removing the records that the chain has abandoned");
+                self.remove_records_from(next_index)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Returns whether the record that `certificate` signs is stored.
+    pub fn has_signed_record(&self, certificate: &Certificate) -> Result<bool> {
+        let header = HEADERS.open_mut(&self.transaction)?.find_value(certificate.index)?;
+        Ok(header.is_some_and(|header| header.checkpoint.compute_digest() == certificate.digest))
+    }
+
+    /// Removes the records and certificates from `index` on.
+    pub fn remove_records_from(&mut self, index: CheckpointIndex) -> Result<()> {
+        let transaction = &self.transaction;
+        let first = HEADERS.open_mut(transaction)?.iter_rows(index..)?.next().transpose()?;
+        let Some((_, Header { checkpoint, slashes })) = first else { return Ok(()) };
+
+        let mut runs = RUNS.open_mut(transaction)?;
+        runs.remove_rows_from(index)?;
+        let last_run = runs.iter_rows(..)?.next_back().transpose()?;
+        if let Some((first, last)) = last_run {
+            runs.insert_row(first, &last.min(index - 1))?;
+        }
+        HEADERS.open_mut(transaction)?.remove_rows_from(index)?;
+        CERTIFICATES.open_mut(transaction)?.remove_rows_from(index)?;
+        TIMINGS.open_mut(transaction)?.remove_rows_from(index)?;
+        VERDICTS.open_mut(transaction)?.remove_rows_from((index, 0))?;
+        DETAILS.open_mut(transaction)?.remove_rows_from((index, 0))?;
+        let period = checkpoint.closed_period.map_or(checkpoint.period, |closed| closed.period);
+        CLOSED_PERIODS.open_mut(transaction)?.remove_rows_from(period)?;
+        let challenge = checkpoint.closed_challenge_start.0;
+        CLOSED_CHALLENGES.open_mut(transaction)?.remove_rows_from(challenge)?;
+        MISSED_CHALLENGES.open_mut(transaction)?.remove_rows_from(challenge)?;
+        CHALLENGED_SLOTS.open_mut(transaction)?.remove_rows_from(challenge)?;
+        CHALLENGE_CUSTOMERS.open_mut(transaction)?.remove_rows_from(challenge)?;
+
+        let mut rows = SLASHES.open_mut(transaction)?;
+        let mut slashed_slots = SLASHED_SLOTS.open_mut(transaction)?;
+        let mut provider_slashes = PROVIDER_SLASHES.open_mut(transaction)?;
+        for row in rows.iter_rows(slashes.start..)? {
+            let (row_key, row) = row?;
+            for slash in row {
+                slashed_slots.remove_row((
+                    slash.period,
+                    slash.slot.0 / SLOTS_PER_BUCKET,
+                    row_key,
+                ))?;
+                provider_slashes.remove_row((slash.provider.0, slash.sequence))?;
+            }
+        }
+        rows.remove_rows_from(slashes.start)?;
+        SLASH_PATHS.open_mut(transaction)?.remove_rows_from(slashes.start)
+    }
+}
+
+/// Checks that the stored checkpoints can be of one hash chain.
+pub(super) fn check_links(transaction: &redb::ReadTransaction) -> Result<()> {
+    if transaction.list_tables()?.next().is_none() {
+        return Ok(());
+    }
+    let mut previous: Option<Header> = None;
+    for row in HEADERS.open(transaction)?.iter_rows(..)? {
+        let header = row?.1;
+        if let Some(previous) = previous.filter(|previous| !previous.can_precede(&header)) {
+            return Err(HistoryError::Fork(previous.checkpoint.index));
+        }
+        previous = Some(header);
+    }
+    Ok(())
+}
