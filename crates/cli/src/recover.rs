@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use proofledger_node::{NodeConfig, RecoveryRequest};
 use proofledger_types::{Certificate, CheckpointIndex, ValidatorId, files};
@@ -22,7 +22,7 @@ pub struct RecoverArguments {
     /// The node configuration file
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     config: PathBuf,
-    /// A writable copy of the newest surviving data directory, taken while its node was stopped
+    /// A copy of the newest surviving data directory, taken while its node was stopped
     /// [default: what this validator has fetched from its peers]
     #[arg(long, value_name = "DIRECTORY")]
     from: Option<PathBuf>,
@@ -35,15 +35,20 @@ pub struct RecoverArguments {
     /// Do not wait for these validators. They must delete their data directories before they return
     #[arg(long, value_name = "INDEX", num_args = 1..)]
     exclude: Vec<u16>,
+    /// Drop the commits and blocks after the last commit that the copy has evaluated. Stop every node
+    /// first. Every operator, including the survivors, must then use it with the same copy
+    #[arg(long, requires = "from")]
+    discard_unevaluated: bool,
 }
 
 impl RecoverArguments {
     pub fn run(self) -> Result<()> {
-        let certificates = self.certificate.iter().map(|path| read_certificate(path));
+        let certificates = self.certificate.iter().map(|path| read_certificates(path));
         let request = RecoveryRequest {
             source_directory: self.from,
             checkpoint_index: self.checkpoint,
-            certificates: certificates.collect::<Result<_>>()?,
+            certificates: certificates.collect::<Result<Vec<_>>>()?.concat(),
+            discards_unevaluated: self.discard_unevaluated,
             excluded_validators: self.exclude.into_iter().map(ValidatorId).collect(),
         };
         let state = proofledger_node::recover(&NodeConfig::read_file(&self.config)?, request)?;
@@ -53,10 +58,24 @@ impl RecoverArguments {
     }
 }
 
-fn read_certificate(path: &Path) -> Result<Certificate> {
-    let document: Value = files::read_json(path)?;
-    let pointers = ["/proof/certified/certificate", "/certified/certificate", "/certificate"];
-    let nested = pointers.into_iter().find_map(|pointer| document.pointer(pointer));
-    serde_json::from_value(nested.unwrap_or(&document).clone())
-        .with_context(|| format!("{} holds no certificate", path.display()))
+/// Returns every certificate of a checkpoint in the file, at any depth.
+fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
+    let (mut values, mut certificates) = (vec![files::read_json::<Value>(path)?], Vec::new());
+    while let Some(value) = values.pop() {
+        match value {
+            Value::Object(ref fields)
+                if ["index", "signers"].iter().all(|&name| fields.contains_key(name)) =>
+            {
+                let certificate = serde_json::from_value(value);
+                let describe_failure =
+                    || format!("{} holds a malformed certificate", path.display());
+                certificates.push(certificate.with_context(describe_failure)?);
+            }
+            Value::Object(fields) => values.extend(fields.into_values()),
+            Value::Array(items) => values.extend(items),
+            _ => {}
+        }
+    }
+    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
+    Ok(certificates)
 }

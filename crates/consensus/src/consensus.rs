@@ -369,6 +369,17 @@ impl Consensus {
         self.view.dag.expand_node(self.view.dag.find_node(reference.into())?.1)
     }
 
+    /// Returns the accepted blocks that a later commit can order, in the order of a commit.
+    pub fn list_uncommitted_blocks(&self) -> Vec<Arc<Block>> {
+        let View { dag, state, epoch, .. } = &self.view;
+        let rounds = Round::iter(state.get_floor(epoch) + 1..=dag.highest_round());
+        let nodes = rounds.flat_map(|round| dag.get_nodes(round)).filter(|node| !node.is_committed);
+        let mut blocks: Vec<_> =
+            nodes.map(|node| node.get_envelope().block.as_arc().clone()).collect();
+        blocks.sort_unstable_by_key(|block| block.reference());
+        blocks
+    }
+
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
         self.view.dag.get_accepted_round(author)
     }

@@ -37,4 +37,4 @@ pub use extension::{Extension, NoExtension};
 pub use initialization::{Initialization, initialize};
 pub use logging::LogGuard;
 pub use proofledger_transport::LinkConditions;
-pub use recovery::{RecoveryRequest, recover};
+pub use recovery::{RecoveryRequest, recover, recover_directory};

@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{Epoch, ValidatorIndex, ValidatorKeys, files};
+use proofledger_types::{Chain, Epoch, Registry, ValidatorIndex, ValidatorKeys, files};
 use proofledger_validator::{
     Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
@@ -54,7 +54,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let (storage, log_writer) =
         Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
-    let (sequencer, evaluator) = restore_state(config, identity.clone(), &storage, &feeds)?;
+    let (sequencer, evaluator) =
+        restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
     let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
     let mut transport = bind_transport(config, &identity, own_index, sequencer.epoch())?;
@@ -149,16 +150,19 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
     })
 }
 
+pub(crate) fn load_registry(config: &NodeConfig, chain: &Chain) -> anyhow::Result<Arc<Registry>> {
+    let registry = files::read_registry(&config.registry_file, chain);
+    Ok(Arc::new(registry.context("cannot use registry_file")?))
+}
+
 pub(crate) fn restore_state(
-    config: &NodeConfig,
     identity: Config,
+    registry: Arc<Registry>,
     storage: &Storage,
     feeds: &Feeds,
 ) -> anyhow::Result<(Sequencer<Ticket>, Evaluator)> {
     let started_at = Instant::now();
     info!(validator = %identity.own_id, chain_id = %identity.chain.id(), "restoring the state from disk");
-    let registry = files::read_registry(&config.registry_file, &identity.chain);
-    let registry = Arc::new(registry.context("cannot use registry_file")?);
     let mut routed = RoutedEffects::default();
     let (sequencer, evaluator) = restore(identity, registry, storage, Duration::ZERO, |effect| {
         routed.route_effect(feeds, effect);

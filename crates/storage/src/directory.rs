@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, ProtocolVersion, ValidatorId};
+use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
 
 use crate::StorageError;
 use crate::error::{Result, access_path, report_corruption};
@@ -24,6 +24,8 @@ pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
+/// The subdirectories in which `recover` checks its source, and shortens the log.
+const STAGING_DIRECTORIES: [&str; 2] = ["source.staging", "shortened.staging"];
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
@@ -67,6 +69,25 @@ impl Identity {
 /// An exclusive lock on an open directory.
 struct DirectoryLock(File);
 
+impl DirectoryLock {
+    fn acquire(path: &Path) -> Result<Self> {
+        let file = access_path(path, || File::open(path))?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => Err(StorageError::InUse(path.to_owned())),
+            outcome => access_path(path, || Ok(outcome?)).map(|()| Self(file)),
+        }
+    }
+}
+
+/// Removes a subdirectory when it is dropped. The next start removes one that is left.
+struct StagingGuard(PathBuf);
+
+impl Drop for StagingGuard {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir_all(&self.0);
+    }
+}
+
 impl Drop for DirectoryLock {
     fn drop(&mut self) {
         // Closing does not release the lock while a forked child has a copy of the descriptor.
@@ -80,18 +101,16 @@ pub struct Directory {
     lock: DirectoryLock,
     checksum_seed: u64,
     written_bytes: AtomicU64,
+    staging_guard: Option<StagingGuard>,
 }
 
 impl Directory {
     /// Locks the directory, creating it if necessary. Also returns whether it held no data.
     pub fn open(path: &Path, chain_id: Digest, validator: ValidatorId) -> Result<(Self, bool)> {
-        let file = access_path(path, || fs::create_dir_all(path).and_then(|()| File::open(path)))?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => return Err(StorageError::InUse(path.to_owned())),
-            outcome => access_path(path, || Ok(outcome?))?,
-        }
-        let (path, lock) = (path.to_owned(), DirectoryLock(file));
-        let mut directory = Self { path, lock, checksum_seed: 0, written_bytes: AtomicU64::new(0) };
+        access_path(path, || fs::create_dir_all(path))?;
+        let (lock, path) = (DirectoryLock::acquire(path)?, path.to_owned());
+        let (written_bytes, staging_guard) = Default::default();
+        let mut directory = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
             let checksum_seed = rand::random();
@@ -106,8 +125,70 @@ impl Directory {
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
             access_path(&path, || fs::remove_file(&path))?;
         }
+        drop(STAGING_DIRECTORIES.map(|name| StagingGuard(directory.path.join(name))));
         directory.sync_entries()?;
         Ok((directory, is_new))
+    }
+
+    /// Copies the data files of the directory at `source` into a temporary subdirectory. Returns it,
+    /// and the validator that it belongs to.
+    pub fn stage_copy(&self, source: &Path, chain_id: Digest) -> Result<(Self, ValidatorId)> {
+        let (lock, path) = (DirectoryLock::acquire(source)?, source.to_owned());
+        let (written_bytes, staging_guard) = Default::default();
+        let source = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        let identity = source.read_identity(chain_id, Self::read_owner(&source.path)?)?;
+        let staged = Self::create_staging(self.path.join(STAGING_DIRECTORIES[0]), &identity)?;
+        for source_path in source.list_data_paths()? {
+            let (mut input, path) = (
+                access_path(&source_path, || File::open(&source_path))?,
+                staged.join_name(&source_path),
+            );
+            access_path(&path, || std::io::copy(&mut input, &mut File::create(&path)?))?;
+        }
+        Ok((staged, identity.validator))
+    }
+
+    /// Returns an empty temporary directory with the identity of this staged one.
+    pub fn stage_sibling(&self) -> Result<Self> {
+        let path = self.path.with_file_name(STAGING_DIRECTORIES[1]);
+        Self::create_staging(path, &Identity::read_file(&self.path)?)
+    }
+
+    fn create_staging(path: PathBuf, identity: &Identity) -> Result<Self> {
+        let guard = StagingGuard(path);
+        let mut directory = Self::open(&guard.0, identity.chain_id, identity.validator)?.0;
+        directory.write_identity(identity)?;
+        (directory.checksum_seed, directory.staging_guard) = (identity.checksum_seed, Some(guard));
+        Ok(directory)
+    }
+
+    /// Moves the history, the snapshots and the handovers through `last_epoch` here from `source`.
+    pub fn take_state_files(&self, source: &Self, last_epoch: EpochIndex) -> Result<()> {
+        let handovers = source.list_files(HANDOVER_EXTENSION)?.into_iter();
+        let later_paths: Vec<_> = handovers
+            .filter(|&number| number > last_epoch.0.into())
+            .map(|number| source.get_file_path(number, HANDOVER_EXTENSION))
+            .collect();
+        let mut paths = source.list_data_paths()?;
+        paths.retain(|path| {
+            path.extension() != Some(SEGMENT_EXTENSION.as_ref()) && !later_paths.contains(path)
+        });
+        self.move_files(paths)
+    }
+
+    /// Durably moves files of the same file system into this directory.
+    fn move_files(&self, source_paths: Vec<PathBuf>) -> Result<()> {
+        for source_path in source_paths {
+            let path = self.join_name(&source_path);
+            access_path(&path, || {
+                fs::rename(&source_path, &path).and_then(|()| File::open(&path)?.sync_all())
+            })?;
+        }
+        self.sync_entries()
+    }
+
+    fn join_name(&self, path: &Path) -> PathBuf {
+        self.path.join(path.file_name().expect("a data file has a name"))
     }
 
     /// Returns the validator that the directory at `path` belongs to.
@@ -115,7 +196,7 @@ impl Directory {
         Ok(Identity::read_file(path)?.validator)
     }
 
-    /// Replaces all data files with copies from `source`, then calls `finish`.
+    /// Replaces all data files with those of the staged `source`, then calls `finish`.
     /// Meanwhile there is no identity file, so a partial copy cannot be opened.
     pub fn replace_data(&self, source: &Self, finish: impl FnOnce() -> Result<()>) -> Result<()> {
         let identity = Identity::read_file(&self.path)?;
@@ -127,13 +208,7 @@ impl Directory {
         // An earlier copy that could be opened without its plan would count as an intact disk.
         remove_plan(self)?;
         self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
-        for source_path in source.list_data_paths()? {
-            let path = self.path.join(source_path.file_name().expect("a data file has a name"));
-            access_path(&path, || {
-                fs::copy(&source_path, &path).and_then(|_| File::open(&path)?.sync_all())
-            })?;
-        }
-        self.sync_entries()?;
+        self.move_files(source.list_data_paths()?)?;
         finish()?;
         let Identity { format_version, checksum_seed, .. } = Identity::read_file(&source.path)?;
         self.write_identity(&Identity { format_version, checksum_seed, ..identity })
@@ -151,7 +226,8 @@ impl Directory {
     }
 
     fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = vec![self.path.join(HISTORY_FILE)];
+        let mut paths =
+            Vec::from_iter(self.contains_file(HISTORY_FILE)?.then(|| self.path.join(HISTORY_FILE)));
         for extension in
             [SEGMENT_EXTENSION, SNAPSHOT_EXTENSION, HANDOVER_EXTENSION, CHECKSUM_EXTENSION]
         {

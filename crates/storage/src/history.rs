@@ -57,6 +57,15 @@ impl History {
         Ok(Database::create(path)?.close()?)
     }
 
+    /// Fails if the file is damaged.
+    pub(crate) fn check_file(path: &Path) -> Result<()> {
+        // The check rewrites pages without their checksums.
+        match std::fs::remove_file(checksummed_file::get_checksum_path(path)) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
+            _ => repair::check_database(path),
+        }
+    }
+
     /// Opens or creates the database file at `path`, which no other process may use. A damaged
     /// file is renamed, and replaced with an empty one.
     pub fn open(path: &Path) -> Result<Self> {

@@ -1,33 +1,159 @@
 //! Prepares a data directory to continue from a surviving state.
 
 use std::path::Path;
+use std::sync::Arc;
 
-use proofledger_types::{Chain, ValidatorId};
-use proofledger_validator::RecoveryPlan;
+use proofledger_consensus::Commit;
+use proofledger_types::{
+    Chain, CheckpointIndex, CommitIndex, Epoch, EpochIndex, ValidatorId, decode,
+};
+use proofledger_validator::{
+    ArchiveCommand, LoggedFragment, RecoveryPlan, Store, StoreError, StoreResult,
+};
 
-use crate::Storage;
-use crate::directory::Directory;
-use crate::error::{Result, access_path};
+use crate::directory::{Directory, HISTORY_FILE, SNAPSHOT_EXTENSION};
+use crate::error::{Result, access_history, access_path, report_corruption};
+use crate::log::{Appender, Log};
 use crate::record_file::{RecordFile, RecordWriter};
+use crate::storage::RETENTION_MARGIN_ROUNDS;
+use crate::{History, Storage, StorageError};
 
 const PLAN_FILE: &str = "recovery-plan";
 
 impl Storage {
-    /// Opens the existing data directory of any validator of `chain`, and returns that validator.
-    pub fn open_source(directory: &Path, chain: &Chain) -> Result<(Self, ValidatorId)> {
-        let owner = Directory::read_owner(directory)?;
-        Ok((Self::open_unshared(directory, chain, owner)?, owner))
+    /// Copies the data directory of any validator of `chain` into a temporary subdirectory, verifies
+    /// the copy, and returns it with that validator. Nothing in `source` changes.
+    pub fn stage_source(&self, source: &Path, chain: &Chain) -> Result<(Self, ValidatorId)> {
+        let (staged, owner) = self.directory.stage_copy(source, chain.id())?;
+        let staged_path = staged.path().to_owned();
+        let restore_path =
+            |path: &Path| source.join(path.strip_prefix(&staged_path).unwrap_or(path));
+        let (path, cause) = match Self::open_verified(staged, chain) {
+            Err(StorageError::Corrupt { path, cause }) => (path, cause),
+            Err(StorageError::History { path, cause }) if cause.is_damage() => {
+                (path, cause.to_string())
+            }
+            result => return Ok((result?, owner)),
+        };
+        Err(StorageError::DamagedSource { path: restore_path(&path), cause })
     }
 
-    /// Like [`Self::open`], but nothing is appended to the log or pruned from it.
+    /// Like [`Self::open`], but every file is verified, a damaged history is an error, and nothing is
+    /// appended to the log or pruned from it.
     pub fn open_unshared(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<Self> {
-        let storage = Self::open(directory, chain, validator, u64::MAX)?.0;
-        Ok(std::sync::Arc::into_inner(storage).expect("the writer has been dropped"))
+        Self::open_verified(Directory::open(directory, chain.id(), validator)?.0, chain)
     }
 
-    /// Stores `plan` for the next start, and replaces all data with a copy of `source`, if given.
-    /// An interrupted copy leaves a directory that is refused as corrupt, or that counts as lost.
+    fn open_verified(directory: Directory, chain: &Chain) -> Result<Self> {
+        let history_path = directory.path().join(HISTORY_FILE);
+        if directory.contains_file(HISTORY_FILE)? {
+            access_history(&history_path, || History::check_file(&history_path))?;
+        } else if !directory.list_files(SNAPSHOT_EXTENSION)?.is_empty() {
+            return Err(report_corruption(&history_path, "the file is missing"));
+        }
+        let storage = Self::open_directory(directory, chain, u64::MAX)?.0;
+        storage.log.check_segments()?;
+        storage.snapshots.check_files()?;
+        Ok(Arc::into_inner(storage).expect("the writer has been dropped"))
+    }
+
+    /// Returns the index of the last commit in the log, or 0.
+    pub fn get_last_commit_index(&self) -> CommitIndex {
+        self.log.get_last_commit_index()
+    }
+
+    /// Returns the highest index that a stored certificate signs, even if no log or snapshot reaches it.
+    pub fn find_last_certified_index(&self) -> StoreResult<CheckpointIndex> {
+        let handover = self.read_handovers()?.pop().map(|handover| handover.certified);
+        let certified = handover.into_iter().chain(self.snapshots.get_latest_checkpoint());
+        let indexes = certified.map(|certified| certified.certificate.index);
+        Ok(indexes.fold(self.history().find_last_certificate_index()?, Ord::max))
+    }
+
+    /// Removes the records after `last_index`, and fills gaps with the records that `other` holds.
+    pub fn merge_history(&self, last_index: CheckpointIndex, other: &Self) -> StoreResult<()> {
+        let mut writer = self.history().begin_write()?;
+        writer.remove_records_from(last_index + 1)?;
+        writer.commit()?;
+        for gap in self.read_history_gaps()? {
+            for index in (gap.first_index.0..=gap.last_index.0).rev().map(CheckpointIndex) {
+                let Some((_, certificate)) = other.read_checkpoint(index)? else { continue };
+                let add_record = |record| ArchiveCommand::AddRecord(Box::new(record));
+                let add_certificate =
+                    |certificate| ArchiveCommand::AddCertificate { certificate, timing: None };
+                let record = other.read_record(index)?.map(add_record);
+                self.archive(record.into_iter().chain(certificate.map(add_certificate)).collect())?;
+            }
+        }
+        Ok(self.archive(vec![ArchiveCommand::Sync])?)
+    }
+
+    /// Replaces a staged copy with one that ends at commit `last_index` of `epoch`: it has no later
+    /// commit, no uncommitted block and no handover after `last_epoch`. Promises stay.
+    pub fn discard_after(
+        self,
+        chain: &Chain,
+        (epoch, last_index): (&Epoch, CommitIndex),
+        last_epoch: EpochIndex,
+    ) -> StoreResult<Self> {
+        let directory = Arc::new(self.directory.stage_sibling()?);
+        let log = Arc::new(Log::open(directory.clone(), u64::MAX)?);
+        let mut appender = Appender::open(log, epoch.parameters().gc_depth)?;
+        self.copy_log(&mut appender, epoch, last_index)?;
+        appender.sync_records()?;
+        drop(appender);
+        directory.take_state_files(&self.into_directory(), last_epoch)?;
+        let directory = Arc::into_inner(directory).expect("the log has been dropped");
+        Ok(Self::open_verified(directory, chain)?)
+    }
+
+    fn copy_log(
+        &self,
+        appender: &mut Appender,
+        epoch: &Epoch,
+        last_index: CommitIndex,
+    ) -> StoreResult<()> {
+        let snapshot = self.snapshots.get_latest_checkpoint();
+        let snapshot = snapshot.map(|certified| certified.checkpoint).unwrap_or_default();
+        let (snapshot_index, mut leader_round) = (snapshot.commit_index, snapshot.commit_round);
+        let mut pending_epoch = Some(epoch.index()).filter(|&index| index > EpochIndex(0));
+        for index in CommitIndex::iter(snapshot_index + 1..=last_index) {
+            let bytes = self.log.read_commit(index)?.expect("the replay has read the commit");
+            let commit: Commit = decode(&bytes).map_err(|error| StoreError(error.into()))?;
+            leader_round = commit.leader().round();
+            let is_in_epoch = leader_round >= epoch.descriptor().first_round;
+            if let Some(index) = pending_epoch.take_if(|_| is_in_epoch) {
+                appender.start_epoch(index)?;
+            }
+            appender.append_commit(&commit)?;
+            if let Some(fragments) = self.log.read_payload(index, |_| true)? {
+                appender.append_payload(index, fragments)?;
+            }
+            if let Some(summary) = self.log.read_summaries(index, 1)?.pop() {
+                appender.append_summary(summary)?;
+            }
+        }
+        pending_epoch.map(|index| appender.start_epoch(index)).transpose()?;
+        if self.log.get_epoch() != epoch.index() {
+            return Ok(());
+        }
+        let min_round = leader_round.saturating_sub(RETENTION_MARGIN_ROUNDS);
+        for (author, fragment) in self.log.read_fragments(min_round)? {
+            appender.append_fragment(author, fragment)?;
+        }
+        let mut result = Ok(());
+        self.log.scan_stream_fragments(min_round, |LoggedFragment { fragment, is_promised }| {
+            if result.is_ok() {
+                result = appender.append_stream_fragment(fragment, is_promised);
+            }
+        })?;
+        Ok(result?)
+    }
+
+    /// Stores `plan` for the next start, and replaces all data with the staged `source`, if given.
+    /// An interruption leaves a directory that is refused as corrupt, or that counts as lost.
     pub fn prepare_recovery(self, source: Option<Self>, plan: &RecoveryPlan) -> Result<()> {
+        source.as_ref().unwrap_or(&self).archive(vec![ArchiveCommand::Sync])?;
         let directory = self.into_directory();
         match source {
             Some(source) => {

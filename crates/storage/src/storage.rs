@@ -27,7 +27,7 @@ use crate::{History, HistoryError, StorageError};
 
 /// Pruning keeps this many rounds of blocks more than the `2 * gc_depth` that a restart reads.
 /// It exceeds twice `payload_lifetime_rounds`, the age of the oldest fragment that a commit orders.
-const RETENTION_MARGIN_ROUNDS: u64 = 100;
+pub(crate) const RETENTION_MARGIN_ROUNDS: u64 = 100;
 
 /// An open data directory. Any thread may read it.
 pub struct Storage {
@@ -36,9 +36,9 @@ pub struct Storage {
     history: Arc<History>,
     /// Those of the handovers. No certificate of a later epoch proves a closing checkpoint.
     closing_certificates: Mutex<Vec<Certificate>>,
-    log: Arc<Log>,
-    snapshots: Snapshots,
-    directory: Arc<Directory>,
+    pub(crate) log: Arc<Log>,
+    pub(crate) snapshots: Snapshots,
+    pub(crate) directory: Arc<Directory>,
 }
 
 /// A directory of protocol version 2 keeps its format version, because the release of that version
@@ -71,7 +71,16 @@ impl Storage {
         validator: ValidatorId,
         max_log_bytes: u64,
     ) -> Result<(Arc<Self>, LogWriter)> {
-        let directory = Arc::new(Directory::open(directory, chain.id(), validator)?.0);
+        let directory = Directory::open(directory, chain.id(), validator)?.0;
+        Self::open_directory(directory, chain, max_log_bytes)
+    }
+
+    pub(crate) fn open_directory(
+        directory: Directory,
+        chain: &Chain,
+        max_log_bytes: u64,
+    ) -> Result<(Arc<Self>, LogWriter)> {
+        let directory = Arc::new(directory);
         let handovers = read_handovers(&directory)?;
         let last_epoch = handovers.last().map(|handover| &handover.next_epoch);
         update_format_version(

@@ -10,7 +10,9 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, BlockRef, Consensus, get_securing_distance};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{Committee, Epoch, Round, Stake, ValidatorId, ValidatorIndex};
+use proofledger_types::{
+    CommitIndex, Committee, Epoch, EpochIndex, Round, Stake, ValidatorId, ValidatorIndex,
+};
 use tracing::{info, warn};
 
 use crate::replication::get_promise_horizon;
@@ -30,6 +32,17 @@ const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 pub struct RecoveryPlan {
     /// The validators whose state is given up. Every other validator must answer.
     pub excluded_validators: BTreeSet<ValidatorId>,
+}
+
+/// Why rounds may never resume from a surviving state.
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryObstacle {
+    #[error("it lacks fragments that commit {0} or a later one orders")]
+    MissingFragments(CommitIndex),
+    #[error("it holds the handover to epoch {0}, but not the commits before it")]
+    UnreachedHandover(EpochIndex),
+    #[error("it holds the round {round} block of validator {author}, but not its parents")]
+    OrphanBlock { author: ValidatorIndex, round: Round },
 }
 
 pub(crate) struct Recovery {
@@ -188,15 +201,18 @@ impl Recovery {
     }
 
     /// Ends an active recovery if that is safe, and returns the round above which to sign.
-    /// `settled_round` is that of the last evaluated commit.
+    /// `settled_round` is that of the last evaluated commit, and `incomplete_index` the first commit
+    /// that waits for fragments.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
         consensus: &Consensus,
         settled_round: Round,
+        incomplete_index: Option<CommitIndex>,
         is_connected: &[bool],
     ) -> Option<Round> {
-        let outcome = self.find_signing_floor(now, consensus, settled_round, is_connected);
+        let outcome =
+            self.find_signing_floor(now, consensus, settled_round, incomplete_index, is_connected);
         self.wait = outcome.err();
         match outcome {
             Ok(signing_floor) => {
@@ -223,6 +239,7 @@ impl Recovery {
         now: Duration,
         consensus: &Consensus,
         settled_round: Round,
+        incomplete_index: Option<CommitIndex>,
         is_connected: &[bool],
     ) -> Result<Round, RecoveryWait> {
         if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
@@ -249,6 +266,9 @@ impl Recovery {
         }
         if self.plan.is_some() {
             self.check_newest_state(consensus)?;
+            if let Some(commit_index) = incomplete_index {
+                return Err(RecoveryWait::Fragments { commit_index });
+            }
         } else if signed_round > consensus.highest_round() + 2 {
             // A restarted peer has forgotten old blocks, so only the history itself can show that an
             // old disk is stale. A reported round may be a proposal that was lost, but not its parents.

@@ -51,6 +51,12 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.directory.write_file("period-0.json", certificate.to_string());
     wait_until(|| network.directory.try_command("certificate --period 0 --validator 3").is_ok());
 
+    let slash_proof = serde_json::json!({ "certified": certificate });
+    let early = network.directory.query_json("certificate --checkpoint 1 --validator 0");
+    let verdict =
+        serde_json::json!({ "proof": { "certified": early }, "slash_proof": slash_proof });
+    network.directory.write_file("verdict.json", verdict.to_string());
+
     network.kill_all();
     network.copy_survivor_data("newest");
     for index in LOST_VALIDATORS {
@@ -74,6 +80,7 @@ fn chain_continues_from_the_only_surviving_disk() {
         ("", "holds no certified checkpoint"),
         ("--from slots-0", "cannot recover from slots-0"),
         ("--from outdated --certificate period-0.json", "which has been certified"),
+        ("--from outdated --certificate verdict.json", "which has been certified"),
         ("--from newest --certificate genesis.json", "genesis.json holds no certificate"),
         ("--from newest --exclude 1 2", "leaves 2 of 4 stake"),
         ("--from newest --exclude 4", "is not the index of another validator"),

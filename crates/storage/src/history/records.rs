@@ -25,6 +25,13 @@ impl History {
         Ok(header.map(|header| (header.checkpoint, certificate)))
     }
 
+    /// Returns 0 if no certificate is stored.
+    pub(crate) fn find_last_certificate_index(&self) -> Result<CheckpointIndex> {
+        let transaction = self.begin_read()?.transaction;
+        let last_row = CERTIFICATES.open(&transaction)?.iter_rows(..)?.next_back();
+        Ok(last_row.transpose()?.map_or(CheckpointIndex(0), |(index, _)| index))
+    }
+
     pub(crate) fn read_record(&self, index: CheckpointIndex) -> Result<Option<CheckpointRecord>> {
         let view = self.begin_read()?;
         let Some(header) = HEADERS.open(&view.transaction)?.find_value(index)? else {

@@ -61,7 +61,7 @@ fn has_usable_checksums(path: &Path) -> io::Result<bool> {
 
 /// Checks every page against redb's own hash tree, every row against its checksum, and the hash
 /// chain. It creates the database if there is none.
-fn check_database(path: &Path) -> Result<()> {
+pub fn check_database(path: &Path) -> Result<()> {
     if let Ok(mut file) = File::open(path) {
         let byte_count = file.metadata()?.len();
         info!(path = %path.display(), byte_count, "checking the whole history database");
@@ -97,7 +97,7 @@ pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> 
 }
 
 impl HistoryError {
-    fn is_damage(&self) -> bool {
+    pub(crate) fn is_damage(&self) -> bool {
         let Self::Database(error) = self else {
             return matches!(self, Self::Corrupt { .. } | Self::Fork(_));
         };

@@ -100,10 +100,11 @@ fn damaged_or_missing_identity_is_an_error() {
 fn failed_repetition_of_an_import_keeps_the_earlier_plan() {
     let (directory, source) = (DataDirectory::new(), DataDirectory::new());
     Storage::initialize(source.path(), &CHAIN, OWNER).unwrap();
-    let source = Storage::open_source(source.path(), &CHAIN).unwrap().0;
     let open_own = || Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
     let plan = RecoveryPlan::default();
-    open_own().prepare_recovery(Some(source), &plan).unwrap();
+    let own = open_own();
+    let source = own.stage_source(source.path(), &CHAIN).unwrap().0;
+    own.prepare_recovery(Some(source), &plan).unwrap();
 
     let (own, partial_path) = (open_own(), directory.path().join("recovery-plan.partial"));
     fs::create_dir(&partial_path).unwrap();

@@ -102,6 +102,11 @@ pub enum RecoveryWait {
          lasts, run `proofledger recover` from its data directory"
     )]
     NewerState { validator: ValidatorIndex, commit_index: CommitIndex },
+    #[error(
+        "waiting for the fragments of commit {commit_index}; if this lasts, no survivor holds them, \
+         and every operator must run `proofledger recover --discard-unevaluated`"
+    )]
+    Fragments { commit_index: CommitIndex },
 }
 
 /// The evaluated state.

@@ -2,13 +2,56 @@
 
 use std::time::Duration;
 
-use proofledger_consensus::Message;
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_consensus::{Commit, Message, get_securing_distance};
+use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, decode};
 
-use super::{Effect, Sequencer};
-use crate::{LogCommand, PeerMessage, RecoveryAnswer};
+use super::{Effect, EpochCore, Sequencer};
+use crate::{
+    Evaluator, FatalError, LogCommand, PeerMessage, RecoveryAnswer, RecoveryObstacle, Store,
+};
 
 impl<Ticket> Sequencer<Ticket> {
+    /// Returns why the chain cannot continue if `store`, which [`crate::restore`] has just turned into
+    /// this sequencer and `evaluator`, is all that has survived.
+    pub fn find_recovery_obstacle(
+        &self,
+        evaluator: &Evaluator,
+        store: &impl Store,
+    ) -> Result<Option<RecoveryObstacle>, FatalError> {
+        let EpochCore { epoch, consensus, witness, .. } = &self.core;
+        let reached_epoch = EpochIndex(epoch.index().0 + u32::from(evaluator.is_closed()));
+        if self.config.chain.latest_epoch().index() > reached_epoch {
+            return Ok(Some(RecoveryObstacle::UnreachedHandover(EpochIndex(reached_epoch.0 + 1))));
+        }
+        if evaluator.is_closed() {
+            return Ok(None);
+        }
+        let state = consensus.commit_state();
+        let mut commits = Vec::new();
+        for index in CommitIndex::iter(evaluator.commit_state().index() + 1..=state.index()) {
+            commits.push(decode(&store.read_commit(index)?.unwrap_or_default())?);
+        }
+        // The votes in uncommitted blocks can order a fragment that only the lost disks held.
+        let (index, blocks) = (state.index() + 1, consensus.list_uncommitted_blocks());
+        if !blocks.is_empty() {
+            commits.push(Commit { index, previous_digest: state.digest(), blocks });
+        }
+        let mut order = evaluator.payload_order().clone();
+        for commit in &commits {
+            let payload = order.apply_commit(epoch, commit);
+            if payload.iter_fragments().any(|listed| witness.get_fragment(&listed.digest).is_none())
+            {
+                return Ok(Some(RecoveryObstacle::MissingFragments(commit.index)));
+            }
+        }
+        let expired_round = state.leader_round().saturating_sub(get_securing_distance(epoch));
+        Ok(epoch.committee().iter_validators().find_map(|author| {
+            let round = consensus.get_latest_block(author)?.round();
+            let is_orphan = round > consensus.get_accepted_round(author).max(expired_round);
+            is_orphan.then_some(RecoveryObstacle::OrphanBlock { author, round })
+        }))
+    }
+
     pub(super) fn send_recovery_query(&mut self, peer: ValidatorIndex) {
         if self.core.is_connected[peer.to_usize()] && self.core.recovery.needs_answer(peer) {
             self.send_message(peer, PeerMessage::RecoveryQuery);
@@ -74,6 +117,7 @@ impl<Ticket> Sequencer<Ticket> {
             now,
             &self.core.consensus,
             self.core.witness.promises.settled_round(),
+            self.core.assembler.get_first_index(),
             &self.core.is_connected,
         ) else {
             return false;

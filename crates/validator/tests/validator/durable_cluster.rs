@@ -56,7 +56,7 @@ pub struct Cluster {
     /// No effect is carried out after this many further ones that can sync a file.
     pub remaining_durable_writes: Option<usize>,
     keys: Vec<ValidatorKeys>,
-    registry: Arc<Registry>,
+    pub registry: Arc<Registry>,
     directories: Vec<TempDir>,
 }
 
@@ -115,19 +115,21 @@ impl Cluster {
         self.try_start_validator(index).unwrap();
     }
 
-    pub fn try_start_validator(&mut self, index: usize) -> Result<(), FatalError> {
-        let (chain, keys) = (Arc::new(self.chain.clone_at_genesis()), self.keys[index].clone());
-        let own_index = to_validator(index);
-        let (storage, writer) =
-            Storage::open(self.directories[index].path(), &chain, to_id(index), 8 << 20).unwrap();
-        let config = Config {
-            chain,
+    pub fn build_config(&self, index: usize) -> Config {
+        Config {
+            chain: Arc::new(self.chain.clone_at_genesis()),
             own_id: to_id(index),
-            keys,
+            keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: self.snapshot_threshold_commits,
             max_protocol_version: self.max_protocol_version,
-        };
+        }
+    }
+
+    pub fn try_start_validator(&mut self, index: usize) -> Result<(), FatalError> {
+        let (config, own_index) = (self.build_config(index), to_validator(index));
+        let (storage, writer) =
+            Storage::open(self.get_directory(index), &config.chain, to_id(index), 8 << 20).unwrap();
         let handle_effect = |effect| match effect {
             EvaluatorEffect::Archive(command) => Ok(storage.archive(vec![command])?),
             _ => Ok(()),

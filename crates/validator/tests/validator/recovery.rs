@@ -216,7 +216,7 @@ impl Cluster {
     pub fn recover_from(&mut self, index: usize, source: &TempDir, excluded: &[usize]) {
         let disk = TempDir::new().unwrap();
         let own = Storage::open_unshared(disk.path(), &self.chain, to_id(index)).unwrap();
-        let source = Storage::open_source(source.path(), &self.chain).unwrap().0;
+        let source = own.stage_source(source.path(), &self.chain).unwrap().0;
         let excluded_validators = excluded.iter().copied().map(to_id).collect();
         own.prepare_recovery(Some(source), &RecoveryPlan { excluded_validators }).unwrap();
         self.restart_with_disk(index, disk);
