@@ -67,7 +67,8 @@ impl ChallengeArguments {
         let info = client.wait_for_verdict(Obligation::Response { challenge }).await?;
         let actual = info.proof.find_challenged_slot().unwrap_or(slot);
         ensure!(actual == slot, "challenge {challenge} is for slot {actual}, expected slot {slot}");
-        report_verdict(&client, info, Vec::new(), self.output, self.options.json).await
+        let connection = self.options.network.connect().await?;
+        report_verdict(connection, info, Vec::new(), self.output, self.options.json).await
     }
 }
 

@@ -1,167 +1,192 @@
-//! Chooses a validator that runs the chain of the genesis file and is current.
+//! Connects to the validators, and finds out which of them are current.
 
+mod agreement;
+mod survey;
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, anyhow, bail};
-use futures::stream::{FuturesUnordered, Stream, StreamExt};
+use anyhow::{Context, Result};
+use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::{NodePhase, NodeStatus};
-use proofledger_types::{CertifiedCheckpoint, Chain, StakeTally, ValidatorIndex};
-use tokio::time::{Instant, sleep, timeout_at};
+use proofledger_types::{
+    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Committee, StakeTally, ValidatorIndex,
+};
+use rand::seq::SliceRandom;
 
+pub use self::survey::POLL_INTERVAL;
+use self::survey::{ReadBarrier, Survey, fetch_status, select_error};
 use crate::network::NetworkOptions;
 use crate::output::format_duration;
 
-/// For how long a stale answer waits for a current one.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A commit is stale after this long, plus four checkpoint intervals. It allows for clock skew.
 const MAX_COMMIT_AGE: Duration = Duration::from_secs(30);
 
 pub struct Connection {
-    /// Asks the most advanced validator first. Use it for answers that cannot change.
+    /// Asks the chosen validator first. Use it for answers that cannot change.
     pub client: Client,
     /// Refuses the answers that validators mark as stale, unless `stale_reason` is set.
     pub current_client: Client,
-    /// The status of the chosen validator.
+    /// What the chosen validator says about itself.
     pub status: NodeStatus,
-    /// Set, and printed as a warning, if the chosen validator is not current.
+    /// Set unless answers include all that was committed or certified before the connection.
     pub stale_reason: Option<String>,
+    /// It requires nothing if `stale_reason` is set.
+    barrier: ReadBarrier,
+    /// The validators to ask, best first.
+    validators: Vec<ValidatorIndex>,
+    /// The last status of each validator.
+    statuses: Mutex<BTreeMap<ValidatorIndex, NodeStatus>>,
+    /// An answer without agreement has been reported.
+    has_warned: AtomicBool,
 }
 
 impl NetworkOptions {
+    /// Prints a warning if the connection is not current.
     pub async fn connect(&self) -> Result<Connection> {
-        let client = self.create_client()?;
-        let (validator, status) = choose_validator(&client).await?;
-        let mut connection = Connection::new(client.with_first_choice(validator), status);
-        if connection.stale_reason.is_none() {
-            connection.current_client = connection.client.refuse_stale_answers();
-        }
+        let connection = Connection::open(&self.create_client()?, self.validator).await?;
+        connection.stale_reason.iter().for_each(|reason| warn_stale(reason));
         Ok(connection)
     }
 
-    /// An operator who asks about one validator must not get the answer of another.
-    pub async fn connect_pinned(&self) -> Result<Connection> {
-        let Some(validator) = self.validator else { return self.connect().await };
-        let client = self.create_client()?.with_validator(validator);
-        let status = client.get_status().await?;
-        check_chain(client.chain(), validator, &status)?;
-        let mut connection = Connection::new(client, status);
-        // The binary status lacks the cause, which a refused stale answer carries.
-        if let Some(reason) = &mut connection.stale_reason
-            && let Err(ClientError::Api { message, .. }) =
-                connection.client.refuse_stale_answers().get_status().await
-        {
-            *reason = format!("{reason}: {message}");
-        }
-        Ok(connection)
-    }
-
-    /// Like [`Self::connect`], for a command that retries while no validator is reachable.
+    /// For a command that retries while no validator is reachable. It fails only if the validators
+    /// run another chain.
     pub async fn create_checked_client(&self) -> Result<Client> {
-        match self.connect().await {
-            Err(error) if error.is::<ClientError>() => self.create_client(),
-            result => Ok(result?.client),
+        let client = self.create_client()?;
+        let committee = client.chain().latest_epoch().committee();
+        let mut answers: FuturesUnordered<_> = (committee.iter_validators())
+            .map(async |validator| (validator, fetch_status(&client, validator).await))
+            .collect();
+        let (mut errors, mut other_chain) = (Vec::new(), StakeTally::new(committee));
+        while !committee.exceeds_one_third(other_chain.stake())
+            && let Some((validator, answer)) = answers.next().await
+        {
+            let Err(error) = answer else { return Ok(client.clone()) };
+            if !error.is::<ClientError>() {
+                other_chain.insert(committee, validator);
+            }
+            errors.push(error);
         }
+        let error = select_error(errors.into_iter());
+        if error.is::<ClientError>() { Ok(client.clone()) } else { Err(error) }
     }
 }
 
+/// Returns the status of `validator`, and warns with the returned reason if that is stale.
+pub async fn fetch_own_status(
+    client: &Client,
+    validator: ValidatorIndex,
+) -> Result<(NodeStatus, Option<String>)> {
+    let status = fetch_status(client, validator).await?;
+    let mut stale_reason = describe_staleness(client.chain(), &status);
+    stale_reason.iter().for_each(|reason| warn_stale(reason));
+    // The status lacks the cause, which a refused stale answer carries.
+    if let Some(reason) = &mut stale_reason
+        && let Err(ClientError::Api { message, .. }) =
+            client.with_validator(validator).refuse_stale_answers().get_status().await
+    {
+        *reason = format!("{reason}: {message}");
+    }
+    Ok((status, stale_reason))
+}
+
 impl Connection {
-    fn new(client: Client, status: NodeStatus) -> Self {
-        let stale_reason = describe_staleness(client.chain(), &status);
-        stale_reason.iter().for_each(|reason| warn_stale(reason));
-        Self { current_client: client.clone(), client, status, stale_reason }
+    /// Chooses `first_choice` if that is current, or else a current or the most advanced validator.
+    pub async fn open(client: &Client, first_choice: Option<ValidatorIndex>) -> Result<Self> {
+        let Survey { statuses, barrier, .. } = Survey::run(client).await?;
+        let chain = client.chain();
+        let mut validators = Vec::from_iter(chain.latest_epoch().committee().iter_validators());
+        validators.shuffle(&mut rand::rng());
+        validators.retain(|validator| barrier.is_some() || statuses.contains_key(validator));
+        validators.sort_by_key(|&validator| {
+            let rank = statuses.get(&validator).map(|status| match barrier {
+                Some(barrier) => u64::from(barrier.is_passed(status)),
+                None => status.ledger.commit_index.0,
+            });
+            (Reverse(rank), Some(validator) != first_choice)
+        });
+        let (client, status) = (client.with_first_choice(validators[0]), &statuses[&validators[0]]);
+        let stale_reason = barrier.is_none().then(|| {
+            describe_staleness(chain, status).unwrap_or_else(|| {
+                "validators with more than 2/3 of stake do not confirm that it is current".into()
+            })
+        });
+        Ok(Self {
+            current_client: barrier.map_or(client.clone(), |_| client.refuse_stale_answers()),
+            client,
+            status: status.clone(),
+            stale_reason,
+            barrier: barrier.unwrap_or_default(),
+            validators,
+            statuses: statuses.into(),
+            has_warned: false.into(),
+        })
     }
 
-    /// Returns the newest certificate, and warns if it is old.
-    pub async fn get_latest_certificate(&self) -> Result<CertifiedCheckpoint> {
-        let (certified, stale_reason) = find_latest_certificate(&self.current_client).await?;
-        if let Some(reason) = stale_reason.filter(|_| self.stale_reason.is_none()) {
-            warn_stale(&reason);
+    /// Makes later agreed answers include the market operations below `sequence`.
+    pub fn require_market_sequence(&mut self, sequence: u64) {
+        self.barrier.market_sequence = sequence;
+    }
+
+    /// Makes later agreed answers include the certified checkpoint `index`, if they are current.
+    pub fn require_checkpoint(&mut self, index: CheckpointIndex) {
+        if self.stale_reason.is_none() {
+            self.barrier.checkpoint_index = self.barrier.checkpoint_index.max(index);
         }
-        Ok(certified)
+    }
+
+    /// Returns a status whose ledger, protocol and certified checkpoint are confirmed.
+    pub async fn fetch_status(&self) -> Result<NodeStatus> {
+        let is_equal = |first: &NodeStatus, second: &NodeStatus| {
+            (&first.ledger, &first.protocol, first.certified_checkpoint_index)
+                == (&second.ledger, &second.protocol, second.certified_checkpoint_index)
+        };
+        self.fetch_confirmed_by(is_equal, async |client| Ok(client.get_status().await?)).await
+    }
+
+    fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorIndex, NodeStatus>> {
+        self.statuses.lock().expect("no holder of the statuses panics")
+    }
+
+    /// Returns a certificate that is at least as new as any that a reachable honest validator had
+    /// before the connection, or `None` if none had one.
+    pub async fn fetch_latest_certificate(&self) -> Result<Option<CertifiedCheckpoint>> {
+        let committee = self.client.chain().latest_epoch().committee();
+        let mut claims: Vec<_> = (self.lock_statuses().values())
+            .map(|status| (Reverse(status.certified_checkpoint_index), status.validator))
+            .collect();
+        let threshold = committee.find_threshold(&mut claims, Committee::exceeds_one_third);
+        let Reverse(agreed_index) = threshold.unwrap_or_default();
+        // Without a read barrier, a single honest validator may be ahead of the others.
+        claims.retain(|claim| self.stale_reason.is_some() && claim.0.0 > agreed_index);
+        claims.sort_unstable();
+        for (Reverse(index), validator) in claims {
+            if let Ok(certified) =
+                self.client.with_validator(validator).get_certificate(index).await
+            {
+                return Ok(Some(certified));
+            }
+        }
+        if agreed_index == 0 {
+            return Ok(None);
+        }
+        let fetch = async |client: Client| Ok(client.get_certificate(agreed_index).await?);
+        Ok(Some(self.fetch_verified(fetch).await.context("cannot fetch the newest certificate")?))
+    }
+
+    /// Returns the checkpoint of [`Self::fetch_latest_certificate`]. The default stands for genesis.
+    pub async fn fetch_head(&self) -> Result<Checkpoint> {
+        let certified = self.fetch_latest_certificate().await?;
+        Ok(certified.map(|certified| certified.checkpoint).unwrap_or_default())
     }
 }
 
 pub fn warn_stale(reason: &str) {
     print_diagnostic!("warning: the answer may be stale: {reason}");
-}
-
-/// Returns the newest certificate, and a reason if it is stale. Its time is signed, so this does
-/// not rely on what a validator says about itself.
-pub async fn find_latest_certificate(
-    client: &Client,
-) -> Result<(CertifiedCheckpoint, Option<String>)> {
-    let describe = |certified: &CertifiedCheckpoint| {
-        let age = describe_excessive_age(client.chain(), certified.checkpoint.commit_time_ms)?;
-        Some(format!("the newest certificate {age}"))
-    };
-    let mut newest = client.get_latest_certificate().await?;
-    let answers = ask_all(client, async |client| client.get_latest_certificate().await);
-    let mut answers = std::pin::pin!(answers.take_until(sleep(SURVEY_TIMEOUT)));
-    while describe(&newest).is_some()
-        && let Some((_, certified)) = answers.next().await
-    {
-        newest = std::cmp::max_by_key(newest, certified, |certified| certified.checkpoint.index);
-    }
-    let stale_reason = describe(&newest);
-    Ok((newest, stale_reason))
-}
-
-/// Returns a current validator, or else the most advanced one.
-async fn choose_validator(client: &Client) -> Result<(ValidatorIndex, NodeStatus)> {
-    let (chain, committee) = (client.chain(), client.chain().latest_epoch().committee());
-    let is_current = |status: &NodeStatus| describe_staleness(chain, status).is_none();
-    let first = client.get_status().await?;
-    if first.chain_id == chain.id() && committee.contains(first.validator) && is_current(&first) {
-        return Ok((first.validator, first));
-    }
-    let mut best: Result<(_, NodeStatus)> = Err(anyhow!("no validator answers GET /v1/status"));
-    let mut other_chain = StakeTally::new(committee);
-    let mut answers = std::pin::pin!(ask_all(client, async |client| client.get_status().await));
-    let deadline = Instant::now() + SURVEY_TIMEOUT;
-    loop {
-        let answer = match best.is_ok() || committee.exceeds_one_third(other_chain.stake()) {
-            true => timeout_at(deadline, answers.next()).await.ok().flatten(),
-            false => answers.next().await,
-        };
-        let Some((validator, status)) = answer else { return best };
-        let is_newest = !best
-            .as_ref()
-            .is_ok_and(|best| best.1.ledger.commit_index >= status.ledger.commit_index);
-        match check_chain(chain, validator, &status) {
-            Ok(()) if is_current(&status) => return Ok((validator, status)),
-            Ok(()) if is_newest => best = Ok((validator, status)),
-            Ok(()) => {}
-            Err(error) => {
-                other_chain.insert(committee, validator);
-                best = best.or(Err(error));
-            }
-        }
-    }
-}
-
-/// Yields the successful answers as they arrive. No request is sent before the first poll.
-fn ask_all<T, F: Future<Output = Result<T, ClientError>>>(
-    client: &Client,
-    fetch: impl Fn(Client) -> F,
-) -> impl Stream<Item = (ValidatorIndex, T)> {
-    let requests = client.chain().latest_epoch().committee().iter_validators().map(|validator| {
-        let request = fetch(client.with_validator(validator));
-        async move { Some((validator, request.await.ok()?)) }
-    });
-    requests.collect::<FuturesUnordered<_>>().filter_map(std::future::ready)
-}
-
-fn check_chain(chain: &Chain, validator: ValidatorIndex, status: &NodeStatus) -> Result<()> {
-    let (expected, actual) = (chain.id(), status.chain_id);
-    if actual != expected {
-        let url = &chain.get_addresses(validator).api_url;
-        bail!(
-            "the genesis file is of another chain: it describes chain {expected}, but validator \
-             {validator} at {url} runs chain {actual}; set --genesis or PROOFLEDGER_GENESIS"
-        );
-    }
-    Ok(())
 }
 
 fn describe_staleness(chain: &Chain, status: &NodeStatus) -> Option<String> {

@@ -1,11 +1,11 @@
 //! `proofledger history`, `proofledger challenges` and `proofledger quota`.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Subcommand;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
-use proofledger_types::api::SlotHistoryEntry;
-use proofledger_types::{CustomerId, Obligation, Period, SlotId};
+use proofledger_types::api::{SlotHistoryEntry, VerdictInfo};
+use proofledger_types::{Checkpoint, CustomerId, Obligation, Period, Slash, SlotId};
 
 use crate::connection::Connection;
 use crate::explain::verify_slash;
@@ -13,15 +13,19 @@ use crate::listing::{ListOptions, report_next_cursor};
 use crate::network::NetworkOptions;
 use crate::output::print_json;
 use crate::query::{QueryOptions, StateDocument, describe_deadline, print_state};
+use crate::slashes::wait_for_slashes;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
+/// The most periods in a page of `GET /v1/slots/{slot}/history`.
+const PAGE_PERIOD_COUNT: Period = 256;
 
 #[derive(Subcommand)]
 pub enum CustomerCommand {
     /// List a slot's verdict and slash in each period
     ///
-    /// Certificates prove each verdict and slash, and that no period is omitted. The time is that
-    /// of the deadline, and the provider is the one that missed the proof or was slashed.
+    /// Certificates prove each verdict and slash, and that no period is omitted. More than 1/3 of
+    /// stake confirms that a period has no slash. The time is that of the deadline, and the
+    /// provider is the one that missed the proof or was slashed.
     /// `proofledger explain` writes the offline evidence of one row.
     #[command(after_help = "Example:\n  proofledger history --slot 7 --csv > slot-7.csv")]
     History {
@@ -36,7 +40,7 @@ pub enum CustomerCommand {
     /// List the challenges of a slot or a customer, with their verdicts
     ///
     /// Validators keep the last 67 million challenges; `missing --challenges` has every miss.
-    /// The list is one validator's claim. `proofledger explain --challenge ID` verifies a row.
+    /// `proofledger explain --challenge ID` verifies a row against a certificate.
     #[command(
         after_help = "Example:\n  proofledger challenges --customer 0 --csv > challenges.csv"
     )]
@@ -68,8 +72,8 @@ impl CustomerCommand {
         match self {
             Self::History { slot, list, network } => print_history(slot, list, network).await,
             Self::Challenges { slot, customer, list, network } => {
-                let client = network.connect().await?.current_client;
-                list.print_list(client.list_challenges(slot, customer)).await
+                let connection = network.connect().await?;
+                list.print_list(&connection, |client| client.list_challenges(slot, customer)).await
             }
             Self::Quota { customer, options } => print_quota(customer, options).await,
         }
@@ -77,19 +81,30 @@ impl CustomerCommand {
 }
 
 async fn print_history(slot: SlotId, list: ListOptions, network: NetworkOptions) -> Result<()> {
-    let connection = network.connect().await?;
-    let client = &connection.client;
-    let open_period = connection.get_latest_certificate().await?.checkpoint.period;
+    let mut connection = network.connect().await?;
+    let open_period = connection.fetch_head().await?.period;
     let cursor = list.cursor.min(open_period.into()) as Period;
-    let start = find_first_period(client, slot, cursor, open_period).await?;
+    let start = find_first_period(&connection, slot, cursor, open_period).await?;
+    let end = start + list.get_row_limit(false).min((open_period - start) as usize) as Period;
     if start == open_period {
         // Fails for a slot that does not exist.
-        connection.current_client.get_slot(slot).await?;
+        connection.fetch_confirmed(async |client| Ok(client.get_slot(slot).await?.slot)).await?;
+    } else {
+        let index = fetch_closing_checkpoint(&connection, end - 1).await?.index;
+        if let Err(error) = wait_for_slashes(&mut connection, index).await {
+            print_diagnostic!("warning: {error:#}");
+        }
     }
-    let end = start + list.get_row_limit(false).min((open_period - start) as usize) as Period;
-    let mut entries = stream::iter(start..end)
-        .map(|period| fetch_entry(client, slot, period))
-        .buffered(CONCURRENT_REQUEST_COUNT);
+    let connection = &connection;
+    let pages = stream::iter((start..end).step_by(PAGE_PERIOD_COUNT as usize)).then(|first| {
+        fetch_slashes(connection, slot, first..end.min(first.saturating_add(PAGE_PERIOD_COUNT)))
+    });
+    let entries = pages
+        .map_ok(|page| stream::iter(page).map(anyhow::Ok))
+        .try_flatten()
+        .map_ok(|(period, slash)| fetch_entry(connection, slot, period, slash))
+        .try_buffered(CONCURRENT_REQUEST_COUNT);
+    let mut entries = std::pin::pin!(entries);
     // No header precedes an error, so that a failed export does not look like an empty one.
     let mut next_entry = entries.try_next().await?;
     let mut writer = list.start_list::<SlotHistoryEntry>()?;
@@ -105,14 +120,14 @@ async fn print_history(slot: SlotId, list: ListOptions, network: NetworkOptions)
 
 /// Returns the first of the closed periods `start..end` in which `slot` existed, or else `end`.
 async fn find_first_period(
-    client: &Client,
+    connection: &Connection,
     slot: SlotId,
     mut start: Period,
     mut end: Period,
 ) -> Result<Period> {
     while start < end {
         let period = start.midpoint(end);
-        let checkpoint = client.get_period_certificate(period).await?.checkpoint;
+        let checkpoint = fetch_closing_checkpoint(connection, period).await?;
         match checkpoint.find_chunk_index(Obligation::Proof { slot, period }) {
             Some(_) => end = period,
             None => start = period + 1,
@@ -121,15 +136,51 @@ async fn find_first_period(
     Ok(start)
 }
 
-async fn fetch_entry(client: &Client, slot: SlotId, period: Period) -> Result<SlotHistoryEntry> {
-    let mut info = client.get_verdict(Obligation::Proof { slot, period }).await?;
-    verify_slash(client, &mut info).await?;
-    Ok(SlotHistoryEntry::new(period, &info.proof, info.slash))
+/// `period` must be closed.
+pub async fn fetch_closing_checkpoint(
+    connection: &Connection,
+    period: Period,
+) -> Result<Checkpoint> {
+    let fetch = async |client: Client| Ok(client.get_period_certificate(period).await?.checkpoint);
+    connection.fetch_verified(fetch).await
+}
+
+/// Returns each of `periods` with the slash of `slot`. No certificate proves that there is none.
+async fn fetch_slashes(
+    connection: &Connection,
+    slot: SlotId,
+    periods: std::ops::Range<Period>,
+) -> Result<Vec<(Period, Option<Slash>)>> {
+    let fetch = async |client: Client| {
+        let pager = client.list_slot_history(slot).with_cursor(periods.start.into());
+        let entries = pager.with_limit(periods.len()).fetch_page().await?.items;
+        let is_complete = entries.iter().map(|entry| entry.period).eq(periods.clone());
+        ensure!(is_complete, "a validator's history of slot {slot} omits periods of {periods:?}");
+        Ok(entries.into_iter().map(|entry| (entry.period, entry.slash)).collect())
+    };
+    connection.fetch_confirmed(fetch).await
+}
+
+async fn fetch_entry(
+    connection: &Connection,
+    slot: SlotId,
+    period: Period,
+    slash: Option<Slash>,
+) -> Result<SlotHistoryEntry> {
+    let fetch =
+        async |client: Client| Ok(client.get_verdict(Obligation::Proof { slot, period }).await?);
+    let VerdictInfo { proof, .. } = connection.fetch_verified(fetch).await?;
+    if let Some(slash) = &slash {
+        verify_slash(connection, &proof, slash).await?;
+    }
+    Ok(SlotHistoryEntry::new(period, &proof, slash))
 }
 
 async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> {
-    let Connection { current_client, status, stale_reason, .. } = options.network.connect().await?;
-    let account = current_client.get_customer(customer).await?;
+    let connection = options.network.connect().await?;
+    let fetch = async |client: Client| Ok(client.get_customer(customer).await?);
+    let account = connection.fetch_confirmed(fetch).await?;
+    let stale_reason = connection.stale_reason.clone();
     if options.json {
         return print_json(&StateDocument { state: &account, stale_reason });
     }
@@ -141,7 +192,7 @@ async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> 
             ("quota per period", account.challenge_quota.to_string()),
             ("challenges filed", account.filed_count.to_string()),
             ("challenges left", account.remaining_count.to_string()),
-            ("renewal", describe_deadline(&status)),
+            ("renewal", describe_deadline(&connection.fetch_status().await?)),
         ],
     )
 }

@@ -5,22 +5,19 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use proofledger_client::Client;
+use proofledger_client::{Client, ClientError};
 use proofledger_types::api::VerdictInfo;
 use proofledger_types::{
-    Chain, ChallengeId, Obligation, Period, Receipt, SlotId, ValidatorIndex, Verdict, VerdictProof,
-    files,
+    Chain, ChallengeId, Obligation, Period, Receipt, Slash, SlotId, Verdict, VerdictProof, files,
 };
 use serde_json::json;
 
-use crate::connection::find_latest_certificate;
+use crate::connection::Connection;
 use crate::output::print_json;
 use crate::query::QueryOptions;
-use crate::slashes::{CertifiedSlashReader, retry_false_answers};
+use crate::slashes::{CertifiedSlashReader, wait_for_slashes};
 use crate::verify::{EvidenceFile, Verifier, check_slash, find_broken_receipts, read_receipt};
 
-/// A slash is certified one or two checkpoints after its verdict.
-const SLASH_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Explain why a proof or a challenge was or was not penalized, and write the evidence
@@ -61,24 +58,35 @@ pub struct ExplainArguments {
 
 impl ExplainArguments {
     pub async fn run(self) -> Result<()> {
-        let client = self.options.network.create_checked_client().await?;
-        let obligation = self.resolve_obligation(&client).await?;
+        let network = &self.options.network;
+        let (client, connection) = match self.wait {
+            true => (network.create_checked_client().await?, None),
+            false => network.connect().await.map(|open| (open.client.clone(), Some(open)))?,
+        };
+        let obligation = self.resolve_obligation(connection.as_ref()).await?;
         let receipts = self.read_receipt_files(client.chain())?;
         let absence_message =
             format!("{obligation} has no verdict: the slot did not exist in that period");
-        let result = match self.wait {
-            true => tokio::select! {
-                result = client.wait_for_verdict(obligation) => result,
+        let result = match &connection {
+            None => tokio::select! {
+                result = client.wait_for_verdict(obligation) => result.map_err(Into::into),
                 () = wait_for_absent_slot(&client, obligation) => bail!(absence_message),
             },
-            false => client.get_verdict(obligation).await,
+            Some(connection) => {
+                let fetch = async |client: Client| Ok(client.get_verdict(obligation).await?);
+                connection.fetch_verified(fetch).await
+            }
         };
         let info = match result {
-            Err(error) if error.is_not_found() => {
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_not_found) => {
                 ensure!(!is_slot_absent(&client, obligation).await, absence_message);
                 bail!("{obligation} has no verdict ({error}); if it is still open, add --wait")
             }
             result => result?,
+        };
+        let connection = match connection {
+            Some(connection) => connection,
+            None => network.connect().await?,
         };
         let receipts = self.collect_receipts(client.chain(), &info.proof, receipts)?;
         let path = self.output.unwrap_or_else(|| match obligation {
@@ -89,15 +97,18 @@ impl ExplainArguments {
                 format!("evidence-challenge-{challenge}.json").into()
             }
         });
-        report_verdict(&client, info, receipts, Some(path), self.options.json).await
+        report_verdict(connection, info, receipts, Some(path), self.options.json).await
     }
 
-    async fn resolve_obligation(&self, client: &Client) -> Result<Obligation> {
+    async fn resolve_obligation(&self, connection: Option<&Connection>) -> Result<Obligation> {
         Ok(match (self.slot, self.period, self.challenge) {
             (Some(slot), Some(period), _) => Obligation::Proof { slot, period },
             (Some(slot), None, _) => {
-                let open_period = find_latest_certificate(client).await?.0.checkpoint.period;
-                Obligation::Proof { slot, period: open_period.saturating_sub(1) }
+                let head = match connection {
+                    Some(connection) => connection.fetch_head().await?,
+                    None => self.options.network.connect().await?.fetch_head().await?,
+                };
+                Obligation::Proof { slot, period: head.period.saturating_sub(1) }
             }
             (None, _, challenge) => {
                 Obligation::Response { challenge: challenge.expect("clap requires one of the two") }
@@ -161,18 +172,18 @@ async fn wait_for_absent_slot(client: &Client, obligation: Obligation) {
 
 /// Prints the explanation of a verdict, and writes its evidence to `evidence_path`, if any.
 pub async fn report_verdict(
-    client: &Client,
+    mut connection: Connection,
     mut info: VerdictInfo,
     receipts: Vec<Receipt>,
     evidence_path: Option<PathBuf>,
     is_json: bool,
 ) -> Result<()> {
     // Without its slash, the verdict is still worth reporting.
-    let _ = tokio::time::timeout(SLASH_TIMEOUT, wait_for_slash(client, &mut info)).await;
-    if let Err(error) = verify_slash(client, &mut info).await {
-        print_diagnostic!("warning: the slash is omitted, because it is not verified: {error:#}");
-    }
-    let chain = client.chain();
+    info.slash = fetch_slash(&mut connection, &info).await.unwrap_or_else(|error| {
+        print_diagnostic!("warning: any slash is omitted, because it is not verified: {error:#}");
+        None
+    });
+    let chain = connection.client.chain();
     let mut sentences = info.explain_verdict(chain);
     let version = info.proof.certified.checkpoint.get_protocol_version();
     let evidence = EvidenceFile { version, proof: info.proof, receipts };
@@ -201,44 +212,43 @@ pub async fn report_verdict(
     Ok(())
 }
 
-async fn wait_for_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
-    while info.verdict == Verdict::Missing && info.slash.is_none() {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        // Another validator each time, so that none can hide the slash.
-        let index = rand::random_range(0..client.chain().latest_epoch().committee().size());
-        let client = client.with_first_choice(ValidatorIndex(index as u16));
-        *info = client.wait_for_verdict(info.proof.obligation).await?;
+/// Returns the certified slash for the slot and period of `info`, or its confirmed absence.
+async fn fetch_slash(connection: &mut Connection, info: &VerdictInfo) -> Result<Option<Slash>> {
+    let VerdictInfo { proof, verdict, .. } = info;
+    let index = proof.certified.checkpoint.index;
+    connection.require_checkpoint(index);
+    let fetch = async |client: Client| Ok(client.get_verdict(proof.obligation).await?.slash);
+    let mut slash = connection.fetch_confirmed(fetch).await?;
+    if slash.is_none() && *verdict == Verdict::Missing {
+        wait_for_slashes(connection, index).await?;
+        slash = connection.fetch_agreed(fetch).await?;
     }
-    Ok(())
+    if let Some(slash) = &slash {
+        verify_slash(connection, proof, slash).await?;
+    }
+    Ok(slash)
 }
 
-/// Leaves in `info` only a slash that a certificate proves.
-pub async fn verify_slash(client: &Client, info: &mut VerdictInfo) -> Result<()> {
-    let (mut first_claim, proof) = (info.slash.take(), &info.proof);
-    if first_claim.is_none() {
-        return Ok(());
-    }
-    let fetch_slash = async |client: Client| {
-        let slash = match first_claim.take() {
-            Some(slash) => slash,
-            None => client
-                .get_verdict(proof.obligation)
-                .await?
-                .slash
-                .context("validators disagree on whether it exists")?,
-        };
-        check_slash(client.chain(), proof, &slash)?;
+/// Fails unless a certificate lists `slash`, and it belongs to the verified `proof`.
+pub async fn verify_slash(
+    connection: &Connection,
+    proof: &VerdictProof,
+    slash: &Slash,
+) -> Result<()> {
+    check_slash(connection.client.chain(), proof, slash)?;
+    let fetch_head = async |client: Client| {
         let head = client.get_latest_certificate().await?.checkpoint;
-        let mut reader = CertifiedSlashReader::new(&client, slash.sequence)
-            .with_hint(&proof.certified.checkpoint);
-        let certified = reader.read_slashes(&head).await?.unwrap_or_default();
-        ensure!(
-            certified.first() == Some(&slash),
-            "no certificate lists it as slash {}",
-            slash.sequence
-        );
-        Ok(slash)
+        ensure!(head.slash_count > slash.sequence, "no certificate lists slash {}", slash.sequence);
+        Ok(head)
     };
-    info.slash = Some(retry_false_answers(client, fetch_slash).await?);
+    let head = connection.fetch_verified(fetch_head).await?;
+    let mut reader = CertifiedSlashReader::new(connection, slash.sequence)
+        .with_hint(&proof.certified.checkpoint);
+    let certified = reader.read_slashes(&head).await?.unwrap_or_default();
+    ensure!(
+        certified.first() == Some(slash),
+        "no certificate lists it as slash {}",
+        slash.sequence
+    );
     Ok(())
 }

@@ -9,14 +9,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use proofledger_types::{
-    Chain, Digest, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
+    Chain, Genesis, LATEST_PROTOCOL_VERSION, Parameters, ProofScheme, PublicKey, Registry,
     SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
 use self::input::{Identifiers, read_records, read_validators};
 use self::market_checks::{check_unique_keys, warn_about_uncovered_slots};
 use crate::parameters;
-use crate::rows::{CsvRecord, parse_hex, parse_public_key};
+use crate::rows::{CsvRecord, parse_public_key, parse_slot_row};
 
 /// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
 pub const COMPACT_COLUMN: &str = "compact_commitment";
@@ -125,15 +125,11 @@ impl GenesisArguments {
         let customers = read_records(&self.customers, Identifiers::Required, CsvRecord::parse_row)?;
         let mut unlabeled_count = 0;
         let slots = read_records(&self.slots, Identifiers::Optional, |row| {
-            let mut record = SlotRecord::parse_row(row)?;
+            let record = parse_slot_row(row, scheme)?;
             let (provider, is_known) =
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");
-            if scheme == ProofScheme::Compact && row.has_value(COMPACT_COLUMN) {
-                record.content.commitment = Digest(row.parse_field(COMPACT_COLUMN, parse_hex)?);
-            } else {
-                unlabeled_count += 1;
-            }
+            unlabeled_count += usize::from(!row.has_value(COMPACT_COLUMN));
             Ok(record)
         })?;
         // Nothing in a commitment shows its scheme, and under a wrong one every slot is slashed.

@@ -2,18 +2,21 @@
 
 use std::io::{BufWriter, Write};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Args;
-use proofledger_client::Pager;
+use proofledger_client::{Client, Pager};
 use proofledger_types::api::{
     ClosedChallenge, MAX_PAGE_ITEMS, ProviderAccount, SlotHistoryEntry, SlotInfo, format_time,
 };
 use proofledger_types::{MissedChallenge, Offer, Slash, SlotId};
 use serde::Serialize;
 
+use crate::connection::Connection;
 use crate::output::Stdout;
 
 const DEFAULT_TEXT_ROW_COUNT: usize = 100;
+/// A scan of all retained challenges has 32 pages, and any of them may be empty.
+const MAX_EMPTY_PAGES: usize = 1024;
 const MIN_COLUMN_WIDTH: usize = 8;
 
 #[derive(Args)]
@@ -33,7 +36,9 @@ pub struct ListOptions {
 }
 
 /// An item of a list. Cells are numbers, times or fixed words, so they need no CSV quoting.
-pub trait ListItem: Serialize + borsh::BorshDeserialize + serde::de::DeserializeOwned {
+pub trait ListItem:
+    PartialEq + Serialize + borsh::BorshDeserialize + serde::de::DeserializeOwned
+{
     const COLUMNS: &[&str];
 
     fn format_cells(&self) -> Vec<String>;
@@ -55,16 +60,22 @@ impl ListOptions {
         self.limit.map_or(if is_export { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT }, Into::into)
     }
 
-    pub async fn print_list<T: ListItem>(&self, pager: Pager<T>) -> Result<()> {
-        self.print_selected(pager, self.cursor, |_| true).await
+    pub async fn print_list<T: ListItem>(
+        &self,
+        connection: &Connection,
+        create_pager: impl Fn(&Client) -> Pager<T>,
+    ) -> Result<()> {
+        self.print_selected(connection, create_pager, self.cursor, |_| true).await
     }
 
     pub async fn print_selected<T: ListItem>(
         &self,
-        mut pager: Pager<T>,
+        connection: &Connection,
+        create_pager: impl Fn(&Client) -> Pager<T>,
         first_cursor: u64,
         is_selected: impl Fn(&T) -> bool,
     ) -> Result<()> {
+        let mut empty_page_count = 0;
         let mut remaining_count = self.get_row_limit(false);
         let (mut next_cursor, mut writer) = (Some(first_cursor), None);
         while let Some(cursor) = next_cursor {
@@ -72,8 +83,16 @@ impl ListOptions {
                 print_diagnostic!("More rows follow: continue with --cursor {cursor}");
                 break;
             }
-            pager = pager.with_cursor(cursor).with_limit(remaining_count.min(MAX_PAGE_ITEMS));
-            let mut page = pager.fetch_page().await?;
+            let limit = remaining_count.min(MAX_PAGE_ITEMS);
+            let fetch_page = async |client| {
+                Ok(create_pager(&client).with_cursor(cursor).with_limit(limit).fetch_page().await?)
+            };
+            let mut page = connection.fetch_confirmed(fetch_page).await?;
+            empty_page_count += usize::from(page.items.is_empty());
+            ensure!(
+                empty_page_count <= MAX_EMPTY_PAGES,
+                "the list has more than {MAX_EMPTY_PAGES} empty pages"
+            );
             page.items.retain(&is_selected);
             // No header precedes an error, so that a failed export does not look like an empty one.
             let writer = match &mut writer {

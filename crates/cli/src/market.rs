@@ -2,18 +2,22 @@
 
 mod apply;
 mod assigned;
+mod batch;
+mod journal;
+mod plan;
 mod preconditions;
+mod request;
 mod scheme;
+mod session;
 mod upgrade;
 
 use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use proofledger_client::MarketStatus;
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProviderId, ProviderRecord,
-    PublicKey, SlotContent, SlotId, SlotRecord,
+    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProofScheme, ProviderId,
+    ProviderRecord, PublicKey, SlotContent, SlotId, SlotRecord,
 };
 
 pub use self::assigned::AssignedContents;
@@ -21,7 +25,7 @@ use self::upgrade::ScheduleUpgrade;
 pub use self::upgrade::describe_protocol;
 use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
-use crate::rows::{CsvRecord, parse_public_key};
+use crate::rows::{CsvRecord, parse_public_key, parse_slot_row};
 use crate::table::Row;
 
 /// Change the market's providers, customers, collateral and slots
@@ -29,6 +33,8 @@ use crate::table::Row;
 /// Operations are signed with the market key and take effect when the next period opens.
 /// `assign` and `move` make an offer, which takes effect only after its provider has accepted it.
 /// With --from-csv, every row is checked before the first one is signed.
+///
+/// After any failure or interruption, run the same command again. It applies only what is missing.
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
@@ -43,6 +49,14 @@ pub struct MarketArguments {
     #[arg(long, value_name = "FILE", env = "PROOFLEDGER_MARKET_KEY", global = true)]
     #[arg(default_value = "market.key")]
     key: PathBuf,
+    /// Where commands record what they sign, in order to resume [default: the key file's path
+    /// with `.journal` appended]
+    #[arg(long, value_name = "DIRECTORY", env = "PROOFLEDGER_MARKET_JOURNAL", global = true)]
+    journal_directory: Option<PathBuf>,
+    /// A name for this command, such as an invoice number. All commands with one name apply their
+    /// operations once in total, and a new name applies a deposit file again
+    #[arg(long, value_name = "TEXT", global = true)]
+    idempotency_key: Option<String>,
     /// Print JSON
     #[arg(long, global = true)]
     json: bool,
@@ -90,8 +104,8 @@ impl MarketArguments {
             MarketCommand::Move(input) => self.apply_input(input).await,
             MarketCommand::Release(input) => self.apply_input(input).await,
             MarketCommand::Offers { provider, list } => {
-                let client = self.network.connect().await?.current_client;
-                list.print_list(client.list_offers(*provider)).await
+                let connection = self.network.connect().await?;
+                list.print_list(&connection, |client| client.list_offers(*provider)).await
             }
             MarketCommand::ScheduleUpgrade(options) => {
                 self.change_schedule(options.to_operation()).await
@@ -112,7 +126,7 @@ struct Input<T: OperationOptions> {
     /// Apply one operation per row of this file, in place of the options above
     #[arg(long, value_name = "FILE", conflicts_with = T::group_id().expect("derived"))]
     from_csv: Option<PathBuf>,
-    /// Skip the rows before this one, to resume after a failure
+    /// Skip the rows before this one. Resuming does not need it
     #[arg(long, value_name = "ROW", requires = "from_csv")]
     first_row: Option<u64>,
 }
@@ -121,10 +135,11 @@ struct Input<T: OperationOptions> {
 trait OperationOptions: Args {
     const COLUMNS: &[&str];
 
-    /// A new provider, customer or slot gets the next identifier according to `status`.
-    fn build_operation(&self, status: &MarketStatus) -> MarketOperation;
+    /// A new provider, customer or slot has the identifier 0, which the plan replaces.
+    fn build_operation(&self) -> MarketOperation;
 
-    fn parse_row(row: &Row) -> Result<MarketOperation>;
+    /// `scheme` is that of new slots.
+    fn parse_row(row: &Row, scheme: ProofScheme) -> Result<MarketOperation>;
 }
 
 #[derive(Args)]
@@ -140,12 +155,12 @@ struct RegisterProvider {
 impl OperationOptions for RegisterProvider {
     const COLUMNS: &[&str] = ProviderRecord::COLUMNS;
 
-    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         let record = ProviderRecord { public_key: self.public_key, collateral: self.collateral };
-        MarketOperation::RegisterProvider { provider: ProviderId(status.provider_count), record }
+        MarketOperation::RegisterProvider { provider: ProviderId(0), record }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
         let provider = ProviderId(row.parse_integer("provider")?);
         Ok(MarketOperation::RegisterProvider { provider, record: CsvRecord::parse_row(row)? })
     }
@@ -164,13 +179,13 @@ struct RegisterCustomer {
 impl OperationOptions for RegisterCustomer {
     const COLUMNS: &[&str] = CustomerRecord::COLUMNS;
 
-    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         let Self { public_key, challenge_quota } = *self;
         let record = CustomerRecord { public_key, challenge_quota };
-        MarketOperation::RegisterCustomer { customer: CustomerId(status.customer_count), record }
+        MarketOperation::RegisterCustomer { customer: CustomerId(0), record }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
         let customer = CustomerId(row.parse_integer("customer")?);
         Ok(MarketOperation::RegisterCustomer { customer, record: CsvRecord::parse_row(row)? })
     }
@@ -189,11 +204,11 @@ struct AddCollateral {
 impl OperationOptions for AddCollateral {
     const COLUMNS: &[&str] = &["provider", "amount"];
 
-    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         MarketOperation::AddCollateral { provider: self.provider, amount: self.amount }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
         let provider = ProviderId(row.parse_integer("provider")?);
         Ok(MarketOperation::AddCollateral { provider, amount: row.parse_integer("amount")? })
     }
@@ -215,16 +230,15 @@ struct AssignSlot {
 impl OperationOptions for AssignSlot {
     const COLUMNS: &[&str] = SlotRecord::COLUMNS.split_at(1).1;
 
-    fn build_operation(&self, status: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         let Self { provider, commitment, size_bytes } = *self;
         let record = SlotRecord { provider, content: SlotContent { commitment, size_bytes } };
-        MarketOperation::AssignSlot { slot: SlotId(status.slot_count), record }
+        MarketOperation::AssignSlot { slot: SlotId(0), record }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
-        // `number_new_slots` replaces the 0.
+    fn parse_row(row: &Row, scheme: ProofScheme) -> Result<MarketOperation> {
         let slot = SlotId(if row.has_value("slot") { row.parse_integer("slot")? } else { 0 });
-        Ok(MarketOperation::AssignSlot { slot, record: CsvRecord::parse_row(row)? })
+        Ok(MarketOperation::AssignSlot { slot, record: parse_slot_row(row, scheme)? })
     }
 }
 
@@ -241,11 +255,11 @@ struct MoveSlot {
 impl OperationOptions for MoveSlot {
     const COLUMNS: &[&str] = &["slot", "provider"];
 
-    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         MarketOperation::MoveSlot { slot: self.slot, provider: self.provider }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
         let slot = SlotId(row.parse_integer("slot")?);
         Ok(MarketOperation::MoveSlot { slot, provider: ProviderId(row.parse_integer("provider")?) })
     }
@@ -261,11 +275,11 @@ struct ReleaseSlot {
 impl OperationOptions for ReleaseSlot {
     const COLUMNS: &[&str] = &["slot"];
 
-    fn build_operation(&self, _: &MarketStatus) -> MarketOperation {
+    fn build_operation(&self) -> MarketOperation {
         MarketOperation::ReleaseSlot { slot: self.slot }
     }
 
-    fn parse_row(row: &Row) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
         Ok(MarketOperation::ReleaseSlot { slot: SlotId(row.parse_integer("slot")?) })
     }
 }

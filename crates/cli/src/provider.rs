@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Subcommand;
+use proofledger_client::Client;
 use proofledger_provider::DirectoryEntry;
 use proofledger_types::ProviderId;
 
@@ -68,13 +69,11 @@ impl ProviderCommand {
             Self::Scrub(arguments) => run_disk_command(arguments.run()),
             Self::Workers => Ok(proofledger_provider::serve_workers()?),
             Self::Slots { provider, due, list, network } => run_async(async {
-                list.print_list(
-                    network.connect().await?.current_client.list_owed_slots(provider, due),
-                )
-                .await
+                let list_slots = |client: &Client| client.list_owed_slots(provider, due);
+                list.print_list(&network.connect().await?, list_slots).await
             }),
             Self::List { list, network } => run_async(async {
-                list.print_list(network.connect().await?.current_client.list_providers()).await
+                list.print_list(&network.connect().await?, Client::list_providers).await
             }),
         }
     }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use proofledger_client::Client;
 use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus};
 use proofledger_types::{
     CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, QueueDelay, SlotId, ValidatorEntry,
 };
 use serde_json::json;
 
-use crate::connection::Connection;
+use crate::connection::fetch_own_status;
 use crate::listing::ListOptions;
 use crate::market::describe_protocol;
 use crate::network::NetworkOptions;
@@ -85,11 +86,11 @@ impl QueryCommand {
             Self::Validators(options) => print_validators(options).await,
             Self::Slot { slot, options } => print_slot(slot, options).await,
             Self::Missing { period: Some(period), list, network, .. } => {
-                list.print_list(network.connect().await?.client.list_missing_slots(period)).await
+                let connection = network.connect().await?;
+                list.print_list(&connection, |client| client.list_missing_slots(period)).await
             }
             Self::Missing { period: None, list, network, .. } => {
-                list.print_list(network.connect().await?.current_client.list_missed_challenges())
-                    .await
+                list.print_list(&network.connect().await?, Client::list_missed_challenges).await
             }
             Self::Certificate { period, checkpoint, options } => {
                 print_certificate(period, checkpoint, options).await
@@ -136,7 +137,14 @@ fn describe_load(status: &NodeStatus) -> String {
 }
 
 async fn print_status(options: QueryOptions) -> Result<()> {
-    let Connection { status, stale_reason, .. } = options.network.connect_pinned().await?;
+    // An operator who asks about one validator must not get the answer of another.
+    let (status, stale_reason) = match options.network.validator {
+        Some(validator) => fetch_own_status(&options.network.create_client()?, validator).await?,
+        None => {
+            let connection = options.network.connect().await?;
+            (connection.fetch_status().await?, connection.stale_reason)
+        }
+    };
     if options.json {
         return print_json(&StateDocument { state: &status, stale_reason });
     }
@@ -169,7 +177,13 @@ async fn print_status(options: QueryOptions) -> Result<()> {
 }
 
 async fn print_validators(options: QueryOptions) -> Result<()> {
-    let client = options.network.connect_pinned().await?.current_client;
+    let client = match options.network.validator {
+        Some(validator) => {
+            let client = options.network.create_client()?.with_validator(validator);
+            fetch_own_status(&client, validator).await.map(|_| client)?
+        }
+        None => options.network.connect().await?.current_client,
+    };
     let peers = client.get_validators().await?;
     if !options.json {
         print_line!("validator  stake       round       health        name")?;
@@ -196,8 +210,9 @@ async fn print_validators(options: QueryOptions) -> Result<()> {
 }
 
 async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
-    let Connection { current_client, stale_reason, .. } = options.network.connect().await?;
-    let info = current_client.get_slot(slot).await?;
+    let connection = options.network.connect().await?;
+    let info = connection.fetch_confirmed(async |client| Ok(client.get_slot(slot).await?)).await?;
+    let stale_reason = connection.stale_reason;
     if options.json {
         return print_json(&StateDocument { state: &info, stale_reason });
     }
@@ -242,9 +257,19 @@ async fn print_certificate(
     let connection = options.network.connect().await?;
     let client = &connection.client;
     let certified = match (period, checkpoint) {
-        (Some(period), _) => client.get_period_certificate(period).await?,
-        (None, Some(index)) => client.get_certificate(index).await?,
-        (None, None) => connection.get_latest_certificate().await?,
+        (Some(period), _) => {
+            let fetch = async |client: Client| Ok(client.get_period_certificate(period).await?);
+            connection.fetch_verified(fetch).await?
+        }
+        (None, Some(index)) => {
+            connection
+                .fetch_verified(async |client| Ok(client.get_certificate(index).await?))
+                .await?
+        }
+        (None, None) => connection
+            .fetch_latest_certificate()
+            .await?
+            .context("no checkpoint is certified yet")?,
     };
     if options.json {
         return print_json(&certified);

@@ -2,9 +2,11 @@
 
 use anyhow::{Result, ensure};
 use proofledger_types::{
-    CustomerRecord, Digest, ProviderId, ProviderRecord, PublicKey, SlotContent, SlotRecord,
+    CustomerRecord, Digest, ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent,
+    SlotRecord,
 };
 
+use crate::genesis::COMPACT_COLUMN;
 use crate::table::Row;
 
 /// A registry record with a CSV form.
@@ -49,6 +51,15 @@ impl CsvRecord for SlotRecord {
             },
         })
     }
+}
+
+/// Under `compact`, a value in [`COMPACT_COLUMN`] replaces `commitment`.
+pub fn parse_slot_row(row: &Row, scheme: ProofScheme) -> Result<SlotRecord> {
+    let mut record = SlotRecord::parse_row(row)?;
+    if scheme == ProofScheme::Compact && row.has_value(COMPACT_COLUMN) {
+        record.content.commitment = Digest(row.parse_field(COMPACT_COLUMN, parse_hex)?);
+    }
+    Ok(record)
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

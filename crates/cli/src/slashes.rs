@@ -1,17 +1,20 @@
 //! `proofledger slashes`.
 
 mod certified;
+mod settlement;
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
-use proofledger_client::{Client, ClientError};
+use proofledger_client::Client;
 use proofledger_types::{Checkpoint, Period, ProviderId, Slash};
 
-pub use self::certified::{CertifiedSlashReader, retry_false_answers};
-use crate::connection::{Connection, find_latest_certificate, warn_stale};
-use crate::listing::{ListOptions, report_next_cursor};
+pub use self::certified::CertifiedSlashReader;
+pub use self::settlement::wait_for_slashes;
+use crate::connection::{Connection, warn_stale};
+use crate::customer::fetch_closing_checkpoint;
+use crate::listing::{ListOptions, ListWriter, report_next_cursor};
 use crate::network::NetworkOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -33,8 +36,8 @@ pub struct SlashesArguments {
     /// Only the slashes of this provider
     #[arg(long)]
     provider: Option<ProviderId>,
-    /// Only the slashes for obligations of this period. A missed challenge can add one until the
-    /// period's last challenge has closed
+    /// Only the slashes for obligations of this period. It waits for those of the certified misses,
+    /// and warns if the period or one of its challenges is still open
     #[arg(long)]
     period: Option<Period>,
     /// Keep running, and print new slashes as they are certified
@@ -43,7 +46,7 @@ pub struct SlashesArguments {
     /// Verify, as by default, and print every row also as text
     #[arg(long)]
     verify: bool,
-    /// Trust one validator. With --provider, this avoids downloading the other providers' slashes
+    /// Check no certificate. With --provider, this avoids downloading the other providers' slashes
     #[arg(long, conflicts_with = "verify")]
     no_verify: bool,
     #[command(flatten)]
@@ -56,7 +59,7 @@ impl SlashesArguments {
     pub async fn run(self) -> Result<()> {
         let connect = || self.network.connect();
         match (self.no_verify, self.follow) {
-            (false, false) => self.print_certified_slashes(&connect().await?).await,
+            (false, false) => self.print_certified_slashes(connect().await?).await,
             (false, true) => self.follow_certified_slashes().await,
             (true, true) => {
                 self.print_stream(
@@ -65,10 +68,14 @@ impl SlashesArguments {
                 .await
             }
             (true, false) => {
-                let client = connect().await?.current_client;
-                let (pager, cursor) =
-                    (client.list_slashes(self.provider), self.find_cursor(&client).await);
-                self.list.print_selected(pager, cursor, |slash| self.is_selected(slash)).await
+                let mut connection = connect().await?;
+                if let Some(period) = self.period {
+                    wait_for_period(&mut connection, period).await?;
+                }
+                let cursor = self.find_cursor(&connection.client).await;
+                let list_slashes = |client: &Client| client.list_slashes(self.provider);
+                let is_selected = |slash: &Slash| self.is_selected(slash);
+                self.list.print_selected(&connection, list_slashes, cursor, is_selected).await
             }
         }
     }
@@ -99,10 +106,10 @@ impl SlashesArguments {
         }
     }
 
-    async fn print_certified_slashes(&self, connection: &Connection) -> Result<()> {
-        let head = match connection.get_latest_certificate().await {
-            Err(error) if is_before_first_certificate(&error) => Checkpoint::default(),
-            result => result?.checkpoint,
+    async fn print_certified_slashes(&self, mut connection: Connection) -> Result<()> {
+        let head = match self.period {
+            Some(period) => wait_for_period(&mut connection, period).await?,
+            None => connection.fetch_head().await?,
         };
         let cursor = self.find_cursor(&connection.client).await;
         let slash_count = head.slash_count.saturating_sub(cursor);
@@ -111,7 +118,7 @@ impl SlashesArguments {
                 "Verifying up to {slash_count} slashes of all providers; --cursor or --no-verify is faster."
             );
         }
-        let mut reader = CertifiedSlashReader::new(&connection.client, cursor);
+        let mut reader = CertifiedSlashReader::new(&connection, cursor);
         let mut remaining_count = self.list.get_row_limit(self.verify);
         // No header precedes an error, so that a failed export does not look like an empty one.
         let mut batch = reader.read_slashes(&head).await?;
@@ -135,28 +142,18 @@ impl SlashesArguments {
 
     async fn follow_certified_slashes(&self) -> Result<()> {
         let client = self.network.create_checked_client().await?;
-        let current_client = client.refuse_stale_answers();
-        let mut reader = CertifiedSlashReader::new(&client, self.find_cursor(&client).await);
+        let cursor = self.find_cursor(&client).await;
+        let mut position = FollowPosition { cursor, checkpoint: Checkpoint::default() };
         let mut writer = self.list.start_list::<Slash>()?;
-        // Returns why the slashes that it printed may not be the last.
-        let mut print_new_slashes = async || {
-            let (head, stale_reason) = match find_latest_certificate(&current_client).await {
-                Ok(latest) => latest,
-                Err(error) if is_before_first_certificate(&error) => return Ok(None),
-                Err(error) => (client.get_latest_certificate().await?, Some(error.to_string())),
-            };
-            while let Some(mut slashes) = reader.read_slashes(&head.checkpoint).await? {
-                slashes.retain(|slash| self.is_selected(slash));
-                writer.write_items(&slashes)?;
-            }
-            anyhow::Ok(stale_reason)
-        };
         let mut was_stale = false;
         loop {
-            let stale_reason = match print_new_slashes().await {
-                Err(error) if error.is::<std::io::Error>() => return Err(error),
-                result => result.unwrap_or_else(|error| Some(format!("{error:#}"))),
-            };
+            let stale_reason =
+                match self.print_new_slashes(&client, &mut position, &mut writer).await {
+                    Err(error) if error.is::<std::io::Error>() || error.is::<Fork>() => {
+                        return Err(error);
+                    }
+                    result => result.unwrap_or_else(|error| Some(format!("{error:#}"))),
+                };
             match &stale_reason {
                 Some(reason) if !was_stale => warn_stale(&format!("{reason}; retrying")),
                 None if was_stale => print_diagnostic!("The list is current again."),
@@ -166,8 +163,83 @@ impl SlashesArguments {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+
+    /// Returns why the slashes that it printed may not be the last.
+    async fn print_new_slashes(
+        &self,
+        client: &Client,
+        position: &mut FollowPosition,
+        writer: &mut ListWriter<'_>,
+    ) -> Result<Option<String>> {
+        let connection = Connection::open(client, self.network.validator).await?;
+        let head = connection.fetch_head().await?;
+        position.check_history(&connection, &head).await?;
+        let mut reader =
+            CertifiedSlashReader::new(&connection, position.cursor).with_hint(&position.checkpoint);
+        while let Some(mut slashes) = reader.read_slashes(&head).await? {
+            let checkpoint = reader.get_listing_checkpoint().expect("slashes were read").clone();
+            *position = FollowPosition { cursor: checkpoint.slash_count, checkpoint };
+            slashes.retain(|slash| self.is_selected(slash));
+            writer.write_items(&slashes)?;
+        }
+        Ok(connection.stale_reason)
+    }
 }
 
-fn is_before_first_certificate(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(ClientError::is_not_found)
+/// How far `--follow` has printed.
+struct FollowPosition {
+    cursor: u64,
+    /// It lists the last slash that was read. The default stands for none.
+    checkpoint: Checkpoint,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "FORK: the chain no longer contains checkpoint {0}, as after `recover`, so some of the printed \
+     slashes may not exist; export the list again from the start"
+)]
+struct Fork(proofledger_types::CheckpointIndex);
+
+impl FollowPosition {
+    /// Fails with [`Fork`] if the slashes that were read are not a prefix of those of `head`.
+    async fn check_history(&self, connection: &Connection, head: &Checkpoint) -> Result<()> {
+        let index = self.checkpoint.index;
+        let is_contained = match head.index >= index {
+            _ if index == 0 => true,
+            // The reachable validators may be behind.
+            false => connection.stale_reason.is_some(),
+            // A certificate of the abandoned history is still authentic.
+            true => {
+                let fetch =
+                    async |client: Client| Ok(client.get_certificate(index).await?.checkpoint);
+                connection.fetch_agreed(fetch).await? == self.checkpoint
+            }
+        };
+        if !is_contained {
+            bail!(Fork(index));
+        }
+        Ok(())
+    }
+}
+
+/// Returns a certified checkpoint that covers the slashes of `period`. It warns if more may follow.
+async fn wait_for_period(connection: &mut Connection, period: Period) -> Result<Checkpoint> {
+    let head = connection.fetch_head().await?;
+    if head.period <= period {
+        print_diagnostic!("warning: period {period} has not closed, so more slashes may follow");
+        return Ok(head);
+    }
+    let challenge_count = fetch_closing_checkpoint(connection, period).await?.challenge_count;
+    if head.closed_challenge_end.0 < challenge_count {
+        print_diagnostic!(
+            "warning: challenges of period {period} are still open, so more slashes may follow"
+        );
+    }
+    Ok(match wait_for_slashes(connection, head.index).await {
+        Ok(later) => std::cmp::max_by_key(head, later, |checkpoint| checkpoint.index),
+        Err(error) => {
+            print_diagnostic!("warning: {error:#}");
+            head
+        }
+    })
 }

@@ -10,7 +10,7 @@ use proofledger_types::ValidatorEntry;
 
 use crate::keygen::{parse_api_url, parse_peer_address};
 use crate::rows::CsvRecord;
-use crate::table::{BYTE_ORDER_MARK, Row, read_table};
+use crate::table::{BYTE_ORDER_MARK, Row, Table};
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Identifiers {
@@ -52,7 +52,7 @@ pub fn read_records<T: CsvRecord>(
     let required_columns = if is_required { T::COLUMNS } else { &T::COLUMNS[1..] };
     let (mut numbered, mut unnumbered) = (Vec::new(), Vec::new());
     for path in paths {
-        read_table(path, required_columns, |row| {
+        Table::read_file(path)?.parse_rows(required_columns, |row| {
             let is_numbered = is_required || row.has_value(column);
             let identifier = is_numbered.then(|| row.parse_integer::<u32>(column)).transpose()?;
             let record = parse_row(row)?;

@@ -71,8 +71,11 @@ impl<'a> AssignedContents<'a> {
     }
 
     async fn fetch_slot_counts(&self, provider: ProviderId) -> Result<SlotCounts> {
-        let offers = fetch_provider_list(self.client.list_offers(Some(provider))).await?;
+        // When a period opens, offers become slots, and slots without collateral become offers.
+        let fetch_offers = || fetch_provider_list(self.client.list_offers(Some(provider)));
+        let mut offers = fetch_offers().await?;
         let mut slots = fetch_provider_list(self.client.list_owed_slots(provider, false)).await?;
+        offers.extend(fetch_offers().await?);
         slots.extend(self.new_slots.iter().flatten());
         slots.retain(|info| info.next_provider == Some(provider));
         let mut contents: HashMap<_, _> =

@@ -6,7 +6,7 @@ use proofledger_types::{CompactAdoption, MAX_SAMPLE_COUNT, MarketOperation, Peri
 use serde_json::json;
 
 use super::MarketArguments;
-use crate::output::print_json;
+use super::request::Request;
 
 #[derive(Args)]
 pub struct AdoptCompact {
@@ -27,19 +27,21 @@ impl MarketArguments {
     pub(super) async fn adopt_compact(&self, options: &AdoptCompact) -> Result<()> {
         let AdoptCompact { first_period, proof_sample_count, response_sample_count } = *options;
         let adoption = CompactAdoption { first_period, proof_sample_count, response_sample_count };
-        let client = self.network.create_checked_client().await?;
+        let mut session = self.open_session().await?;
         let operation = MarketOperation::AdoptCompactScheme(adoption);
-        let sequence = client.apply_market_operation(&self.read_key(&client)?, operation).await?;
-        let adoption = client.get_compact_adoption().await.ok().flatten().context(
+        session.apply_request(Request::from_operation(operation)).await?;
+        let state = session.fetch_state().await;
+        let adoption = state.ok().and_then(|state| state.compact_adoption).context(
             "the operation was applied, but its period is unknown; see `proofledger status`",
         )?;
-        if self.json {
-            return print_json(&json!({ "sequence": sequence, "compact_adoption": adoption }));
-        }
-        Ok(print_line!(
-            "Slots that are assigned in period {} or later need `compact` commitments. Earlier slots \
-             keep their scheme.",
-            adoption.first_period
-        )?)
+        let sequence = session.journal.get_newest_run().first_sequence;
+        session.report_success(&match self.json {
+            true => format!("{:#}", json!({ "sequence": sequence, "compact_adoption": adoption })),
+            false => format!(
+                "Slots that are assigned in period {} or later need `compact` commitments. Earlier \
+                 slots keep their scheme.",
+                adoption.first_period
+            ),
+        })
     }
 }

@@ -12,7 +12,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::MarketArguments;
-use crate::output::print_json;
+use super::request::Request;
+use super::session::MarketState;
 
 const MAX_PRINTED_SHORTFALLS: usize = 20;
 
@@ -34,7 +35,7 @@ impl ScheduleUpgrade {
 }
 
 /// A provider whose collateral does not cover all its slots.
-#[derive(Serialize)]
+#[derive(PartialEq, Serialize)]
 struct Shortfall {
     provider: ProviderId,
     uncovered_slot_count: u64,
@@ -42,8 +43,7 @@ struct Shortfall {
 }
 
 /// Returns the providers that would lose slots if the active version ended now.
-async fn list_shortfalls(client: &Client) -> Result<Vec<Shortfall>> {
-    let version = client.get_status().await?.protocol.map_or(1, |protocol| protocol.version);
+async fn list_shortfalls(client: &Client, version: ProtocolVersion) -> Result<Vec<Shortfall>> {
     let parameters = client.chain().genesis().parameters.clone();
     let config = ProtocolConfig::new(version, parameters, Limits::default());
     if config.requires_collateral {
@@ -84,15 +84,17 @@ fn warn_of_shortfalls(shortfalls: &[Shortfall]) {
 
 impl MarketArguments {
     pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
-        let client = self.network.create_checked_client().await?;
+        let mut session = self.open_session().await?;
+        let version = session.fetch_state().await?.version;
         let shortfalls = match operation {
             MarketOperation::CancelUpgrade => Vec::new(),
-            _ => {
-                list_shortfalls(&client).await.context("cannot check the providers' collateral")?
-            }
+            _ => (session.connection)
+                .fetch_confirmed(async |client| list_shortfalls(&client, version).await)
+                .await
+                .context("cannot check the providers' collateral")?,
         };
-        let sequence = client.apply_market_operation(&self.read_key(&client)?, operation).await?;
-        let scheduled_upgrade = client.get_scheduled_upgrade().await.context(
+        session.apply_request(Request::from_operation(operation)).await?;
+        let MarketState { scheduled_upgrade, .. } = session.fetch_state().await.context(
             "the operation was applied, but its schedule is unknown; see `proofledger status`",
         )?;
         if !shortfalls.is_empty() {
@@ -100,20 +102,20 @@ impl MarketArguments {
         }
         if self.json {
             let result = json!({
-                "sequence": sequence,
+                "sequence": session.journal.get_newest_run().first_sequence,
                 "scheduled_upgrade": scheduled_upgrade,
                 "collateral_shortfalls": shortfalls,
             });
-            return print_json(&result);
+            return session.report_success(&format!("{result:#}"));
         }
         let Some(ScheduledUpgrade { protocol_version, first_period }) = scheduled_upgrade else {
-            return Ok(print_line!("No upgrade is scheduled any more.")?);
+            return session.report_success("No upgrade is scheduled any more.");
         };
-        Ok(print_line!(
+        session.report_success(&format!(
             "Scheduled protocol version {protocol_version} for period {first_period}, or for the \
              first later period at which more than 2/3 of stake supports it. Every provider needs \
              a release with that version by then."
-        )?)
+        ))
     }
 }
 

@@ -2,12 +2,16 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use proofledger_client::{Client, OfferState};
 use proofledger_provider::{Funds, OfferReasons, format_slots};
 use proofledger_types::api::CertifiedOffers;
-use proofledger_types::{Offer, OfferOrigin, ProviderStatus, SlotContent};
+use proofledger_types::{
+    Checkpoint, CheckpointIndex, Offer, OfferOrigin, ProviderStatus, SlotContent,
+};
 use serde::Serialize;
+
+use crate::connection::Connection;
 
 const MAX_LISTED_OFFERS: usize = 20;
 
@@ -19,18 +23,33 @@ pub struct ExplainedOffer {
     reason: String,
 }
 
+/// An old certificate is authentic too, so a validator can replay one.
+pub fn check_checkpoint_index(checkpoint: &Checkpoint, min_index: CheckpointIndex) -> Result<()> {
+    let index = checkpoint.index;
+    ensure!(
+        index >= min_index,
+        "the answer is of checkpoint {index}, but {min_index} is certified"
+    );
+    Ok(())
+}
+
 /// Returns the certified offers, with the reasons that the daemon has stored in `state_directory`.
 pub async fn fetch_offers(
-    client: &Client,
+    connection: &Connection,
     status: &ProviderStatus,
+    min_index: CheckpointIndex,
     funds: Funds,
     state_directory: Option<&Path>,
 ) -> Result<Vec<ExplainedOffer>> {
     if status.offers.is_none() {
         return Ok(Vec::new());
     }
-    let CertifiedOffers { proof, offers, .. } =
-        client.get_certified_offers(status.provider).await?;
+    let fetch = async |client: Client| {
+        let answer = client.get_certified_offers(status.provider).await?;
+        check_checkpoint_index(&answer.certified.checkpoint, min_index).map(|()| answer)
+    };
+    let CertifiedOffers { proof, offers, .. } = connection.fetch_verified(fetch).await?;
+    let client = &connection.client;
     let covered_count =
         client.chain().latest_epoch().config().count_covered_slots(funds.compute_cover());
     let accepted_count = offers.iter().filter(|offer| offer.is_accepted).count() as u64;

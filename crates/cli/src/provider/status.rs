@@ -15,8 +15,8 @@ use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
 use serde_json::{Value, json};
 
 use super::account::Account;
-use super::offers::{ExplainedOffer, fetch_offers, list_offer_fields};
-use crate::connection::{Connection, find_latest_certificate};
+use super::offers::{ExplainedOffer, check_checkpoint_index, fetch_offers, list_offer_fields};
+use crate::connection::Connection;
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
@@ -25,7 +25,7 @@ const MAX_LISTED_CHALLENGES: usize = 20;
 /// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
 /// The status is verified against a certificate, and marked as stale if no validator is current.
-/// The slashes are one validator's list; `proofledger slashes` verifies them.
+/// More than 1/3 of stake confirms the slashes, the debt and the pending deposit.
 #[derive(Args)]
 #[command(after_help = "Example:\n  proofledger provider status --provider 2")]
 pub struct StatusArguments {
@@ -54,26 +54,55 @@ struct StatusReport<'a> {
 
 impl StatusArguments {
     pub async fn run(self) -> Result<()> {
-        let Connection { current_client: ref client, status, stale_reason, .. } =
-            self.options.network.connect().await?;
-        let (latest, age_reason) = find_latest_certificate(client).await?;
-        let account = Account::fetch(client, self.provider).await?;
-        let balances = client.get_provider(self.provider).await?;
-        let (index, latest_index) = (account.checkpoint.index, latest.checkpoint.index);
-        let lag_reason = (index + 1 < latest_index).then(|| {
-            format!("the status is of checkpoint {index}, but {latest_index} is certified")
-        });
+        let mut connection = self.options.network.connect().await?;
+        let (provider, latest_index) = (self.provider, connection.fetch_head().await?.index);
+        let min_index = if connection.stale_reason.is_some() { 0.into() } else { latest_index };
+        let fetch_account = async |client: Client| {
+            let account = Account::fetch(&client, provider).await?;
+            check_checkpoint_index(&account.checkpoint, min_index).map(|()| account)
+        };
+        let account = connection.fetch_verified(fetch_account).await?;
+        connection.require_checkpoint(account.checkpoint.index);
+        let is_equal = |first: &ProviderAccount, second: &ProviderAccount| {
+            (first.pending_deposit, first.debt, first.collateral, first.period)
+                == (second.pending_deposit, second.debt, second.collateral, second.period)
+        };
+        let fetch_balances = async |client: Client| Ok(client.get_provider(provider).await?);
+        let balances = connection.fetch_confirmed_by(is_equal, fetch_balances).await?;
+        let is_equal = |first: &SlashHistory, second: &SlashHistory| {
+            (first.slash_count, first.slashed_amount, first.last_slash, &first.evicted_slots)
+                == (
+                    second.slash_count,
+                    second.slashed_amount,
+                    second.last_slash,
+                    &second.evicted_slots,
+                )
+        };
+        let fetch_slashes = async |client: Client| fetch_history(&client, &account).await;
+        let history = connection.fetch_confirmed_by(is_equal, fetch_slashes).await?;
+        let Connection { client, stale_reason, .. } = &connection;
         let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);
         let funds = Funds::new(provider_status.collateral, &balances);
         let report = StatusReport {
             balances,
-            offers: fetch_offers(client, provider_status, funds, self.state_directory.as_deref())
-                .await?,
+            offers: fetch_offers(
+                &connection,
+                provider_status,
+                min_index,
+                funds,
+                self.state_directory.as_deref(),
+            )
+            .await?,
             collateral_risk: describe_collateral_risk(config, funds, provider_status.owed_count),
             parameters: client.chain().latest_epoch().parameters(),
-            history: fetch_history(client, &account).await?,
-            round: status.consensus.round.max(account.checkpoint.commit_round),
-            stale_reason: stale_reason.or(age_reason).or(lag_reason),
+            history,
+            round: connection
+                .fetch_status()
+                .await?
+                .ledger
+                .commit_round
+                .max(account.checkpoint.commit_round),
+            stale_reason: stale_reason.clone(),
             account,
         };
         if self.options.json {
@@ -181,8 +210,10 @@ impl StatusReport<'_> {
         ];
         let ProviderAccount { pending_deposit, debt, period, .. } = self.balances;
         if pending_deposit.0 > 0 {
-            let text =
-                format!("{pending_deposit}, which is added when period {} opens", period + 1);
+            let text = format!(
+                "{pending_deposit}, which is added when period {} opens",
+                u64::from(period) + 1
+            );
             fields.push(("pending deposit", text));
         }
         if debt.0 > 0 {

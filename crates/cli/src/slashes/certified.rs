@@ -7,16 +7,18 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use proofledger_client::{Client, ClientError};
+use proofledger_client::Client;
 use proofledger_types::api::MAX_PAGE_ITEMS;
-use proofledger_types::{Checkpoint, CheckpointIndex, Slash, StakeTally, VerificationError};
-use rand::seq::SliceRandom;
+use proofledger_types::{Checkpoint, CheckpointIndex, Slash, VerificationError};
+
+use crate::connection::Connection;
 
 const CONCURRENT_PAGE_COUNT: usize = 8;
 /// Pages of checkpoints double from this length, so that a short list needs a short download.
 const MIN_CHECKPOINT_PAGE_ITEMS: usize = 16;
 
-pub struct CertifiedSlashReader {
+pub struct CertifiedSlashReader<'a> {
+    connection: &'a Connection,
     client: Client,
     /// The sequence number of the next slash to return.
     cursor: u64,
@@ -29,10 +31,11 @@ pub struct CertifiedSlashReader {
     slashes: Vec<Slash>,
 }
 
-impl CertifiedSlashReader {
-    pub fn new(client: &Client, cursor: u64) -> Self {
+impl<'a> CertifiedSlashReader<'a> {
+    pub fn new(connection: &'a Connection, cursor: u64) -> Self {
         Self {
-            client: client.clone(),
+            connection,
+            client: connection.client.clone(),
             cursor,
             last_checkpoint: Checkpoint::default(),
             checkpoints: VecDeque::new(),
@@ -55,12 +58,17 @@ impl CertifiedSlashReader {
         if self.cursor >= head.slash_count {
             return Ok(None);
         }
-        let first_client = self.client.clone();
+        let connection = self.connection;
         let read = async |client: Client| {
             self.client = client;
             self.read_checkpoint(head.index).await
         };
-        retry_false_answers(&first_client, read).await.map(Some)
+        connection.fetch_verified(read).await.map(Some)
+    }
+
+    /// Returns the checkpoint that lists the slashes that [`Self::read_slashes`] has just returned.
+    pub fn get_listing_checkpoint(&self) -> Option<&Checkpoint> {
+        self.checkpoints.front()
     }
 
     async fn read_checkpoint(&mut self, head_index: CheckpointIndex) -> Result<Vec<Slash>> {
@@ -147,30 +155,4 @@ impl CertifiedSlashReader {
         self.checkpoint_page_items = MAX_PAGE_ITEMS.min(2 * self.checkpoint_page_items);
         Ok(())
     }
-}
-
-/// Repeats `fetch` with other first choices while its answers fail verification, until an honest
-/// validator must have been among them. A `ClientError` is final, because it follows a failover.
-pub async fn retry_false_answers<T>(
-    client: &Client,
-    mut fetch: impl AsyncFnMut(Client) -> Result<T>,
-) -> Result<T> {
-    let committee = client.chain().latest_epoch().committee();
-    let mut result = fetch(client.clone()).await;
-    let is_final =
-        |result: &Result<T>| result.as_ref().err().is_none_or(|error| error.is::<ClientError>());
-    if is_final(&result) {
-        return result;
-    }
-    let mut validators: Vec<_> = committee.iter_validators().collect();
-    validators.shuffle(&mut rand::rng());
-    let mut tried = StakeTally::new(committee);
-    for validator in validators {
-        result = fetch(client.with_first_choice(validator)).await;
-        tried.insert(committee, validator);
-        if is_final(&result) || committee.exceeds_one_third(tried.stake()) {
-            break;
-        }
-    }
-    result
 }

@@ -2,13 +2,18 @@ use proptest::prelude::*;
 
 use super::*;
 
-fn read_amounts(contents: impl AsRef<[u8]>) -> Result<Vec<(u32, u64)>, String> {
+fn read_rows<T>(
+    contents: impl AsRef<[u8]>,
+    parse_row: fn(&Row) -> Result<T>,
+) -> Result<Vec<T>, String> {
     let file = tempfile::NamedTempFile::new().unwrap();
     std::fs::write(&file, contents).unwrap();
-    read_table(file.path(), &["slot", "size_bytes"], |row| {
-        Ok((row.parse_integer("slot")?, row.parse_integer("size_bytes")?))
-    })
-    .map_err(|error| format!("{error:#}"))
+    let table = Table::read_file(file.path()).unwrap();
+    table.parse_rows(&["slot", "size_bytes"], parse_row).map_err(|error| format!("{error:#}"))
+}
+
+fn read_amounts(contents: impl AsRef<[u8]>) -> Result<Vec<(u32, u64)>, String> {
+    read_rows(contents, |row| Ok((row.parse_integer("slot")?, row.parse_integer("size_bytes")?)))
 }
 
 #[test]
@@ -75,6 +80,77 @@ fn errors_name_the_row_and_the_cause() {
     }
 }
 
+#[test]
+fn rows_have_the_numbers_that_a_spreadsheet_shows() {
+    let contents = "\"Slots,\nMarch\"\n\nslot,size_bytes,note\n0,1,\"a\n\nb\"\n\n1,1,\n,,\nslot;size_bytes\n2;1";
+    for line_end in ["\n", "\r\n", "\r"] {
+        let numbers = read_rows(contents.replace('\n', line_end), |row| Ok(row.number));
+        assert_eq!(numbers, Ok(vec![4, 6, 9]), "{line_end:?}");
+    }
+}
+
+#[test]
+fn concatenated_files_may_differ_in_delimiter_line_end_and_number_format() {
+    let files = [
+        "slot;size_bytes\r\n0;1.000,00\r\n",
+        "slot,size_bytes\n0,\"1,000\"\n",
+        "size_bytes\tslot\r1000.0\t0\r",
+        "\"slot\"|\"size_bytes\"\n0|1000\n",
+    ];
+    for (first, second) in files.iter().flat_map(|first| files.map(|second| (first, second))) {
+        let contents = format!("{first}{second}");
+        assert_eq!(read_amounts(&contents), Ok(vec![(0, 1000); 2]), "{contents:?}");
+    }
+}
+
+#[test]
+fn data_rows_are_never_taken_for_titles_or_cells() {
+    for (contents, expected) in [
+        ("0,1\nslot,size_bytes\n1,5\n", "row 1: the row has data, but precedes the header"),
+        ("slot;size\n0;1\nslot,size_bytes\n1,5\n", "row 2: the row has data"),
+        ("\"Title\n0,1\n\"\nslot,size_bytes\n1,5\n", "row 1: the row has data"),
+        ("slot,size_bytes,a\n0,1,\"Acme, Inc.\n1,5,b\n", "row 2: a cell starts with a quote"),
+        ("slot\tsize_bytes\ta\n0\t1\tb\n1\t5\t\"\n2\t5\tc", "row 3: a cell starts with a quote"),
+        ("slot,size_bytes,a\n0,1,\"b\n1,5,\"c\"\n", "row 2: a cell starts with a quote"),
+        ("slot,size_bytes,\"a\n0,1,b\n", "row 1: a cell starts with a quote"),
+        ("slot,size_bytes,a\n0,1,\"\n1,5,\"\n", "row 2: a quoted cell contains a line"),
+        ("a,slot,size_bytes\n\",0,1\n\",1,5\n", "row 2: a quoted cell contains a line"),
+        ("slot,size_bytes,a\n0,1,000,\n", "row 2: size_bytes is 1, but 1,000 may be one number"),
+        ("slot,size_bytes,a\n0,12,50,\n", "row 2: size_bytes is 12, but 12,50 may be one"),
+        ("slot,size_bytes,a\n0,1,000\n", "row 2: size_bytes is 1, but 1,000 may be one"),
+        ("slot,size_bytes,a\n0,1,500\n1,20\n", "row 2: size_bytes is 1, but 1,500 may be one"),
+    ] {
+        let error = read_amounts(contents).expect_err(contents);
+        assert!(error.contains(expected), "{contents:?} gave {error:?}");
+    }
+    for contents in [
+        "Slots,2027\nslot,size_bytes,a\n0,1,500\n1,5,5\" disk\n",
+        "slot,size_bytes,a\n0,1,\"000\"\n1,5,\"Big\" disk\n",
+        "a,slot,size_bytes\n\"b\n\"\"c\"\", d\",0,1\n\"\"\"\",1,5\n",
+    ] {
+        assert_eq!(read_amounts(contents), Ok(vec![(0, 1), (1, 5)]), "{contents:?}");
+    }
+}
+
+#[test]
+fn one_file_has_one_number_format() {
+    for (rows, expected) in [
+        ("0,\"5,000\"\n0,\"1.250,000\"", Ok(5)),
+        ("0,\"5,000\"\n0,\"1 250\"", Ok(5)),
+        ("0,\"5,000\"\n0,\"1250,000\"", Ok(5)),
+        ("0,\"5,000\"\n0,\"1,250.00\"", Ok(5000)),
+        ("0,5.000\n0,1.250.000", Ok(5000)),
+        ("0,\"5,000\",\"12,50\"", Err("may mark thousands or decimals")),
+        ("0,\"5,000,000\"\n0,\"5,00\"", Err("row 3: \"5,00\" has other separators than")),
+    ] {
+        let actual = read_amounts(format!("slot,size_bytes,price\n{rows}")).map(|rows| rows[0].1);
+        match expected {
+            Ok(expected) => assert_eq!(actual, Ok(expected), "{rows}"),
+            Err(expected) => assert!(actual.expect_err(rows).contains(expected), "{rows}"),
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn arbitrary_rows_are_read_or_refused_with_a_row_number(body: Vec<u8>) {
@@ -87,12 +163,13 @@ proptest! {
     fn grouped_numbers_are_never_misread(
         value in (any::<u64>(), 0..64_u32).prop_map(|(value, shift)| value >> shift),
         group_mark in prop::sample::select(vec![",", ".", " ", "'"]),
-        delimiter in prop::sample::select(DELIMITERS.to_vec()),
+        delimiter in prop::sample::select(vec![",", ";", "\t", "|"]),
     ) {
         let digits = value.to_string();
         let groups: Vec<_> = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy).collect();
-        match parse_formatted_integer(&groups.join(group_mark), delimiter) {
-            Ok(parsed) => prop_assert_eq!(parsed, value),
+        let number = groups.join(group_mark);
+        match read_amounts(format!("slot{delimiter}size_bytes\n0{delimiter}\"{number}\"")) {
+            Ok(parsed) => prop_assert_eq!(parsed, [(0, value)]),
             Err(_) => prop_assert_eq!(groups.len(), 2, "only one separator is ambiguous"),
         }
     }

@@ -1,7 +1,6 @@
 //! Runs commands in a temporary directory.
 
 use std::fs::{self, File};
-use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -10,20 +9,16 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::{NamedTempFile, TempDir};
 
-use crate::read_barrier::wait_for_lagging_validators;
-
 pub const BINARY: &str = env!("CARGO_BIN_EXE_proofledger");
 pub const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 
 pub struct WorkingDirectory {
     directory: TempDir,
-    /// The validators that commands can query.
-    pub api_addresses: Vec<SocketAddr>,
 }
 
 impl WorkingDirectory {
     pub fn new() -> Self {
-        Self { directory: TempDir::new().unwrap(), api_addresses: Vec::new() }
+        Self { directory: TempDir::new().unwrap() }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -55,15 +50,8 @@ impl WorkingDirectory {
         command
     }
 
-    /// Like [`Self::try_command_without_barrier`], but the command reads no older state than the test
-    /// has already seen.
-    pub fn try_command(&self, arguments: &str) -> Result<String, String> {
-        wait_for_lagging_validators(&self.api_addresses);
-        self.try_command_without_barrier(arguments)
-    }
-
     /// Returns standard output for exit code 0, and standard error for exit code 1.
-    pub fn try_command_without_barrier(&self, arguments: &str) -> Result<String, String> {
+    pub fn try_command(&self, arguments: &str) -> Result<String, String> {
         let output = self.build_command(arguments).output().unwrap();
         match output.status.code() {
             Some(0) => Ok(String::from_utf8(output.stdout).unwrap()),

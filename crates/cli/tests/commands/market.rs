@@ -1,5 +1,7 @@
 //! Market operations.
 
+mod resume;
+
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{Digest, Period, ProofScheme, ValidatorIndex};
 use serde_json::Value;
@@ -90,7 +92,7 @@ fn csv_file_is_checked_whole_then_applied_in_batches() {
 
     for expected_sequence in 6002..6005 {
         let command = "market add-collateral --provider 0 --amount 1 --json";
-        let output = directory.try_command_without_barrier(command).unwrap();
+        let output = directory.try_command(command).unwrap();
         let deposit: Value = output.parse().unwrap();
         assert_eq!(deposit["first_sequence"], expected_sequence, "equal deposits are distinct");
     }
@@ -141,26 +143,8 @@ fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
     network.directory.write_file("deposits.csv", "provider,amount\n0,1000\n");
     network.directory.assert_error(
         "market add-collateral --from-csv deposits.csv",
-        "nothing was applied, because validators with more than 2/3 of stake",
+        "nothing was applied: validators with more than 2/3 of stake",
     );
-}
-
-#[test]
-fn deposit_without_a_quorum_has_an_unknown_result() {
-    let mut network = Network::start(ProofScheme::Token);
-    for index in [2, 3].map(ValidatorIndex) {
-        network.devnet.get_validator(index).kill().unwrap();
-    }
-    // Without its data, validator 2 reports the market sequence, but orders nothing.
-    let validator = network.devnet.get_validator(ValidatorIndex(2));
-    validator.wipe_data().unwrap();
-    validator.start().unwrap();
-    wait_until(|| network.directory.try_command("status --validator 2").is_ok());
-    let command = "market add-collateral --provider 0 --amount 1000 --validator 0";
-    let error = network.directory.try_command(command).unwrap_err();
-    assert!(!error.contains("rejected"), "{error}");
-    assert_contains(&error, "the result is unknown");
-    assert_contains(&error, "`proofledger status` shows a market sequence above 0");
 }
 
 /// Follows "Moving to compact" in docs/market.md, while both providers' daemons run.

@@ -5,7 +5,6 @@ use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
 use crate::harness::{BINARY, Process, WorkingDirectory, wait_until};
-use crate::read_barrier::list_api_addresses;
 
 /// Provider 0 has slots 0 to 2, and provider 1 has slots 3 to 5.
 const SLOT_PROVIDERS: [u32; 6] = [0, 0, 0, 1, 1, 1];
@@ -41,7 +40,7 @@ impl Network {
         slot_files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
         configure: impl FnOnce(&mut DevnetConfig),
     ) -> Self {
-        let (mut directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
+        let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
         let mut registry = seed.build_registry(2, 1, []);
         for (provider, name, contents) in slot_files {
             let content = proof_scheme.compute_content(std::io::Cursor::new(&contents)).unwrap();
@@ -69,7 +68,6 @@ impl Network {
         let mut devnet = Devnet::create(config, &registry).unwrap();
         devnet.start_all().unwrap();
         wait_until(|| directory.try_command("certificate").is_ok());
-        directory.api_addresses = list_api_addresses(devnet.chain().genesis());
         Self { devnet, directory, seed }
     }
 

@@ -19,7 +19,7 @@ fn run_under_load<T>(directory: &WorkingDirectory, slots: &[u32], steps: impl Fn
                 format!("challenge --customer 0 --key customer.key --no-wait --slot {slot}");
             scope.spawn(move || {
                 while receiver.try_recv() == Err(TryRecvError::Empty) {
-                    directory.try_command_without_barrier(&command).expect(&command);
+                    directory.try_command(&command).expect(&command);
                 }
             });
             sender

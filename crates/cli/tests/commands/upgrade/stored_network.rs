@@ -21,7 +21,7 @@ use tokio::net::TcpSocket;
 
 use crate::founding::reserve_port;
 use crate::harness::{Process, WorkingDirectory, wait_until};
-use crate::read_barrier::list_api_addresses;
+use crate::rewriting_proxy::get_api_address;
 
 pub struct StoredNetwork {
     pub directory: WorkingDirectory,
@@ -34,7 +34,7 @@ pub struct StoredNetwork {
 impl StoredNetwork {
     /// Extracts the files, and changes only the addresses in them.
     pub fn extract(version: u32) -> Self {
-        let mut directory = WorkingDirectory::new();
+        let directory = WorkingDirectory::new();
         let file = File::open(format!("tests/commands/upgrade/version-{version}.tar.zst")).unwrap();
         let mut archive = tar::Archive::new(zstd::Decoder::new(file).unwrap());
         archive.unpack(directory.get_path("")).unwrap();
@@ -54,7 +54,6 @@ impl StoredNetwork {
             sockets
         });
         files::write_json(&genesis_file, &genesis).unwrap();
-        directory.api_addresses = list_api_addresses(&genesis);
         Self { directory, version, _sockets: sockets }
     }
 
@@ -70,7 +69,10 @@ impl StoredNetwork {
     }
 
     fn get_api_address(&self, validator: usize) -> SocketAddr {
-        self.directory.api_addresses[validator]
+        get_api_address(
+            &files::read_json(&self.directory.get_path("genesis.json")).unwrap(),
+            validator,
+        )
     }
 
     /// Returns a number from the `ledger` of the validator's status.

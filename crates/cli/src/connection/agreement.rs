@@ -1,0 +1,193 @@
+//! Answers that no certificate proves. More than 1/3 of stake includes an honest validator, so what
+//! that much stake answers after the read barrier is true and current.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, ensure};
+use futures::stream::{FuturesUnordered, StreamExt};
+use proofledger_client::{Client, ClientError};
+use proofledger_types::{StakeTally, ValidatorIndex};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Connection;
+use super::survey::{POLL_INTERVAL, fetch_status};
+
+/// Validators whose answers differ are asked again for this long.
+const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for an answer that is printed with a warning otherwise.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(4);
+const HEDGE_DELAY: Duration = Duration::from_millis(500);
+/// Validators reach a commit at different times, so an answer may match an earlier one of another.
+const RETAINED_ANSWER_COUNT: usize = 3;
+
+enum Agreement<T> {
+    Reached(T),
+    /// The answer of the first validator that gave one, or else an error.
+    Failed(Result<T>),
+}
+
+impl Connection {
+    /// Returns what more than 1/3 of stake answers. `fetch` gets a client for one validator.
+    pub async fn fetch_agreed<T: PartialEq>(
+        &self,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        self.fetch_agreed_by(T::eq, fetch).await
+    }
+
+    /// Is [`Self::fetch_agreed`] for the parts of an answer that `is_equal` compares.
+    pub async fn fetch_agreed_by<T>(
+        &self,
+        is_equal: impl Fn(&T, &T) -> bool,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        match self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await {
+            Agreement::Reached(answer) => Ok(answer),
+            Agreement::Failed(answer) => answer.and(Err(anyhow!(
+                "validators with more than 1/3 of stake do not give the same answer"
+            ))),
+        }
+    }
+
+    /// Like [`Self::fetch_agreed`], but falls back to one validator's answer, with a warning.
+    pub async fn fetch_confirmed<T: PartialEq>(
+        &self,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        self.fetch_confirmed_by(T::eq, fetch).await
+    }
+
+    pub async fn fetch_confirmed_by<T>(
+        &self,
+        is_equal: impl Fn(&T, &T) -> bool,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Result<T> {
+        let retry_timeout =
+            if self.has_warned.load(Relaxed) { Duration::ZERO } else { CONFIRMATION_TIMEOUT };
+        match self.seek_agreement(retry_timeout, is_equal, fetch).await {
+            Agreement::Reached(answer) => Ok(answer),
+            Agreement::Failed(answer) => answer.inspect(|_| {
+                if !self.has_warned.swap(true, Relaxed) {
+                    print_diagnostic!(
+                        "warning: the answer is one validator's claim, because validators with \
+                         more than 1/3 of stake did not give the same one"
+                    );
+                }
+            }),
+        }
+    }
+
+    /// Asks validators with just enough stake, and one more after each dissent or `HEDGE_DELAY`.
+    async fn seek_agreement<T>(
+        &self,
+        retry_timeout: Duration,
+        is_equal: impl Fn(&T, &T) -> bool,
+        fetch: impl AsyncFn(Client) -> Result<T>,
+    ) -> Agreement<T> {
+        let (committee, started_at) =
+            (self.client.chain().latest_epoch().committee(), Instant::now());
+        let sum_stake =
+            |validators: BTreeSet<_>| StakeTally::from_validators(committee, validators).stake();
+        let ask_validator = async |validator, delay| {
+            let attempt = async {
+                sleep(delay).await;
+                self.wait_for_barrier(validator).await?;
+                fetch(self.client.with_validator(validator)).await
+            };
+            (validator, attempt.await)
+        };
+        let (mut unasked, mut attempts) = (self.validators.iter(), FuturesUnordered::new());
+        let mut answers = BTreeMap::<ValidatorIndex, VecDeque<T>>::new();
+        let (mut asked, mut refusers) = (BTreeSet::new(), BTreeSet::new());
+        let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
+        let mut needs_another = true;
+        loop {
+            while (needs_another || !committee.exceeds_one_third(sum_stake(asked.clone())))
+                && let Some(&validator) = unasked.next()
+            {
+                attempts.push(ask_validator(validator, Duration::ZERO));
+                asked.insert(validator);
+                needs_another = false;
+            }
+            let initial_count = *initial_count.get_or_insert(asked.len());
+            let (validator, result) = match timeout(HEDGE_DELAY, attempts.next()).await {
+                Ok(Some(attempt)) => attempt,
+                Ok(None) if unasked.len() == 0 => break,
+                _ => {
+                    needs_another = true;
+                    continue;
+                }
+            };
+            answer_count += 1;
+            needs_another = answer_count >= initial_count || result.is_err();
+            match result {
+                Ok(answer) => {
+                    let supporters = answers.iter().filter_map(|(&other, earlier)| {
+                        earlier.iter().any(|earlier| is_equal(earlier, &answer)).then_some(other)
+                    });
+                    let stake = sum_stake(supporters.chain([validator]).collect());
+                    if committee.exceeds_one_third(stake) {
+                        return Agreement::Reached(answer);
+                    }
+                    let retained = answers.entry(validator).or_default();
+                    retained.push_front(answer);
+                    retained.truncate(RETAINED_ANSWER_COUNT);
+                }
+                Err(error) => {
+                    if matches!(
+                        error.downcast_ref(),
+                        Some(ClientError::Api { status: 400..429, .. })
+                    ) {
+                        refusers.insert(validator);
+                    }
+                    if committee.exceeds_one_third(sum_stake(refusers.clone())) {
+                        return Agreement::Failed(Err(error));
+                    }
+                    last_error = Some(error);
+                }
+            }
+            // The answers of a halted network do not converge.
+            if started_at.elapsed() < retry_timeout && self.stale_reason.is_none() {
+                let delay = POLL_INTERVAL.max(started_at.elapsed() / 4);
+                attempts.push(ask_validator(validator, delay));
+            }
+        }
+        let answer = self.validators.iter().find_map(|index| answers.remove(index)?.pop_front());
+        Agreement::Failed(answer.ok_or_else(|| last_error.expect("each attempt has failed")))
+    }
+
+    async fn wait_for_barrier(&self, validator: ValidatorIndex) -> Result<()> {
+        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        while !self.lock_statuses().get(&validator).is_some_and(|last| self.barrier.is_passed(last))
+        {
+            ensure!(Instant::now() < deadline, "validator {validator} is behind the others");
+            let status = fetch_status(&self.client, validator).await?;
+            let is_passed = self.barrier.is_passed(&status);
+            self.lock_statuses().insert(validator, status);
+            if !is_passed {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats `fetch`, which verifies its answer, with each first choice until it succeeds. For
+    /// what must exist: a failover takes the refusals of a liar and of a lagging validator as final.
+    pub async fn fetch_verified<T>(
+        &self,
+        mut fetch: impl AsyncFnMut(Client) -> Result<T>,
+    ) -> Result<T> {
+        let mut result = Err(anyhow!("no validator answers"));
+        for &validator in &self.validators {
+            result = fetch(self.client.with_first_choice(validator)).await;
+            let error = result.as_ref().err().map(anyhow::Error::downcast_ref::<ClientError>);
+            // Any other `ClientError` follows a failover to every validator.
+            if error.is_none_or(|error| error.is_some_and(|error| !error.is_not_found())) {
+                break;
+            }
+        }
+        result
+    }
+}

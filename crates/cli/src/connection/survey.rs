@@ -1,0 +1,150 @@
+//! Finds out how far the network had come when a command started, without trusting a validator or
+//! a clock.
+//!
+//! A commit needs blocks of a later round from a quorum, and a certificate needs a quorum that has
+//! evaluated its checkpoint. Any other quorum shares an honest validator with that one. So the
+//! highest round and checkpoint that a quorum reports bound everything that any validator had
+//! committed or certified before. A validator that reports too much only delays that quorum.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::stream::{self, StreamExt};
+use proofledger_client::Client;
+use proofledger_types::api::{NodePhase, NodeStatus};
+use proofledger_types::{Chain, CheckpointIndex, Committee, Round, ValidatorIndex};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// The limit for a survey, plus `TIMEOUT_ROUNDS`. It exceeds the limit of one request.
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(11);
+const TIMEOUT_ROUNDS: u64 = 10;
+/// For how long a survey waits for a quorum to become ready.
+const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(40);
+
+/// What a validator must have reached for its answers to be current.
+#[derive(Clone, Copy, Default)]
+pub struct ReadBarrier {
+    round: Round,
+    pub checkpoint_index: CheckpointIndex,
+    pub market_sequence: u64,
+}
+
+impl ReadBarrier {
+    pub fn is_passed(&self, status: &NodeStatus) -> bool {
+        status.ledger.commit_round >= self.round
+            && status.certified_checkpoint_index >= self.checkpoint_index
+            && status.ledger.market_sequence >= self.market_sequence
+    }
+}
+
+#[derive(Default)]
+pub struct Survey {
+    /// The last status of each validator that answered for the right chain. It is never empty.
+    pub statuses: BTreeMap<ValidatorIndex, NodeStatus>,
+    /// Set if more than 1/3 of stake has passed it. Otherwise every validator has been waited for.
+    pub barrier: Option<ReadBarrier>,
+    /// The first status of each validator whose data directory is current.
+    reports: BTreeMap<ValidatorIndex, NodeStatus>,
+    errors: BTreeMap<ValidatorIndex, anyhow::Error>,
+}
+
+impl Survey {
+    pub async fn run(client: &Client) -> Result<Self> {
+        let (epoch, started_at) = (client.chain().latest_epoch(), Instant::now());
+        let committee = epoch.committee();
+        let deadline =
+            started_at + SURVEY_TIMEOUT + epoch.parameters().compute_min_duration(TIMEOUT_ROUNDS);
+        let mut answers = stream::select_all(committee.iter_validators().map(|validator| {
+            Box::pin(stream::unfold(Duration::ZERO, move |delay| async move {
+                sleep(delay).await;
+                Some(((validator, fetch_status(client, validator).await), POLL_INTERVAL))
+            }))
+        }));
+        let mut survey = Self::default();
+        while let Ok(Some((validator, answer))) = timeout_at(deadline, answers.next()).await {
+            survey.record_answer(validator, answer);
+            let barrier = survey.compute_barrier(committee);
+            survey.barrier = barrier.filter(|barrier| {
+                committee.exceeds_one_third(
+                    survey.sum_stake(committee, |status| barrier.is_passed(status)),
+                )
+            });
+            let is_complete = committee.iter_validators().all(|validator| {
+                survey.statuses.contains_key(&validator) || survey.errors.contains_key(&validator)
+            });
+            let ready_stake =
+                survey.sum_stake(committee, |status| status.consensus.phase == NodePhase::Ready);
+            let is_halted = barrier.is_none() || !committee.exceeds_one_third(ready_stake);
+            let is_over = survey.statuses.is_empty() || started_at.elapsed() > READINESS_TIMEOUT;
+            if survey.barrier.is_some() || is_complete && is_halted && is_over {
+                break;
+            }
+        }
+        if survey.statuses.is_empty() {
+            return Err(select_error(survey.errors.into_values()));
+        }
+        Ok(survey)
+    }
+
+    fn record_answer(&mut self, validator: ValidatorIndex, answer: Result<NodeStatus>) {
+        match answer {
+            Ok(status) => {
+                if matches!(status.consensus.phase, NodePhase::Ready | NodePhase::Isolated) {
+                    self.reports.entry(validator).or_insert_with(|| status.clone());
+                }
+                self.statuses.insert(validator, status);
+            }
+            Err(error) => drop(self.errors.insert(validator, error)),
+        }
+    }
+
+    fn compute_barrier(&self, committee: &Committee) -> Option<ReadBarrier> {
+        let find_bound = |get_value: fn(&NodeStatus) -> u64| {
+            let values = self.reports.iter().map(|(&index, status)| (get_value(status), index));
+            committee.find_threshold(&mut Vec::from_iter(values), Committee::is_quorum)
+        };
+        Some(ReadBarrier {
+            round: Round(find_bound(|status| status.consensus.round.0)?),
+            checkpoint_index: CheckpointIndex(find_bound(|status| {
+                status.ledger.checkpoint_index.0
+            })?),
+            market_sequence: 0,
+        })
+    }
+
+    fn sum_stake(
+        &self,
+        committee: &Committee,
+        is_counted: impl Fn(&NodeStatus) -> bool,
+    ) -> proofledger_types::Stake {
+        let statuses = self.statuses.values().filter(|status| is_counted(status));
+        statuses.map(|status| committee.get_stake(status.validator)).sum()
+    }
+}
+
+/// Prefers an error that names another chain to one of a validator that is down.
+pub fn select_error(errors: impl Iterator<Item = anyhow::Error>) -> anyhow::Error {
+    let error = errors.min_by_key(|error| error.is::<proofledger_client::ClientError>());
+    error.unwrap_or_else(|| anyhow::anyhow!("no validator answers GET /v1/status"))
+}
+
+/// Fails if `validator` runs another chain.
+pub async fn fetch_status(client: &Client, validator: ValidatorIndex) -> Result<NodeStatus> {
+    let status = client.with_validator(validator).get_status().await?;
+    check_chain(client.chain(), validator, &status)?;
+    Ok(NodeStatus { validator, ..status })
+}
+
+fn check_chain(chain: &Chain, validator: ValidatorIndex, status: &NodeStatus) -> Result<()> {
+    let (expected, actual) = (chain.id(), status.chain_id);
+    if actual != expected {
+        let url = &chain.get_addresses(validator).api_url;
+        bail!(
+            "the genesis file is of another chain: it describes chain {expected}, but validator \
+             {validator} at {url} runs chain {actual}; set --genesis or PROOFLEDGER_GENESIS"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! Brings the journal's batch to a final result.
+//!
+//! A signed operation stays valid until its sequence number is used, whatever validators have
+//! answered. So one counts as not applied only after a deposit of 0 has used that number.
+
+use anyhow::{Result, anyhow, bail, ensure};
+use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::{Amount, MarketOperation, ProviderId, SubmissionBody};
+
+use super::journal::PlannedOperation;
+use super::session::Session;
+
+const CANCELLATION: MarketOperation =
+    MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(0) };
+const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
+
+pub fn format_position(
+    &PlannedOperation { sequence, row_number, .. }: &PlannedOperation,
+) -> String {
+    match row_number {
+        Some(row_number) => format!("row {row_number} (sequence {sequence})"),
+        None => format!("sequence {sequence}"),
+    }
+}
+
+fn report_unknown_result(
+    planned: &PlannedOperation,
+    cause: impl std::fmt::Display,
+) -> anyhow::Error {
+    anyhow!(
+        "at {}, the result is unknown ({cause}); run the same command again, which applies nothing \
+         twice",
+        format_position(planned)
+    )
+}
+
+/// Returns the index and the reason of the first rejection that is not `expected`.
+fn find_rejection(results: &[ItemResult], expected: ItemResult) -> Option<(usize, Rejection)> {
+    results.iter().enumerate().find_map(|(index, &result)| match result {
+        ItemResult::Rejected { reason } if result != expected => Some((index, reason)),
+        _ => None,
+    })
+}
+
+impl Session {
+    /// Signs each of `batch`, or `replacement` with its sequence number, and returns the results.
+    async fn submit_operations(
+        &self,
+        batch: &[PlannedOperation],
+        replacement: Option<&MarketOperation>,
+    ) -> Result<Vec<ItemResult>> {
+        let client = &self.connection.client;
+        let submissions =
+            batch.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
+                let operation = replacement.unwrap_or(operation).clone();
+                SubmissionBody::Market { sequence, operation }.sign(client.chain(), &self.key)
+            });
+        let outcomes = client.submit(submissions.collect()).await;
+        let outcomes = outcomes.map_err(|error| report_unknown_result(&batch[0], error))?;
+        Ok(outcomes.into_iter().map(|outcome| outcome.result).collect())
+    }
+
+    /// Applies the journal's batch. If an operation is rejected, it cancels the rest and fails.
+    pub async fn apply_batch(&mut self) -> Result<()> {
+        let batch = self.journal.state.batch.clone();
+        let results = self.submit_operations(&batch, None).await?;
+        let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) else {
+            self.record_results(&results);
+            return Ok(());
+        };
+        if reason.is_retryable() {
+            return Err(report_unknown_result(&batch[index], reason));
+        }
+        let results = self.cancel_batch().await?;
+        let Some((first_index, _)) = find_rejection(&results, ItemResult::Applied) else {
+            return Ok(());
+        };
+        let position = format_position(&batch[first_index]);
+        let cause = match first_index == index {
+            true => format!("was rejected: {reason}"),
+            false => "was cancelled, because an earlier one was refused at first".into(),
+        };
+        ensure!(batch[0].row_number.is_some(), "the operation at {position} {cause}");
+        bail!(
+            "the operation at {position} {cause}. {} rows of the file are applied; correct or \
+             delete that row, and run the same command again for the others",
+            self.journal.get_newest_run().count_applied_rows()
+        )
+    }
+
+    /// Makes each operation of the journal's batch that is not applied inapplicable for good.
+    /// Records and returns the results.
+    pub async fn cancel_batch(&mut self) -> Result<Vec<ItemResult>> {
+        let batch = self.journal.state.batch.clone();
+        let cancellations = self.submit_operations(&batch, Some(&CANCELLATION)).await?;
+        let is_cancelled = match find_rejection(&cancellations, SEQUENCE_USED) {
+            None => true,
+            Some((_, Rejection::UnknownProvider)) => false,
+            Some((index, reason)) => return Err(report_unknown_result(&batch[index], reason)),
+        };
+        let results = self.submit_operations(&batch, None).await?;
+        if !is_cancelled {
+            print_diagnostic!(
+                "warning: nothing can be cancelled before a provider is registered, so the \
+                 operations up to {} stay valid until others use their sequence numbers",
+                format_position(&batch[batch.len() - 1])
+            );
+        } else if let Some((index, reason)) = find_rejection(&results, SEQUENCE_USED) {
+            return Err(report_unknown_result(&batch[index], reason));
+        }
+        self.record_results(&results);
+        self.journal.write_state()?;
+        self.connection = Self::connect(&self.connection.client, None).await?;
+        Ok(results)
+    }
+
+    fn record_results(&mut self, results: &[ItemResult]) {
+        for (planned, result) in std::mem::take(&mut self.journal.state.batch).iter().zip(results) {
+            if *result == ItemResult::Applied {
+                self.journal.get_newest_run().record_applied(planned);
+                self.connection.require_market_sequence(planned.sequence + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! Applies a request exactly once, however often its command is interrupted and repeated.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use proofledger_client::{Client, MarketStatus};
+use proofledger_types::api::{ItemResult, NodeStatus};
+use proofledger_types::{
+    CompactAdoption, ProofScheme, ProtocolVersion, ScheduledUpgrade, SigningKey, ValidatorIndex,
+    files,
+};
+
+use super::MarketArguments;
+use super::batch::format_position;
+use super::journal::{Journal, PlannedOperation};
+use super::plan::plan_operations;
+use super::request::Request;
+use crate::connection::Connection;
+use crate::output::is_pipe_closed;
+
+/// This many operations fit one request, which a validator orders as a whole.
+const OPERATIONS_PER_BATCH: usize = 2048;
+const MAX_CONNECTION_ATTEMPTS: usize = 3;
+
+pub struct Session {
+    /// It is current, so that nothing is signed for an old state.
+    pub connection: Connection,
+    pub key: SigningKey,
+    pub journal: Journal,
+    idempotency_key: Option<String>,
+}
+
+/// What decides the next operations.
+#[derive(PartialEq)]
+pub struct MarketState {
+    pub status: MarketStatus,
+    pub version: ProtocolVersion,
+    /// The scheme of new slots.
+    pub proof_scheme: ProofScheme,
+    pub scheduled_upgrade: Option<ScheduledUpgrade>,
+    pub compact_adoption: Option<CompactAdoption>,
+}
+
+impl MarketArguments {
+    pub(super) async fn open_session(&self) -> Result<Session> {
+        let client = self.network.create_client()?;
+        let seed = files::read_key_file(&self.key).context("cannot read the market key (--key)")?;
+        let key = seed.to_signing_key();
+        let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());
+        let path = self.key.display();
+        ensure!(
+            actual == expected,
+            "{path} has public key {actual}, but the market's is {expected}"
+        );
+        let directory = self.journal_directory.clone().unwrap_or_else(|| {
+            let key_path: PathBuf = self.key.canonicalize().unwrap_or_else(|_| self.key.clone());
+            key_path.with_added_extension("journal")
+        });
+        let journal = Journal::open(&directory, client.chain().id())?;
+        let connection = Session::connect(&client, self.network.validator).await;
+        let connection = connection.context(match journal.state.batch.is_empty() {
+            true => "nothing was applied",
+            false => "nothing was sent, and the result of the previous command is still unknown",
+        })?;
+        Ok(Session { connection, key, journal, idempotency_key: self.idempotency_key.clone() })
+    }
+}
+
+impl Session {
+    pub async fn connect(
+        client: &Client,
+        first_choice: Option<ValidatorIndex>,
+    ) -> Result<Connection> {
+        let mut reason = String::new();
+        for _ in 0..MAX_CONNECTION_ATTEMPTS {
+            let mut connection = Connection::open(client, first_choice).await?;
+            let Some(stale_reason) = connection.stale_reason.take() else { return Ok(connection) };
+            reason = stale_reason;
+        }
+        bail!(
+            "validators with more than 2/3 of stake must be current, but {reason}; `proofledger \
+             validators` shows which ones answer"
+        )
+    }
+
+    pub async fn fetch_state(&self) -> Result<MarketState> {
+        let fetch = async |client: Client| {
+            let NodeStatus { ledger, protocol, .. } = client.get_status().await?;
+            let (protocol, genesis) = (protocol.as_ref(), client.chain().genesis());
+            let scheme = protocol.and_then(|protocol| protocol.proof_scheme);
+            Ok(MarketState {
+                status: MarketStatus {
+                    provider_count: ledger.provider_count,
+                    customer_count: ledger.customer_count,
+                    slot_count: ledger.slot_count,
+                    market_sequence: ledger.market_sequence,
+                },
+                version: protocol.map_or(1, |protocol| protocol.version),
+                proof_scheme: scheme.unwrap_or(genesis.parameters.proof_scheme),
+                scheduled_upgrade: protocol.and_then(|protocol| protocol.scheduled_upgrade),
+                compact_adoption: protocol.and_then(|protocol| protocol.compact_adoption),
+            })
+        };
+        self.connection.fetch_agreed(fetch).await.context("cannot read the market's state")
+    }
+
+    /// Applies the rows of `request` that no earlier command has applied. Its run is then the
+    /// journal's newest. Call [`Self::report_success`] last.
+    pub async fn apply_request(&mut self, mut request: Request) -> Result<()> {
+        request.source.idempotency_key = self.idempotency_key.clone();
+        let is_resumed = self.settle_batch(&request).await?;
+        request.start_run(&mut self.journal).context("nothing was applied")?;
+        let state = self.fetch_state().await?;
+        let (journal_path, run) = (self.journal.path.clone(), self.journal.get_newest_run());
+        // An interruption leaves the user no way to know the right row.
+        match request.first_row.filter(|&first_row| first_row != run.first_row) {
+            Some(_) if is_resumed => print_diagnostic!("Ignoring --first-row in order to resume"),
+            first_row => run.first_row = first_row.unwrap_or(run.first_row),
+        }
+        let applied_count = run.count_applied_rows();
+        if let Some(last) = &run.last_applied {
+            ensure!(
+                last.sequence < state.status.market_sequence,
+                "{} records sequence {} as applied, but the network has only reached {}, as after \
+                 `recover`; compare the balances, and delete that file",
+                journal_path.display(),
+                last.sequence,
+                state.status.market_sequence
+            );
+        }
+        let plan = plan_operations(&self.connection, &request, run, state).await;
+        let plan = plan.with_context(|| match applied_count {
+            0 => "nothing was applied".into(),
+            count => format!("{count} rows are applied, and nothing more was signed"),
+        })?;
+        if let Some(last) = &run.last_applied {
+            let position = format_position(last);
+            ensure!(
+                !(run.is_reported && plan.is_empty()) || self.idempotency_key.is_some(),
+                "nothing was applied, because an earlier command has applied all of this file, up \
+                 to {position}; to deposit the same amounts again, add a new --idempotency-key"
+            );
+            print_diagnostic!(
+                "Resuming an earlier command, which has applied {applied_count} operations, up to \
+                 {position}"
+            );
+        }
+        run.is_reported &= plan.is_empty();
+        for batch in plan.chunks(OPERATIONS_PER_BATCH) {
+            self.journal.state.batch = batch.to_vec();
+            self.journal.write_state().context("the next operations were not signed")?;
+            report_batch(batch);
+            self.apply_batch().await?;
+        }
+        Ok(())
+    }
+
+    /// Completes the batch that an interrupted command has left if it is of `request`, and cancels
+    /// it otherwise. Returns whether it was completed.
+    async fn settle_batch(&mut self, request: &Request) -> Result<bool> {
+        let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(false) };
+        let next_sequence = self.fetch_state().await?.status.market_sequence;
+        let config = self.connection.client.chain().latest_epoch().config();
+        // Validators recognize an applied operation only while they retain it.
+        let distance = next_sequence.checked_sub(first.sequence);
+        ensure!(
+            distance.is_some_and(|distance| distance <= config.retained_operation_count as u64),
+            "an interrupted command has signed operations from {}, whose results validators no \
+             longer know, because their market sequence is {next_sequence}; compare the balances \
+             with {}, and delete that file",
+            format_position(&first),
+            self.journal.path.display()
+        );
+        if request.owns_batch(&self.journal) {
+            report_batch(&self.journal.state.batch);
+            return self.apply_batch().await.map(|()| true);
+        }
+        let context =
+            "nothing of this command was signed, because an interrupted one is not settled";
+        let results = self.cancel_batch().await.context(context)?;
+        let applied_count = results.iter().filter(|&&result| result == ItemResult::Applied).count();
+        print_diagnostic!(
+            "warning: an interrupted command had signed {} operations from {}; {applied_count} of \
+             them are applied, and the others are now cancelled",
+            results.len(),
+            format_position(&first)
+        );
+        Ok(false)
+    }
+
+    /// Prints `text`. Once that is recorded, the same options are a new operation.
+    pub fn report_success(mut self, text: &str) -> Result<()> {
+        match print_line!("{text}") {
+            Err(error) if is_pipe_closed() => return Err(error.into()),
+            Err(error) => print_diagnostic!("warning: cannot print the result ({error}): {text}"),
+            Ok(()) => {}
+        }
+        if let Err(error) = self.journal.record_report() {
+            print_diagnostic!(
+                "warning: {error:#}; the next command with the same input will only resume this one"
+            );
+        }
+        Ok(())
+    }
+}
+
+fn report_batch(batch: &[PlannedOperation]) {
+    if batch[0].row_number.is_some() {
+        print_diagnostic!(
+            "Applying {} operations from {}",
+            batch.len(),
+            format_position(&batch[0])
+        );
+    }
+}

@@ -1,0 +1,57 @@
+//! A miss is slashed after its certificate, and a later certificate lists the slash.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use proofledger_client::Client;
+use proofledger_types::api::LedgerStatus;
+use proofledger_types::{Checkpoint, CheckpointIndex};
+use tokio::time::{Instant, sleep};
+
+use crate::connection::{Connection, POLL_INTERVAL};
+
+/// The wait ends if no new certificate appears for this long, plus four checkpoint intervals.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Returns a certified checkpoint that covers the slashes for all misses up to checkpoint `index`.
+/// Later agreed answers of `connection` include them.
+pub async fn wait_for_slashes(
+    connection: &mut Connection,
+    index: CheckpointIndex,
+) -> Result<Checkpoint> {
+    let parameters = connection.client.chain().latest_epoch().parameters();
+    let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
+    let timeout = match connection.stale_reason {
+        Some(_) => Duration::ZERO,
+        None => PROGRESS_TIMEOUT + 4 * interval,
+    };
+    let newest = RefCell::new((Checkpoint::default(), Instant::now()));
+    // No certificate shows that a checkpoint is settled, so more than 1/3 of stake must say so.
+    let wait_for_validator = async |client: Client| {
+        let mut slash_count = None;
+        loop {
+            let LedgerStatus { settled_checkpoint_index, slash_count: executed_count, .. } =
+                client.get_status().await?.ledger;
+            slash_count =
+                slash_count.or((settled_checkpoint_index >= index).then_some(executed_count));
+            let latest = client.get_latest_certificate().await?.checkpoint;
+            let is_covered = slash_count.is_some_and(|count| count <= latest.slash_count);
+            if latest.index > newest.borrow().0.index {
+                newest.replace((latest, Instant::now()));
+            }
+            if is_covered {
+                return Ok(());
+            }
+            ensure!(newest.borrow().1.elapsed() < timeout, "no further checkpoint is certified");
+            sleep(POLL_INTERVAL.max(interval / 4)).await;
+        }
+    };
+    let result = connection.fetch_agreed(wait_for_validator).await;
+    result.with_context(|| {
+        format!("the misses up to checkpoint {index} may not all be slashed yet")
+    })?;
+    let (head, _) = newest.into_inner();
+    connection.require_checkpoint(head.index);
+    Ok(head)
+}

@@ -1,0 +1,217 @@
+//! Interrupted, repeated and concurrent market commands move money exactly once.
+
+use std::fs::File;
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
+
+use proofledger_types::testnet::INITIAL_COLLATERAL;
+use proofledger_types::{
+    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorIndex,
+};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+
+use crate::harness::{assert_contains, wait_until};
+use crate::network::Network;
+use crate::rewriting_proxy::{Request, RewritingProxy, omit_items};
+
+const DEPOSIT_COMMAND: &str = "market add-collateral --from-csv deposits.csv";
+
+/// No period ends, so nothing is slashed.
+fn start_network(scheme: ProofScheme) -> Network {
+    Network::start_with(scheme, |config| config.parameters.period_rounds = 72_000)
+}
+
+fn get_deposit(network: &Network, provider: u32) -> u64 {
+    let command = format!("provider list --cursor {provider} --limit 1");
+    let account = network.directory.query_json(&command);
+    assert_eq!(account["collateral"], INITIAL_COLLATERAL.0);
+    account["pending_deposit"].as_u64().unwrap()
+}
+
+/// Refuses every submission, and keeps it so that it can be sent later.
+fn withhold_submissions(proxy: &RewritingProxy) -> Arc<Mutex<Vec<Request>>> {
+    let withheld = Arc::new(Mutex::new(Vec::new()));
+    let requests = withheld.clone();
+    proxy.set_rewrite(move |request| {
+        if request.method != "POST" {
+            return omit_items(request);
+        }
+        requests.lock().unwrap().push(request.clone());
+        (503, br#"{"code": "overloaded", "message": "later"}"#.into())
+    });
+    withheld
+}
+
+fn send_withheld(withheld: &Mutex<Vec<Request>>) {
+    for request in std::mem::take(&mut *withheld.lock().unwrap()) {
+        assert_eq!(request.forward().0, 200);
+    }
+}
+
+#[test]
+fn files_that_are_interrupted_at_random_apply_exactly_once() {
+    const ROW_COUNT: u64 = 4500;
+    let mut network = start_network(ProofScheme::Token);
+    let proxy = RewritingProxy::start(&network, &[0]);
+    let (withheld, mut rng) = (withhold_submissions(&proxy), StdRng::seed_from_u64(1));
+    // Equal rows, and cells with line breaks.
+    let deposits = (0..ROW_COUNT).map(|index| format!("0,{},\"a\nb\"\n\n", 1 + index / 2));
+    network.directory.write_file(
+        "deposits.csv",
+        format!("provider,amount,note\n{}", String::from_iter(deposits)),
+    );
+    let slots = (0..ROW_COUNT).map(|index| format!("1,{},{}\n", Digest::default(), 1 + index / 2));
+    network.directory.write_file(
+        "slots.csv",
+        format!("provider,commitment,size_bytes\n{}", String::from_iter(slots)),
+    );
+    let commands = [
+        // The key makes a repetition succeed even if the last attempt did.
+        &format!("{DEPOSIT_COMMAND} --idempotency-key first"),
+        "market assign --from-csv slots.csv",
+    ]
+    .map(|command| format!("{command} --genesis proxied.json"));
+
+    for _ in 0..12 {
+        let command = &commands[rng.random_range(0..commands.len())];
+        let first_choice = rng.random_range(0..4);
+        let mut process =
+            network.directory.spawn_command(&format!("{command} --validator {first_choice}"));
+        let (line_count, paused_count) = (rng.random_range(1..=2), rng.random_range(0..=2));
+        wait_until(|| {
+            let output = process.read_output();
+            output.matches("Applying").count() >= line_count || output.contains("Applied")
+        });
+        let paused = (2..2 + paused_count).map(ValidatorIndex);
+        paused.clone().for_each(|index| network.devnet.get_validator(index).pause().unwrap());
+        std::thread::sleep(Duration::from_millis(rng.random_range(0..200)));
+        process.stop_with_signal(if rng.random() { Signal::INT } else { Signal::KILL });
+        paused.for_each(|index| network.devnet.get_validator(index).resume().unwrap());
+        assert!(!process.read_output().contains("error"), "{}", process.read_output());
+    }
+    for command in commands.iter().chain(&commands) {
+        network.directory.run_command(&format!("{command} --validator 0"));
+    }
+    send_withheld(&withheld);
+    assert_eq!(get_deposit(&network, 0), (0..ROW_COUNT).map(|index| 1 + index / 2).sum::<u64>());
+    assert_eq!(network.directory.query_json("status")["ledger"]["slot_count"], 6 + ROW_COUNT);
+}
+
+#[test]
+fn deposit_with_an_unknown_result_is_resumed_whatever_the_first_row() {
+    let mut network = start_network(ProofScheme::Token);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let pids = [2, 3].map(|index| {
+        let pid = network.devnet.get_validator(ValidatorIndex(index)).get_pid().unwrap();
+        Pid::from_raw(pid as i32).unwrap()
+    });
+    let send_signal = move |signal| pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());
+    let pause = Once::new();
+    proxy.set_rewrite(move |request| {
+        if request.method == "POST" {
+            pause.call_once(|| send_signal(Signal::STOP));
+        }
+        request.forward()
+    });
+    network.directory.write_file("deposits.csv", "provider,amount\n0,1\n0,10\n0,100\n");
+    let error = network.directory.try_command(&format!("{DEPOSIT_COMMAND} --genesis proxied.json"));
+    send_signal(Signal::CONT);
+    assert_contains(&error.unwrap_err(), "at row 2 (sequence 0), the result is unknown");
+    network
+        .directory
+        .assert_output(&format!("{DEPOSIT_COMMAND} --first-row 3"), "Applied 3 operations");
+    assert_eq!(get_deposit(&network, 0), 111);
+}
+
+#[test]
+fn signed_rows_that_were_not_applied_cannot_apply_later() {
+    let network = start_network(ProofScheme::Token);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    let withheld = withhold_submissions(&proxy);
+    directory.write_file("deposits.csv", "provider,amount\n0,1\n0,10\n0,100\n");
+    let mut process = directory.spawn_command(&format!("{DEPOSIT_COMMAND} --genesis proxied.json"));
+    wait_until(|| !withheld.lock().unwrap().is_empty());
+    process.stop_with_signal(Signal::KILL);
+    directory.run_command("market add-collateral --provider 1 --amount 5");
+    send_withheld(&withheld);
+    assert_eq!([0, 1].map(|provider| get_deposit(&network, provider)), [0, 5]);
+
+    // Another holder of the key takes the sequence number of the first row.
+    let operation = MarketOperation::AddCollateral { provider: ProviderId(1), amount: Amount(5) };
+    let key = network.seed.derive_market_seed().to_signing_key();
+    let submission =
+        SubmissionBody::Market { sequence: 4, operation }.sign(network.devnet.chain(), &key);
+    let (body, interference) = (json!({ "submissions": [submission] }).to_string(), Once::new());
+    proxy.set_rewrite(move |request| {
+        if request.method == "POST" {
+            let other = Request { is_binary: false, body: body.clone().into(), ..request.clone() };
+            interference.call_once(|| {
+                wait_until(|| String::from_utf8_lossy(&other.forward().1).contains("applied"))
+            });
+        }
+        request.forward()
+    });
+    let command = format!("{DEPOSIT_COMMAND} --genesis proxied.json");
+    directory.assert_error(&command, "row 2 (sequence 4) was rejected");
+    assert_eq!(get_deposit(&network, 0), 110);
+    directory.write_file("deposits.csv", "provider,amount\n0,10\n0,100\n");
+    directory.assert_error(DEPOSIT_COMMAND, "has applied 2 rows of this file, up to row 4");
+    directory.write_file("deposits.csv", "provider;amount\n0;2\n0;10\n0;100\n");
+    directory.assert_output(DEPOSIT_COMMAND, "Applied 3 operations");
+    assert_eq!(get_deposit(&network, 0), 112);
+
+    let get_sequence =
+        || directory.query_json("status")["ledger"]["market_sequence"].as_u64().unwrap();
+    let sequence = get_sequence();
+    directory.assert_error("market cancel-upgrade", "was rejected: no upgrade is scheduled");
+    assert_eq!(get_sequence(), sequence + 1, "a rejected operation is cancelled");
+}
+
+#[test]
+fn only_a_deliberate_repetition_deposits_again() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    directory.write_file("deposits.csv", "provider,amount\n0,1\n");
+    directory.run_command(DEPOSIT_COMMAND);
+    directory.assert_error(DEPOSIT_COMMAND, "an earlier command has applied all of this file");
+    for _ in 0..2 {
+        directory.run_command(&format!("{DEPOSIT_COMMAND} --idempotency-key second"));
+    }
+    let command = "market add-collateral --provider 0 --amount 10";
+    directory
+        .assert_error(&format!("{command} --idempotency-key second"), "used for other operations");
+    assert_eq!(get_deposit(&network, 0), 2);
+
+    std::thread::scope(|scope| {
+        drop([(); 2].map(|()| scope.spawn(|| directory.run_command(command))))
+    });
+    let output = directory
+        .build_command(command)
+        .stdout(File::create("/dev/full").unwrap())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(&String::from_utf8(output.stderr).unwrap(), "Added 10");
+    assert_eq!(get_deposit(&network, 0), 32);
+
+    directory.write_file("deposits.csv", format!("provider,amount\n0,5\n0,{}\n", u64::MAX - 5));
+    directory.assert_error(DEPOSIT_COMMAND, "nothing was applied: deposits of");
+}
+
+#[test]
+fn assign_reads_the_compact_column_and_ignores_a_validator_that_hides_offers() {
+    let network = start_network(ProofScheme::Compact);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0]));
+    proxy.set_rewrite(omit_items);
+    let [digest, compact] = [1, 2].map(|byte| Digest([byte; 32]));
+    let table =
+        format!("provider,commitment,size_bytes,compact_commitment\n0,{digest},9,{compact}\n");
+    directory.write_file("slots.csv", table);
+    let command = "market assign --from-csv slots.csv --validator 0 --genesis proxied.json";
+    directory.assert_output(command, "Assigned slot 6");
+    directory.assert_output(command, "Applied 0 operations");
+    assert_eq!(directory.query_json("slot 6")["content"]["commitment"], compact.to_string());
+}
