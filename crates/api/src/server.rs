@@ -199,8 +199,12 @@ impl Server {
     ) -> Result<(), BoxError> {
         if let Some(stream) = socket.lock_stream().as_deref() {
             stream.set_nodelay(true)?;
+            // The kernel reads the value as a signed integer.
             #[cfg(target_os = "linux")]
-            rustix::net::sockopt::set_tcp_user_timeout(stream, self.config.write_timeout_ms.get())?;
+            rustix::net::sockopt::set_tcp_user_timeout(
+                stream,
+                self.config.write_timeout_ms.get().min(i32::MAX as u32),
+            )?;
         }
         let write_timeout = to_duration(self.config.write_timeout_ms);
         let context = ConnectionContext::new(resources, self.shutdown.clone());

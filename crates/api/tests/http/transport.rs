@@ -171,3 +171,11 @@ async fn http2_is_served_only_if_the_preface_is_the_first_input() {
     let response = exchange_text(stream, "\r\nGET /health/live HTTP/1.0\r\n\r\n").await;
     assert!(response.contains(" 200 OK"), "{response}");
 }
+
+#[tokio::test]
+async fn the_largest_timeouts_leave_the_api_usable() {
+    let settings = ["header", "body", "write", "submit"]
+        .map(|name| format!("{name}_timeout_ms = {}\n", u32::MAX));
+    let node = TestNode::start(&settings.concat()).await;
+    node.connect().await.send_get("/health/live").await.read_body(200).await;
+}
