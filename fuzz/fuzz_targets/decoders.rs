@@ -82,6 +82,18 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         11 => _ = decode_body::<NodeStatus>(bytes),
         12 => _ = decode_body::<Explanation>(bytes),
         13 => _ = decode_body::<Page<ChallengeInfo>>(bytes),
+        14 => {
+            let receipts =
+                CertifiedResponse::decode_answer(bytes).map(|answer| answer.certified_receipts);
+            receipts.iter().flatten().for_each(|receipt| _ = receipt.verify(chain));
+        }
+        15 => _ = decode_body::<CertifiedSubmission>(bytes).map(|signed| signed.verify(chain)),
+        16 => _ = decode_body::<CertifiedOffers>(bytes).map(|offers| offers.verify_contents()),
+        17 => {
+            _ = decode_body::<Handover>(bytes)
+                .map(|handover| chain.genesis_epoch().verify_handover(&handover))
+        }
+        18 => _ = decode_body::<LoadTable>(bytes),
         _ => execute_payload(bytes),
     }
 });
