@@ -31,7 +31,7 @@ use tokio::sync::oneshot;
 
 pub use config::{ApiConfig, TlsConfig};
 pub use feeds::{Feeds, Stall};
-pub use routes::Api;
+pub use routes::{Api, SUBMIT_PATH};
 pub use server::serve;
 
 /// The API's view of the sequencer. The methods run on the server's thread and must not block.

@@ -27,8 +27,9 @@ use utoipa::openapi::path::Operation;
 use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::submit::SUBMIT_PATH;
 pub use self::submit::get_max_body_bytes;
-use self::submit::{SUBMIT_PATH, post_submissions};
+use self::submit::post_submissions;
 use crate::connection::ConnectionContext;
 use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
@@ -49,8 +50,10 @@ struct BaseDocument;
 
 /// The handlers that [`crate::serve`] calls.
 pub struct Api {
-    /// Answers every request except a submission. The host may add layers to it.
+    /// The host may add layers to it.
     pub router: Router,
+    /// Whether submissions pass through `router`, which they otherwise skip.
+    pub routes_submissions: bool,
     /// Notifying it makes the server read its TLS files again.
     pub tls_reload_requests: Arc<Notify>,
     pub(crate) state: SharedState,
@@ -61,7 +64,12 @@ impl Api {
     /// result, so call it inside a Tokio runtime.
     pub fn new(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Self {
         let state = Arc::new(ApiState::new(context, config.clone(), metrics));
-        Self { router: build_router(state.clone()), tls_reload_requests: Arc::default(), state }
+        Self {
+            router: build_router(state.clone()),
+            routes_submissions: false,
+            tls_reload_requests: Arc::default(),
+            state,
+        }
     }
 
     pub(crate) async fn answer_request(
@@ -71,7 +79,7 @@ impl Api {
     ) -> Response {
         request.extensions_mut().insert(connection);
         // Most requests are submissions, so they skip the router (journal/api-request-cost.md).
-        if is_submission(request.method(), request.uri()) {
+        if !self.routes_submissions && is_submission(request.method(), request.uri()) {
             let result = post_submissions(State(self.state.clone()), request).await;
             return (Extension(RouteLabel(SUBMIT_PATH.into())), result).into_response();
         }

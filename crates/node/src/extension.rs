@@ -11,6 +11,8 @@ use proofledger_validator::{Config, EvaluatorEffect, PeerMessage};
 /// Every default leaves the node unchanged.
 pub trait Extension: Send + Sync + 'static {
     const MAX_PROTOCOL_VERSION: ProtocolVersion = LATEST_PROTOCOL_VERSION;
+    /// Whether the layers of [`Self::wrap_router`] also apply to submissions.
+    const WRAPS_SUBMISSIONS: bool = false;
 
     fn new(config: &Config) -> Self;
 

@@ -89,6 +89,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let mut api =
         runtime.block_on(async { proofledger_api::Api::new(api_context, &config.api, metrics) });
     api.router = extension.clone().wrap_router(api.router);
+    api.routes_submissions = E::WRAPS_SUBMISSIONS;
     let tls_reload_requests = api.tls_reload_requests.clone();
     runtime.spawn(async move {
         while hangups.recv().await.is_some() {

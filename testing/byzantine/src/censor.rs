@@ -4,15 +4,13 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::Uri;
-use proofledger_api::Sequencing;
+use proofledger_api::{SUBMIT_PATH, Sequencing};
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, PeerStatus};
 use proofledger_validator::{Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
 use crate::Byzantine;
-
-const SUBMIT_PATH: &str = "/v1/submissions";
 
 pub struct CensoringSequencer {
     pub byzantine: Arc<Byzantine>,

@@ -34,6 +34,8 @@ impl Byzantine {
 }
 
 impl Extension for Byzantine {
+    const WRAPS_SUBMISSIONS: bool = true;
+
     fn new(config: &Config) -> Self {
         let epoch = config.chain.genesis_epoch().clone();
         let own_index = config.find_own_index(&epoch).expect("the node found its key in genesis");
