@@ -130,6 +130,12 @@ def check_acceptances(verdicts: Verdicts) -> Iterator[str]:
             expected.add("unknown_offer")
         if acceptance.result not in expected:
             yield f"falsely rejected: {acceptance}"
+        owner, next_owner = (
+            verdicts.record.owners.get(number, {}).get(offer.slot)
+            for number in (period, period + 1)
+        )
+        if acceptance.result == "too_late" and owner != next_owner == offer.provider:
+            yield f"rejected, but its provider owes the slot: {acceptance}"
 
 
 MARKET_CHECKS = {

@@ -72,7 +72,7 @@ def check_answers(verdicts: Verdicts) -> Iterator[str]:
 
 
 def check_challenges(verdicts: Verdicts) -> Iterator[str]:
-    """A signed challenge is filed at most once, and an acknowledged one is never lost."""
+    """A challenge is filed at most once, not after a final rejection, and never lost."""
     record = verdicts.record
     acknowledged: set[int] = set()
     for nonce, filing in enumerate(record.filings):
@@ -82,6 +82,8 @@ def check_challenges(verdicts: Verdicts) -> Iterator[str]:
         acknowledged |= identifiers
         if filing.is_limited and not verdicts.final.get_timing().saturated_rounds:
             yield f"{filing} was limited although no commit was saturated"
+        if identifiers and filing.unowned_period is not None:
+            yield f"{filing} was both filed and rejected"
         if not verdicts.first_challenges.keys() >= identifiers:
             yield f"{filing} never reached its provider"
     unexplained = Counter(
@@ -90,10 +92,12 @@ def check_challenges(verdicts: Verdicts) -> Iterator[str]:
         if identifier not in acknowledged
     )
     unexplained -= Counter(
-        filing.slot for filing in record.filings if not filing.identifiers
+        filing.slot
+        for filing in record.filings
+        if not filing.identifiers and filing.unowned_period is None
     )
     for slot, count in unexplained.items():
-        yield f"slot {slot} got {count} more challenges than were signed"
+        yield f"slot {slot} got {count} more challenges than were signed and not rejected"
 
 
 def check_single_slash(verdicts: Verdicts) -> Iterator[str]:

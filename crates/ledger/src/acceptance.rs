@@ -61,6 +61,9 @@ impl Ledger {
         period: Period,
         acceptance: &SlotAcceptance,
     ) -> Result<AssumedCheck, Rejection> {
+        if period.checked_add(1) == Some(self.state.open_period.period) {
+            return self.check_closed_acceptance(provider, period, acceptance);
+        }
         let offer = self.find_accepted_offer(provider, period, acceptance)?;
         let check = if offer.is_accepted {
             ItemCheck::Decided(ItemResult::Applied)
@@ -70,6 +73,23 @@ impl Ledger {
             ItemCheck::Decided(ItemResult::Rejected { reason: Rejection::InsufficientCollateral })
         };
         Ok((check, Some(offer.to_statement(&self.epoch, period))))
+    }
+
+    /// Checks an acceptance for the `period` that closed last. An offer ends when it takes effect, so
+    /// the slot's owner shows the result. No owner may get `too_late`, or it would not prove the slot.
+    fn check_closed_acceptance(
+        &self,
+        provider: ProviderId,
+        period: Period,
+        &SlotAcceptance { slot, sequence, .. }: &SlotAcceptance,
+    ) -> Result<AssumedCheck, Rejection> {
+        let market = &self.state.market;
+        require(self.accounts.get_owner(slot) == Some(provider), Rejection::TooLate)?;
+        // An owner that has accepted its slot again after a release leaves no trace.
+        require(market.previous_owners().contains_key(&slot), Rejection::Undecided)?;
+        let (content, origin) = (market.get_content(slot), OfferOrigin::Market);
+        let offer = Offer { slot, content, provider, sequence, origin, is_accepted: true };
+        Ok((ItemCheck::Decided(ItemResult::Applied), Some(offer.to_statement(&self.epoch, period))))
     }
 
     /// Counts an acceptance that was valid before its commit, if its offer still exists and the

@@ -8,7 +8,7 @@ mod response;
 use std::iter::zip;
 use std::sync::{Arc, Mutex};
 
-use proofledger_ledger::{ItemCheck, Ledger, SharedLedger};
+use proofledger_ledger::{ItemCheck, Ledger, SharedLedger, may_take_effect};
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{
     Domain, Epoch, OpenChallenge, PublicKey, Round, Signature, SignedMessage, SigningKey,
@@ -47,6 +47,7 @@ struct Inspection<'a> {
     priority: Priority,
     /// The submission is of a customer that may use its allowance while challenges are shed.
     has_spare_openings: bool,
+    period_deadline: Round,
 }
 
 impl Inspection<'_> {
@@ -130,6 +131,7 @@ impl Admission {
                 SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
                 _ => batches.len(),
             });
+            let period_deadline = inspection.period_deadline;
             let Inspection { body, signature, signer_key, mut checks, terms, priority, .. } =
                 inspection;
             if let Some(batch_index) = batch_index {
@@ -149,6 +151,9 @@ impl Admission {
                 for check in checks.iter_mut().filter(|check| !is_kept(check)) {
                     *check = reject(reason);
                 }
+            }
+            for check in &mut checks {
+                *check = withhold_rejection(*check, body, period_deadline, batch_index.is_some());
             }
             results.push((checks, batch_index.map(|index| pending.batch_count + index)));
         }
@@ -274,12 +279,32 @@ impl<'a> Inspection<'a> {
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),
             has_spare_openings: body.get_customer().is_some_and(|id| ledger.has_spare_openings(id)),
+            period_deadline: ledger.get_period_deadline(),
         }
     }
 }
 
 fn reject(reason: Rejection) -> ItemCheck {
     ItemCheck::Decided(ItemResult::Rejected { reason })
+}
+
+/// Replaces a rejection that is not final by one that clients retry. `is_admitted` says whether this
+/// validator sends `body` for the sake of any item.
+fn withhold_rejection(
+    check: ItemCheck,
+    body: &SubmissionBody,
+    period_deadline: Round,
+    is_admitted: bool,
+) -> ItemCheck {
+    match check {
+        ItemCheck::Decided(ItemResult::Rejected { reason })
+            if may_take_effect(body, reason, period_deadline) =>
+        {
+            let is_shed = reason == Rejection::LimitExceeded && !is_admitted;
+            reject(if is_shed { Rejection::Overloaded } else { Rejection::Undecided })
+        }
+        _ => check,
+    }
 }
 
 /// Admits each market operation that directly follows an admitted one, since it can be judged only

@@ -29,7 +29,7 @@ pub enum Counter {
     /// Requests that were answered at `submit_timeout_ms`.
     TimedOutRequests,
     AppliedOperations,
-    /// Challenges that were rejected with `limit_exceeded`: the first customer's, and all others.
+    /// Ordered challenges that the limit under overload rejected: the first customer's, and all others.
     LimitedChallenges,
     LimitedOtherChallenges,
     /// The proofs that the SDK has sent, including repeats.

@@ -11,6 +11,8 @@ pub enum Property {
     Admission,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
+    /// No challenge with an honest validator's final rejection is filed.
+    Finality,
     /// Every ordered fragment is on the disk of each honest validator that voted for it.
     Availability,
     /// A punctual provider that uses the SDK misses no proof and no challenge.

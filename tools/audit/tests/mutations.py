@@ -604,3 +604,15 @@ def drop_handover(record):
 def continue_closing_commit(record):
     closing = find_closing(record, 1)
     list_checkpoints(record)[closing.index].commit_index = closing.commit_index
+
+
+@register_mutation("challenges")
+def reject_filed_challenge(record):
+    next(filing for filing in record.filings if filing.identifiers).unowned_period = 0
+
+
+@register_mutation("acceptances")
+def reject_counted_acceptance(record):
+    for acceptance in record.acceptances:
+        if acceptance.result == "applied":
+            acceptance.result = "too_late"

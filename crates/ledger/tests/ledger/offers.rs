@@ -111,6 +111,21 @@ fn acceptance_needs_the_evidence_of_its_provider_offer_and_period() {
 }
 
 #[test]
+fn acceptance_that_counts_in_the_closing_commit_is_not_too_late() {
+    let mut harness = Harness::start_announced();
+    let release = ReleaseSlot { slot: SlotId(0) };
+    harness.apply_operations(&[build_assignment(3, 1), build_assignment(4, 1), release]);
+    harness.apply_operations(&[build_move(0, 0)]);
+    let [counted, late, renewed] = [3, 4, 0].map(|slot| harness.build_acceptance(slot));
+    harness.settle_period(&[counted.clone(), renewed.clone()]);
+    assert_eq!(harness.check_item(&counted), ItemCheck::Decided(ItemResult::Applied));
+    harness.assert_rejected(&forge_evidence(counted.clone()), Rejection::InvalidEvidence);
+    harness.assert_rejected(&replace_provider(counted, 0), Rejection::TooLate);
+    harness.assert_rejected(&late, Rejection::TooLate);
+    harness.assert_rejected(&renewed, Rejection::Undecided);
+}
+
+#[test]
 fn later_operation_replaces_or_withdraws_an_offer_unless_it_repeats_it() {
     let mut harness = Harness::default();
     let offers = [build_move(0, 1), build_move(1, 0), build_move(2, 1), build_assignment(3, 0)];

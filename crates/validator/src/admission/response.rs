@@ -6,7 +6,7 @@ use proofledger_ledger::{ItemCheck, Ledger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
 use proofledger_types::{CertifiedReceipt, Receipt, Submission, SubmissionBody};
 
-use super::{Admission, reject};
+use super::{Admission, reject, withhold_rejection};
 use crate::mempool::{Batch, Priority};
 use crate::{BatchOutcome, CertifiedFragment};
 
@@ -98,9 +98,13 @@ impl Admission {
         for CheckedSubmission { submission, checks, batch_index } in &pending.submissions {
             let body = &submission.body;
             for (item_index, check) in checks.iter().enumerate() {
+                // The commit judges every challenge of a submission again, also a rejected one.
+                let is_judged_again = batch_index.is_some()
+                    && body.get_customer().is_some()
+                    && *check == reject(Rejection::Undecided);
                 let result = match *check {
-                    ItemCheck::Decided(result) => result,
-                    ItemCheck::Admissible { .. } => {
+                    ItemCheck::Decided(result) if !is_judged_again => result,
+                    _ => {
                         let outcome =
                             &outcomes[batch_index.expect("an admissible item has a batch")];
                         resolve_item(ledger.as_deref(), body, item_index, outcome)
@@ -129,7 +133,11 @@ fn resolve_item(
         BatchOutcome::Certified { .. } => ItemResult::Receipted,
         BatchOutcome::Refused(reason) => ItemResult::Rejected { reason },
         BatchOutcome::Uncertified => {
-            match ledger.map(|ledger| ledger.recheck_item(body, item_index)) {
+            let recheck = |ledger: &Ledger| {
+                let check = ledger.recheck_item(body, item_index);
+                withhold_rejection(check, body, ledger.get_period_deadline(), true)
+            };
+            match ledger.map(recheck) {
                 Some(ItemCheck::Decided(result)) => result,
                 _ => ItemResult::Rejected { reason: Rejection::Undecided },
             }

@@ -304,6 +304,61 @@ fn version_3_admits_no_challenges_beside_one_beyond_the_limit_of_its_provider() 
     assert_eq!(author.submit_request(build_challenges(32_768..32_769), false).len(), 1);
 }
 
+impl Author {
+    /// Submits challenges to `slots`, calls `before_ordering`, orders them, and returns the results.
+    fn file_challenges(
+        &mut self,
+        (slots, expiry_round): (&[u32], u64),
+        before_ordering: impl FnOnce(&mut Self),
+    ) -> Vec<ItemResult> {
+        let (customer, slots) = (CustomerId(0), slots.iter().copied().map(SlotId).collect());
+        let expiry_round = Round(expiry_round);
+        let body = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
+        let tickets = self.submit_request(vec![body], false);
+        before_ordering(self);
+        self.order_queue();
+        let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| self.get_outcome(ticket)));
+        self.admission.finish_request(self.requests.pop().unwrap(), &outcomes).results
+    }
+}
+
+#[test]
+fn challenge_is_rejected_for_its_period_only_if_it_expires_in_that_period() {
+    let [unknown, undecided] = [api::Rejection::UnknownSlot, api::Rejection::Undecided]
+        .map(|reason| ItemResult::Rejected { reason });
+    let filed = |id| ItemResult::Filed { challenge: ChallengeId(id) };
+    let mut author = Author::start();
+    author.certify_to(Round(PERIOD_DEADLINE.0 - 10));
+    let (slot, deadline) = (1 << 20, PERIOD_DEADLINE.0);
+    assert_eq!(author.file_challenges((&[slot], deadline), |_| {}), [unknown]);
+    assert_eq!(author.file_challenges((&[slot], deadline + 1), |_| {}), [undecided]);
+    assert_eq!(author.file_challenges((&[0, slot], deadline + 1), |_| {}), [filed(0), undecided]);
+    let open_period = |author: &mut Author| author.certify_to(PERIOD_DEADLINE);
+    assert_eq!(
+        author.file_challenges((&[0, slot], deadline + 9), open_period),
+        [filed(1), unknown]
+    );
+}
+
+#[test]
+fn challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed() {
+    let [overloaded, undecided] = [api::Rejection::Overloaded, api::Rejection::Undecided]
+        .map(|reason| ItemResult::Rejected { reason });
+    let filed = |id| ItemResult::Filed { challenge: ChallengeId(id) };
+    let mut author = Author::new(4, Limits::default());
+    for first_slot in [0, 3000] {
+        author.file_challenges((&Vec::from_iter(first_slot..first_slot + 3000), 9), |_| {});
+    }
+    let (count, other_slot) =
+        (author.epoch.config().compute_opening_limit(1 << 15) as u64, 1 << 15);
+    assert_eq!(author.file_challenges((&[9000], 200), |_| {}), [overloaded]);
+    let results = author.file_challenges((&[9000, other_slot], 201), |_| {});
+    assert_eq!(results, [undecided, filed(count)]);
+    let close_openings = |author: &mut Author| author.certify_to(Round(150));
+    let results = author.file_challenges((&[9000, other_slot], 202), close_openings);
+    assert_eq!(results, [filed(count + 1), filed(count + 2)]);
+}
+
 #[test]
 fn challenges_that_expire_on_their_way_are_rationed() {
     for (lifetime_rounds, expected) in [(1, false), (2, true)] {

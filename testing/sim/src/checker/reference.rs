@@ -43,7 +43,9 @@ pub struct ReferenceLedger {
     slots: Vec<Slot>,
     market: offers::Market,
     challenges: Vec<Challenge>,
-    filed_nonces: BTreeSet<(CustomerId, u64)>,
+    pub filed_nonces: BTreeSet<(CustomerId, u64)>,
+    /// The customer of each ordered challenge that the limit under overload rejected.
+    pub limited_customers: Vec<CustomerId>,
     closed_challenge_count: usize,
     pruned_challenge_count: usize,
     /// Commits are applied when a record names them, so the state is that of the last checkpoint.
@@ -81,6 +83,7 @@ impl ReferenceLedger {
             slots: slots.collect(),
             challenges: Vec::new(),
             filed_nonces: BTreeSet::new(),
+            limited_customers: Vec::new(),
             closed_challenge_count: 0,
             pruned_challenge_count: 0,
             unapplied_commits: VecDeque::new(),

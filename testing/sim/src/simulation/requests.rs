@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofledger_types::api::{
     CertifiedResponse, ItemResult, Rejection, SubmitOptions, SubmitRequest,
 };
-use proofledger_types::{CustomerId, Obligation, OrderedSubmission, Round, SubmissionBody};
+use proofledger_types::{Obligation, OrderedSubmission, Round, SubmissionBody};
 use proofledger_validator::{BatchOutcome, PendingRequest};
 use tracing::debug;
 
@@ -192,6 +192,7 @@ impl Simulation<'_> {
             self.trigger_faults(admitted.validator, Trigger::Receipt);
         }
         self.count_results(&call, &response.results);
+        self.checker.record_rejections(admitted.validator, &call.request, &response.results);
         self.check_certified_receipts(&call.request, &answer)?;
         let mut bodies = call.request.submissions.iter().map(|submission| &submission.body);
         let items: Vec<Option<Obligation>> =
@@ -212,15 +213,12 @@ impl Simulation<'_> {
     fn count_results(&mut self, call: &Call, results: &[ItemResult]) {
         let bodies = call.request.submissions.iter().map(|submission| &submission.body);
         let items = bodies.flat_map(|body| std::iter::repeat_n(body, body.count_items()));
-        let limited = ItemResult::Rejected { reason: Rejection::LimitExceeded };
         for (body, &result) in items.zip(results) {
-            self.increment_counter(match (body, body.get_customer()) {
-                (SubmissionBody::Market { .. }, _) if result == ItemResult::Applied => {
+            self.increment_counter(match body {
+                SubmissionBody::Market { .. } if result == ItemResult::Applied => {
                     Counter::AppliedOperations
                 }
-                (SubmissionBody::Proofs { .. }, _) if call.call_id.is_some() => Counter::SdkProofs,
-                (_, Some(CustomerId(0))) if result == limited => Counter::LimitedChallenges,
-                (_, Some(_)) if result == limited => Counter::LimitedOtherChallenges,
+                SubmissionBody::Proofs { .. } if call.call_id.is_some() => Counter::SdkProofs,
                 _ => continue,
             });
         }

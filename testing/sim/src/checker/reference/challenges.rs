@@ -65,12 +65,15 @@ impl ReferenceLedger {
         });
         if !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer, provider)
-            || (joined.is_none() && !self.may_create_opening(customer))
             || (joined.is_none() && !self.has_provider_capacity(customer, provider))
-            || !self.filed_nonces.insert((customer, nonce))
+            || self.filed_nonces.contains(&(customer, nonce))
         {
             return;
         }
+        if joined.is_none() && !self.may_create_opening(customer) {
+            return self.limited_customers.push(customer);
+        }
+        self.filed_nonces.insert((customer, nonce));
         let miss = MissedChallenge {
             challenge: ChallengeId(self.challenges.len() as u64),
             slot,

@@ -1,0 +1,18 @@
+//! Which rejections are final: those of signed bytes that can never take effect, whoever sends them.
+
+use proofledger_types::api::Rejection;
+use proofledger_types::{Round, SubmissionBody};
+
+/// Returns whether an item of `body` can still take effect, although a ledger whose open period has
+/// `period_deadline` rejects it for a `reason` that clients take as final.
+pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline: Round) -> bool {
+    use Rejection::{LimitExceeded, QuotaExceeded, UnknownSigner, UnknownSlot};
+    match (body.get_challenge(0), reason) {
+        (Some(_), LimitExceeded) => true,
+        // Owners and quotas change only when a period opens, which no commit up to its deadline sees.
+        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
+            request.expiry_round > period_deadline
+        }
+        _ => false,
+    }
+}
