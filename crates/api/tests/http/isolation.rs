@@ -205,3 +205,18 @@ async fn a_burst_of_connections_waits_in_the_listen_backlog() {
     let count = kernel_limit.trim().parse::<usize>().unwrap().min(160 + 200);
     (0..count).map(connect).collect::<Result<Vec<_>, _>>().unwrap();
 }
+
+/// A stranger at another address has read the provider's credential on the way.
+#[tokio::test]
+async fn known_issue_replayed_credential_uses_its_owners_share() {
+    let node = TestNode::start("max_streams_per_client = 1").await;
+    let credential = sign_credential(&node, 1, 1);
+    let build_stream_request =
+        || build_request("GET", "/v1/slashes/stream").header(CREDENTIAL_HEADER, &credential);
+    let stranger = Connection::open(connect_stranger(&node, 2).await).await;
+    let _stream = stranger.send_request(build_stream_request(), ()).await;
+    let status = node.connect().await.send_request(build_stream_request(), ()).await.0.status();
+    proofledger_expected_failure::expect_failure("the owner is refused", || {
+        assert_ne!(status, 429, "the owner is refused");
+    });
+}

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use proofledger_consensus::{
     Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
 };
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Round, Stake};
 
 use crate::acceptance::fill_payload;
@@ -226,4 +227,50 @@ fn parents_of_a_root_are_requested_before_those_of_an_equivocator() {
     observer.advance_ms(100);
     let rounds = observer.take_queries().into_iter().map(|(_, query)| query.round.0);
     assert_eq!(Vec::from_iter(rounds), [7, 7, 7, 3, 3, 3]);
+}
+
+/// The budget is per block, so each small key gets a whole one.
+#[test]
+fn known_issue_small_keys_multiply_the_equivocation_budget() {
+    let stakes = [[Stake(1000); 7], [Stake(1); 7]].concat();
+    let mut dag = DagBuilder::new(Fixture::new(&stakes));
+    dag.add_rounds_by(&HONEST, 8);
+    let mut observer = Observer::observe(&dag);
+    for author in 10..14 {
+        let root = add_conflicting_tree(&mut dag, author, Round(8), 5);
+        deliver_root(&mut observer, &dag, root, 1);
+    }
+    let count = observer.accepted.iter().filter(|reference| reference.author.0 >= 7).count();
+    expect_failure("0.1% of stake", || {
+        assert!(count <= BUDGET_BLOCK_COUNT, "0.1% of stake has added {count} blocks");
+    });
+}
+
+/// The stalled quorum needs validator 1, which cites a long chain of large conflicting blocks.
+#[test]
+fn known_issue_stall_raises_the_equivocation_budget_without_a_limit() {
+    let mut dag = DagBuilder::with_rounds(4, 0);
+    for _ in 0..50 {
+        dag.add_round(|author, parent| parent != 3 || author == 3);
+    }
+    let mut observer = Observer::observe(&dag);
+    let (mut parents, mut conflicting_blocks) = (Vec::new(), Vec::new());
+    for round in Round::iter(1..=50) {
+        let conflicting = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
+        let reference = *conflicting_blocks.push_mut(dag.insert_block(conflicting));
+        parents = [dag.list_blocks(round, &[0, 1, 2]), vec![reference]].concat();
+    }
+    let root = dag.add_block(1, Round(51), &parents);
+    let other = dag.add_block(2, Round(51), &parents[..3]);
+    observer.receive_blocks(&dag, &[other]);
+    deliver_root(&mut observer, &dag, root, 30);
+    conflicting_blocks.retain(|&reference| observer.consensus.find_block(reference).is_some());
+    let byte_count = conflicting_blocks.len() * MAX_PAYLOAD_BYTES;
+    expect_failure("MiB of conflicting blocks", || {
+        assert!(
+            byte_count < 64 << 20,
+            "the DAG holds {} MiB of conflicting blocks",
+            byte_count >> 20
+        );
+    });
 }

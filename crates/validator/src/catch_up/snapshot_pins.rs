@@ -107,6 +107,14 @@ mod tests {
     }
 
     #[test]
+    fn known_issue_faulty_peers_restart_a_long_download_by_pinning_other_snapshots() {
+        let mean_count = (0..10).map(|seed| count_saves_under_attack(seed, 48)).sum::<u64>() / 10;
+        proofledger_expected_failure::expect_failure("a download of 48 saves takes", || {
+            assert!(mean_count <= 2 * 48, "a download of 48 saves takes {mean_count}");
+        });
+    }
+
+    #[test]
     fn faulty_peers_neither_exceed_the_limit_nor_prevent_a_long_download() {
         for (download_save_count, max_mean) in [(4, 20), (16, 160), (48, 800)] {
             let total: u64 =

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_expected_failure::allow_failure;
 use proofledger_sim::*;
-use proofledger_types::{Round, Stake};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, ProtocolVersion, Round, Stake};
 
 use crate::*;
 
@@ -70,12 +70,10 @@ fn late_evidence_in_every_round_does_not_hold_its_own_deadline_back() {
 
 /// The coalition's fragments are promised and never listed. They hold evidence that must be
 /// forwarded through the same small windows, or proofs for a period that never opens.
-#[test]
-fn deadline_passes_although_overdue_promises_fill_the_windows() {
-    let reports = run_variants(4, |schedule| {
+fn run_with_filled_windows(seed_count: u64, version: ProtocolVersion) -> Vec<Report> {
+    run_variants(seed_count, |schedule| {
         use_long_deadlines(schedule, 70, 45);
-        // The version is part of the chain id, which decides the ranking and so the outcome.
-        schedule.genesis_version = 3;
+        schedule.genesis_version = version;
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
         let limits = &mut schedule.limits;
         (limits.submit_bytes, limits.submit_items, limits.receive_window_bytes) = (1024, 16, 1);
@@ -85,9 +83,23 @@ fn deadline_passes_although_overdue_promises_fill_the_windows() {
         let streams =
             StreamStrategy { defects, votings: vec![Voting::Nothing], ..build_idle_witness() };
         schedule.faults = vec![build_stream_attack([0, 1], streams)];
-    });
+    })
+}
+
+/// The version is part of the chain id, which decides the ranking and so the outcome.
+#[test]
+fn deadline_passes_although_overdue_promises_fill_the_windows() {
+    let reports = run_with_filled_windows(4, 3);
     assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
     reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
+}
+
+#[test]
+fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
+    let reports = run_with_filled_windows(8, LATEST_PROTOCOL_VERSION);
+    allow_failure("rounds late", || {
+        reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
+    });
 }
 
 /// The first submission takes 11 s on the author's link. The second takes over 25 s, so its fragments

@@ -209,6 +209,9 @@ fn measure_relay_pause(validator_count: u16, link_bytes_per_second: u64) -> Dura
 fn revealed_history_pauses_commits_only_while_it_is_relayed() {
     let pause = measure_relay_pause(31, 12_000_000);
     assert!((1..4).contains(&pause.as_secs()), "commits paused for {pause:?}");
+    proofledger_expected_failure::expect_failure("known issue", || {
+        assert!(pause.as_secs() < 1, "known issue: a minority paused commits for {pause:?}");
+    });
 }
 
 /// One copy for each honest peer takes 3 s.

@@ -1,6 +1,7 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::ProviderId;
 
 use super::*;
@@ -293,4 +294,32 @@ fn receive_buffers_are_limited_per_client_and_for_all_addresses() {
     assert_eq!(reserve_maximum(&moved), 6 << 20);
     moved.set_account(Account::Provider(ProviderId(0)), 1);
     assert!(moved.get_client().get_usage(Resource::ReceiveBufferBytes) <= 12 << 20);
+}
+
+/// With a round trip of 150 ms, 16 KiB of buffer carry about 55 KB/s.
+#[test]
+fn known_issue_idle_connections_keep_the_receive_buffers_of_their_client() {
+    let table = build_table("");
+    let idle = [(); 128].map(|()| connect_provider(&table, 0, 1));
+    idle.iter().for_each(|connection| _ = connection.reserve_receive_buffer(usize::MAX));
+    let byte_count = connect_provider(&table, 0, 1).reserve_receive_buffer(usize::MAX);
+    expect_failure("a new connection can grow", || {
+        assert!(byte_count >= 128 << 10, "a new connection can grow by {byte_count} bytes");
+    });
+}
+
+/// Each use of memory has a whole `max_buffered_bytes`.
+#[test]
+fn known_issue_many_providers_exceed_max_buffered_bytes_together() {
+    let (table, chunk_bytes) = (build_table(""), 512 << 10);
+    let connections = Vec::from_iter((0..200).map(|id| connect_provider(&table, id, 1)));
+    let resources = [Resource::QueryBytes, Resource::SubmissionBytes];
+    let reservations = Vec::from_iter(itertools::iproduct!(&connections, resources).filter_map(
+        |(connection, resource)| connection.reserve_resource(resource, chunk_bytes).ok(),
+    ));
+    let resident_bytes = reservations.len() * chunk_bytes * RESIDENT_BYTES_PER_BYTE;
+    expect_failure("the providers hold", || {
+        let is_bounded = resident_bytes <= table.config.max_buffered_bytes;
+        assert!(is_bounded, "the providers hold {} MiB", resident_bytes >> 20);
+    });
 }
