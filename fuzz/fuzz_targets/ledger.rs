@@ -21,8 +21,15 @@ static CHAINS: LazyLock<Vec<Chain>> = LazyLock::new(|| {
     let schemes = [ProofScheme::Token, ProofScheme::Merkle, ProofScheme::Compact];
     let build_chain = |version, proof_scheme| {
         let signatures = SignatureMode::Simulated;
-        let parameters =
-            Parameters { signatures, proof_scheme, period_rounds: 40, ..Parameters::default() };
+        let sample_count = (proof_scheme == ProofScheme::Compact).then_some(1);
+        let parameters = Parameters {
+            signatures,
+            proof_scheme,
+            period_rounds: 40,
+            proof_sample_count: sample_count,
+            response_sample_count: sample_count,
+            ..Parameters::default()
+        };
         let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &REGISTRY);
         Chain::new(Genesis { version, ..genesis }).unwrap()
     };
