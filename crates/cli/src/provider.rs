@@ -85,6 +85,7 @@ fn run_disk_command(command: impl Future<Output = Result<()>>) -> Result<()> {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(RUNTIME_THREADS).thread_keep_alive(Duration::from_secs(u32::MAX.into()));
+    builder.max_blocking_threads(BLOCKING_THREADS);
     let (runtime, barrier) =
         (builder.enable_all().build()?, Arc::new(Barrier::new(BLOCKING_THREADS)));
     for barrier in std::iter::repeat_n(barrier, BLOCKING_THREADS) {

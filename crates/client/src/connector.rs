@@ -10,13 +10,14 @@ use proofledger_types::ValidatorIndex;
 use tower_service::Service;
 
 use crate::credentials::Credentials;
+use crate::resolver::Resolver;
 use crate::tls::build_tls_config;
 use crate::{ClientConfig, ClientError};
 
 /// What the connections to all validators share.
 #[derive(Clone)]
 pub(crate) struct ConnectionSettings {
-    tcp: HttpConnector,
+    tcp: HttpConnector<Resolver>,
     tls: Arc<rustls::ClientConfig>,
 }
 
@@ -25,7 +26,7 @@ impl ConnectionSettings {
         let tls = build_tls_config(config.root_certificate_pem.as_deref()).map_err(|error| {
             ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
         })?;
-        let mut tcp = HttpConnector::new();
+        let mut tcp = HttpConnector::new_with_resolver(Resolver::default());
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
         tcp.set_connect_timeout(Some(config.request_timeout));
@@ -41,7 +42,7 @@ pub(crate) struct Connector {
     pub validator: ValidatorIndex,
 }
 
-type LibraryConnector = HttpsConnector<HttpConnector>;
+type LibraryConnector = HttpsConnector<HttpConnector<Resolver>>;
 
 impl Service<Uri> for Connector {
     type Response = <LibraryConnector as Service<Uri>>::Response;
