@@ -8,9 +8,14 @@ use proofledger_types::{Evidence, Offer, Period, SlotAcceptance, SlotId};
 
 use super::Timing;
 
-/// The built acceptances that wait to be sent. As many can be in flight, so that acceptances delay
-/// the proofs and responses on a slow uplink by a bounded time.
+/// The built acceptances that wait to be sent, and the largest batch.
 const MAX_UNSENT_BYTES: usize = 1 << 20;
+const MIN_BATCH_BYTES: usize = 16 << 10;
+/// A batch is what the uplink delivers in this time plus `COMMIT_ROUNDS`. So it meets every timeout,
+/// and delays proofs and responses by no more.
+const BATCH_TRANSFER_TIME: Duration = Duration::from_secs(1);
+const COMMIT_ROUNDS: u32 = 8;
+const MAX_BATCH_GROWTH: f64 = 4.0;
 
 /// Why a session does not owe an offered slot yet.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +78,9 @@ pub struct OfferTracker {
     covers_another_slot: bool,
     unsent: Vec<SlotAcceptance>,
     unsent_bytes: usize,
+    /// The size of the last batch, and the limit of the next one if that is above its minimum.
+    batch_bytes: usize,
+    max_batch_bytes: usize,
     is_overdue: bool,
 }
 
@@ -96,7 +104,7 @@ impl OfferTracker {
     pub fn handle_status(&mut self, period: Period, covers_another_slot: bool) {
         self.covers_another_slot = covers_another_slot;
         if std::mem::replace(&mut self.period, period) != period {
-            self.take_unsent();
+            (self.unsent, self.unsent_bytes) = (Vec::new(), 0);
             for entry in self.entries.values_mut() {
                 entry.stage = DUE;
                 if entry.state == OfferState::Sent {
@@ -163,7 +171,7 @@ impl OfferTracker {
             Err(state) => return entry.record_failure(now, timing, state),
         };
         let acceptance = SlotAcceptance { slot: offer.slot, sequence: offer.sequence, evidence };
-        let byte_count = borsh::object_length(&acceptance).expect("lengths fit in 32 bits");
+        let byte_count = measure_acceptance(&acceptance);
         if !matches!(entry.state, OfferState::Rejected(_)) {
             entry.state = OfferState::Checking;
         }
@@ -176,10 +184,25 @@ impl OfferTracker {
         }
     }
 
-    /// Returns the acceptances to send. Call [`Self::handle_result`] for each.
+    /// Returns the next batch to send. Call [`Self::handle_result`] for each of its acceptances.
     pub fn take_unsent(&mut self) -> Vec<SlotAcceptance> {
-        self.unsent_bytes = 0;
-        std::mem::take(&mut self.unsent)
+        let (max_bytes, mut count) = (self.max_batch_bytes.max(MIN_BATCH_BYTES), 0);
+        self.batch_bytes = 0;
+        while self.batch_bytes < max_bytes
+            && let Some(acceptance) = self.unsent.get(count)
+        {
+            self.batch_bytes += measure_acceptance(acceptance);
+            count += 1;
+        }
+        self.unsent_bytes -= self.batch_bytes;
+        self.unsent.drain(..count).collect()
+    }
+
+    /// Sizes the next batch by the `duration` that the last one took.
+    pub fn record_batch_duration(&mut self, duration: Duration, round_duration: Duration) {
+        let target = BATCH_TRANSFER_TIME + round_duration * COMMIT_ROUNDS;
+        let growth = target.div_duration_f64(duration).min(MAX_BATCH_GROWTH);
+        self.max_batch_bytes = (self.batch_bytes as f64 * growth) as usize;
     }
 
     /// One validator's `Applied` is believed until `confirmation_timeout` has passed.
@@ -210,6 +233,10 @@ impl OfferTracker {
     pub fn take_overdue_flag(&mut self) -> bool {
         std::mem::take(&mut self.is_overdue)
     }
+}
+
+fn measure_acceptance(acceptance: &SlotAcceptance) -> usize {
+    borsh::object_length(acceptance).expect("lengths fit in 32 bits")
 }
 
 impl Entry {

@@ -206,11 +206,14 @@ impl Acceptor {
             }
         }
         let slots: Vec<_> = acceptances.iter().map(|acceptance| acceptance.slot).collect();
+        let sent_at = self.client.shared.get_time();
         let results = match self.client.submit(self.sign_acceptances(acceptances)).await {
             Ok(outcomes) => outcomes.iter().map(|outcome| outcome.result).collect(),
             Err(error) => vec![ItemResult::Rejected { reason: to_rejection(&error) }; slots.len()],
         };
         let (shared, mut tracker) = (&self.client.shared, self.tracker.lock());
+        let round_duration = shared.view.load().clock.round_duration;
+        tracker.record_batch_duration(shared.get_time() - sent_at, round_duration);
         let Shared { timing, .. } = &**shared;
         let confirmation_timeout =
             2 * timing.poll_interval + timing.max_lag + self.get_fetch_interval();

@@ -31,7 +31,8 @@ fn unsent_evidence_is_limited_and_the_rest_is_built_again() {
     let counts = [(); 4].map(|()| {
         let offers = tracker.start_builds(Duration::ZERO);
         offers.iter().for_each(|offer| complete_build(&mut tracker, offer));
-        (offers.len(), tracker.take_unsent().len())
+        let batches = std::iter::repeat_with(|| tracker.take_unsent().len());
+        (offers.len(), batches.take_while(|&count| count > 0).sum::<usize>())
     });
     assert_eq!(counts, [(10, 4), (4, 4), (2, 2), (0, 0)]);
 }
@@ -69,4 +70,23 @@ fn nothing_is_built_without_collateral() {
     tracker.handle_status(0, false);
     assert_eq!(tracker.start_builds(Duration::ZERO), []);
     assert_eq!(tracker.list_offers()[0].state, OfferState::InsufficientCollateral);
+}
+
+#[test]
+fn batch_is_what_the_uplink_delivers_in_about_two_seconds() {
+    for (bytes_per_second, max_batch_count) in [(32_000.0, 30), (1e8, 5)] {
+        let (mut tracker, timing) = (start_tracker(250), Timing::new(&Parameters::default()));
+        for offer in tracker.start_builds(Duration::ZERO) {
+            let evidence = Evidence::Merkle(vec![ChunkOpening(vec![0; 4000])]);
+            tracker.handle_evidence((Duration::ZERO, &timing), &offer, 0, Ok(evidence));
+        }
+        let mut batch_count = 0;
+        while let count @ 1.. = tracker.take_unsent().len() {
+            let duration = Duration::from_secs_f64(0.4 + 4000.0 * count as f64 / bytes_per_second);
+            assert!(duration < Duration::from_secs(3), "a batch takes {duration:?}");
+            tracker.record_batch_duration(duration, timing.round_interval);
+            batch_count += 1;
+        }
+        assert!(batch_count <= max_batch_count, "{batch_count} batches");
+    }
 }
