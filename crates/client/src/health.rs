@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::backoff::add_jitter;
 use crate::client::Shared;
+use crate::local_delay::wait_for_local_delay;
 use crate::{Client, ClientError, escape_foreign_text};
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
@@ -45,6 +46,8 @@ pub(crate) struct CheckHistory {
     recovered_at: Duration,
     /// When one of its challenge identifiers was last audited. `None` until an audit succeeds.
     pub audited_at: Option<Duration>,
+    /// When it last accepted a submission of a call.
+    pub accepted_at: Duration,
     /// It has answered `overloaded`, and is taken to refuse challenges until this time.
     pub refusing_until: Duration,
 }
@@ -138,6 +141,24 @@ impl Shared {
             self.update_view(|view| view.set_failing(validator, true));
             self.spawn_task(self.clone().probe_validator(validator, checks.probe_delay));
         }
+    }
+
+    /// Marks `validator`, which a later copy has overtaken. Honest validators answer at the same
+    /// commit, in any order, so one that has recently accepted a submission gets time to do so again.
+    pub fn mark_failing_if_silent(self: &Arc<Self>, validator: ValidatorIndex) {
+        const CAUSE: &str = "another validator answered a later copy";
+        let (shared, overtaken_at) = (self.clone(), self.get_time());
+        let accepted_at = self.get_link(validator).checks.lock().accepted_at;
+        if accepted_at + REPEATED_FAILURE_INTERVAL < overtaken_at {
+            return self.mark_failing(validator, &CAUSE);
+        }
+        self.spawn_task(async move {
+            sleep(shared.view.load().get_timeout(true)).await;
+            wait_for_local_delay().await;
+            if shared.get_link(validator).checks.lock().accepted_at == accepted_at {
+                shared.mark_failing(validator, &CAUSE);
+            }
+        });
     }
 
     async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, mut delay: Duration) {

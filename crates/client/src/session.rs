@@ -94,7 +94,7 @@ pub trait SessionObserver: Send + Sync {
     /// Called on runtime threads, possibly concurrently. It may call the session but not block.
     fn handle_event(&self, provider: ProviderId, event: SessionEvent);
 
-    /// Receives a verified certified receipt, before the `Confirmed` events of the obligations that
+    /// Receives a verified certified receipt, before the confirmations of the obligations that
     /// it covers. The conditions of `handle_event` apply.
     fn handle_certified_receipt(&self, _provider: ProviderId, _certified: &CertifiedSubmission) {}
 }

@@ -121,7 +121,7 @@ impl Call<'_> {
             for silent in
                 self.delivery.iter_in_flight().filter(|other| self.timed_out.contains(other))
             {
-                self.client.shared.mark_failing(silent, &"another validator answered a later copy");
+                self.client.shared.mark_failing_if_silent(silent);
             }
         }
         if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) && !is_client_limit {

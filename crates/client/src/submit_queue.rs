@@ -321,7 +321,11 @@ impl Shared {
         let answer = endpoint.post_submissions(body.into(), options, max_bytes).await?;
         self.verify_response(validator, submissions, &answer.response)
             .map_err(|cause| endpoint.to_invalid_response(cause))?;
-        if lane == Lane::Commit && answer.response.results.iter().copied().any(is_accepted) {
+        let has_acceptance = answer.response.results.iter().copied().any(is_accepted);
+        if has_acceptance && !options.certified {
+            self.get_link(validator).checks.lock().accepted_at = self.get_time();
+        }
+        if lane == Lane::Commit && has_acceptance {
             self.with_context(|context| {
                 context.view.record_latency(context.now, context.now - sent_at, false);
             });

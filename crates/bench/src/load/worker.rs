@@ -256,7 +256,8 @@ impl SessionObserver for SessionHandler {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.
                 recorder.record_receipt(obligation, ValidatorIndex(receipt.validator.0), now);
             }
-            SessionEvent::Confirmed { obligation } => {
+            SessionEvent::ProvisionallyConfirmed { obligation }
+            | SessionEvent::Confirmed { obligation } => {
                 recorder.record_outcome(obligation, ObligationFlags::CONFIRMED, now);
             }
             SessionEvent::TooLate { obligation } => {

@@ -18,12 +18,16 @@ pub enum SessionEvent {
     ChallengeLearned { challenge: ChallengeId, slot: SlotId, opening: Opening },
     /// A validator signed a receipt. Every receipt is reported, also after `Confirmed`.
     Receipted { obligation: Obligation, receipt: Arc<Receipt> },
-    /// Final: a certified receipt, a certificate, or receipts from more than 1/3 of stake, rule out a
-    /// slash. If a stream gave false terms, the true challenge is learned and confirmed later.
+    /// A certified receipt covers the response if the stream gave the true terms. The next certified
+    /// status brings `Confirmed`, or else `ChallengeLearned` with other terms.
+    ProvisionallyConfirmed { obligation: Obligation },
+    /// Final: a certificate, a certified receipt under certified terms, or receipts from more than 1/3
+    /// of stake, rule out a slash.
     Confirmed { obligation: Obligation },
     /// Final: a certificate lists it as missing.
     TooLate { obligation: Obligation },
-    /// Final: more than 1/3 of stake rejected it, or a certificate shows that it is not owed.
+    /// Final: more than 1/3 of stake rejected it, or a certificate shows that it is not owed. The
+    /// reason `overloaded` means that `submit_proofs` had no room for it, and may be called again.
     Rejected { obligation: Obligation, reason: Rejection },
     /// The evidence source failed. The session retries until the deadline.
     EvidenceFailed { obligation: Obligation, slot: SlotId, message: String },

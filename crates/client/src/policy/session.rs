@@ -64,7 +64,7 @@ pub enum Action {
     /// Mark the validator as failing, because it answers no request while another does.
     Avoid(ValidatorIndex),
     Report(SessionEvent),
-    /// The receipt covers the obligations of the `Confirmed` events that follow.
+    /// The receipt covers the obligations of the confirmations that follow.
     ReportCertified(Arc<CertifiedSubmission>),
 }
 

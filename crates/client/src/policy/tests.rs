@@ -98,6 +98,12 @@ fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -
         let is_within_model = scenario.faulty_thirds <= 1;
         let outcomes =
             if is_within_model { collect_outcomes(&simulation, seed) } else { BTreeMap::new() };
+        let provisional_times: BTreeMap<_, _> = (simulation.events.iter())
+            .filter_map(|(time, event)| match event {
+                SessionEvent::ProvisionallyConfirmed { obligation } => Some((*obligation, *time)),
+                _ => None,
+            })
+            .collect();
         for (&obligation, &started_at) in &simulation.start_times {
             let is_counted = simulation.model.counted_rounds.contains_key(&obligation);
             if !is_counted {
@@ -105,6 +111,8 @@ fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -
                 summary.first_missed.get_or_insert((seed, obligation));
             }
             let (finished_at, is_confirmed) = outcomes.get(&obligation).copied().unzip();
+            let finished_at =
+                finished_at.map(|time| *provisional_times.get(&obligation).unwrap_or(&time));
             if is_within_model && (is_counted || matches!(obligation, Obligation::Proof { .. })) {
                 assert_eq!(is_confirmed, Some(is_counted), "seed {seed}: {obligation}");
             }

@@ -39,6 +39,8 @@ pub enum Response {
     Error(u16, &'static str),
     Hang,
     Delayed(Duration, Vec<u8>),
+    /// Sends the body 50 ms after the flag is set.
+    Gated(tokio::sync::watch::Receiver<bool>, Vec<u8>),
     /// Sends `chunk_bytes` of `body` per `interval`.
     Chunks {
         body: Vec<u8>,
@@ -258,6 +260,11 @@ impl Network {
             }
             Response::Delayed(delay, body) => {
                 tokio::time::sleep(delay).await;
+                (200, body)
+            }
+            Response::Gated(mut flag, body) => {
+                _ = flag.wait_for(|&is_set| is_set).await;
+                tokio::time::sleep(Duration::from_millis(50)).await;
                 (200, body)
             }
             Response::IdleStream => {

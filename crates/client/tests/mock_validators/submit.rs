@@ -197,3 +197,26 @@ async fn each_item_needs_its_own_agreement_or_stays_undecided() {
         build_results([Rejection::InvalidEvidence, Rejection::Undecided])
     );
 }
+
+/// The original is answered 50 ms after its copy, on the thread that also runs the client's timers.
+#[tokio::test]
+async fn validator_that_answers_just_after_a_copy_is_not_avoided() {
+    let has_copy = tokio::sync::watch::Sender::new(false);
+    let (_, client) = Network::start(move |request| match request.validator {
+        _ if request.submissions.is_empty() => Response::Hang,
+        FIRST if request.submissions[0].body.count_items() == 2 => {
+            encode_response(&request.receipt_items())
+        }
+        FIRST => Response::Gated(has_copy.subscribe(), encode(&request.receipt_items())),
+        _ => {
+            has_copy.send_replace(true);
+            encode_response(&request.receipt_items())
+        }
+    })
+    .await;
+    let earlier = sign_proofs(&client, 1..3, &Evidence::Token(Digest::default()));
+    client.with_validator(FIRST).submit(vec![earlier]).await.unwrap();
+    submit_proof(&client, 0).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert!(client.list_failures().is_empty(), "{:?}", client.list_failures());
+}

@@ -4,6 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
 
+use proofledger_client::Client;
 use proofledger_types::*;
 use rustix::process::{Resource, Rlimit, Signal};
 
@@ -381,7 +382,12 @@ fn response_overtakes_a_backlog_of_proofs_with_a_later_deadline() {
     let agent = start_agent(&network);
     wait_until(|| fetch_metric(&agent, "queued_disk_tasks") > 2000);
     network.directory.run_command(&format!("{} --slot 2999 --no-wait", super::CHALLENGE_COMMAND));
-    wait_until(|| fetch_metric(&agent, "confirmed_responses_total") == 1);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let chain = files::read_chain(&network.directory.get_path("genesis.json")).unwrap();
+    let client = runtime.block_on(async { Client::new(chain.into(), Default::default()) }).unwrap();
+    wait_until(|| {
+        runtime.block_on(client.get_challenge(ChallengeId(0))).is_ok_and(|info| info.is_answered)
+    });
     assert!(fetch_metric(&agent, "queued_disk_tasks") > 500);
 }
 

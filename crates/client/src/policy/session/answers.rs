@@ -136,7 +136,12 @@ impl Session {
                 {
                     session.sender.actions.extend(unreported.take().map(Action::ReportCertified));
                     let stage = Stage::Confirmed(Some(promise), context.now);
-                    session.report_confirmed(obligation, pending, stage);
+                    pending.lacks_receipt = false;
+                    if pending.is_certified() || pending.is_counted {
+                        return session.report_confirmed(obligation, pending, stage);
+                    }
+                    session.set_stage(pending, stage);
+                    session.report_event(SessionEvent::ProvisionallyConfirmed { obligation });
                 }
             });
         }

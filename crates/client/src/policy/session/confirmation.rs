@@ -242,9 +242,12 @@ impl Session {
                 pending.is_counted = false;
                 if is_stopped {
                     self.set_stage(pending, Stage::Idle(context.now));
+                } else if matches!(stage, Stage::Confirmed(..)) && !pending.is_confirmed {
+                    self.report_confirmed(obligation, pending, stage);
                 }
             }
-            (_, Stage::Finished | Stage::AwaitingTerms | Stage::Confirmed(..)) => return false,
+            (_, Stage::Finished | Stage::AwaitingTerms) => return false,
+            (_, Stage::Confirmed(..)) if pending.is_confirmed => return false,
             (ObligationState::Closed, _) if !pending.is_counted => {
                 self.set_stage(pending, Stage::AwaitingVerdict);
             }
@@ -297,7 +300,8 @@ impl Session {
         }
         let window = view.clock.round_duration.mul_f64(parameters.response_window_rounds as f64);
         pending.expiry_date = Some(included_until + window * OVERDUE_WINDOWS);
-        if pending.is_active() {
+        let is_provisional = matches!(pending.stage, Stage::Confirmed(..)) && !pending.is_confirmed;
+        if pending.is_active() || is_provisional {
             self.set_stage(pending, Stage::Suspended);
         }
         true

@@ -1,5 +1,6 @@
 //! Opens each period and starts its proofs.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,9 @@ use crate::policy::{Context, SessionEvent, SessionProgress};
 
 /// The most samples of the proofs that are being built. Each takes up to about 2 KB.
 const MAX_BUILDING_SAMPLES: usize = 1 << 15;
+/// The memory of the requested proofs that wait for their period or for room.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+const BACKLOG_BYTES_PER_PERIOD: usize = 1024;
 
 impl Session {
     /// Returns the certified period, once its owed slots are known.
@@ -87,11 +91,19 @@ impl Session {
     }
 
     pub fn handle_proof_request(&mut self, context: Context, period: Period, slots: &[SlotId]) {
+        let measure =
+            |queue: &VecDeque<_>| BACKLOG_BYTES_PER_PERIOD + queue.len() * size_of::<SlotId>();
+        let mut backlog_bytes: usize = self.backlog.values().map(measure).sum();
         for &slot in slots {
             if self.backlog.is_empty() && self.can_start_proof(context, period) {
                 self.start_proof(context, period, slot);
-            } else {
+            } else if backlog_bytes < MAX_BACKLOG_BYTES {
+                backlog_bytes += size_of::<SlotId>();
                 self.backlog.entry(period).or_default().push_back(slot);
+            } else {
+                let (obligation, reason) =
+                    (Obligation::Proof { slot, period }, Rejection::Overloaded);
+                self.report_event(SessionEvent::Rejected { obligation, reason });
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::*;
 
 use super::scripted::*;
-use crate::policy::{Answer, Attempt, Route, Session};
+use crate::policy::{Answer, Attempt, Route, Session, SessionEvent};
 
 const FIRST_INVENTED: u64 = 1 << 30;
 
@@ -128,4 +128,17 @@ fn status_queries_back_off_during_a_halt() {
     }
     // Two wide queries per poll interval.
     assert!(query_counts[1] <= 4 * 2 * (VALIDATOR_COUNT / 3 + 1), "{query_counts:?}");
+}
+
+#[test]
+fn proofs_for_a_later_period_are_refused_past_64_mib() {
+    let mut script = Script::new(3, 0, 1);
+    let slots = vec![SlotId(0); 16 << 20];
+    for slots in [&slots[..], &slots[..3]] {
+        script.update_session(|session, context| session.handle_proof_request(context, 1, slots));
+    }
+    let is_refusal = |event: &&_| {
+        matches!(event, SessionEvent::Rejected { reason: api::Rejection::Overloaded, .. })
+    };
+    assert_eq!(script.events.iter().filter(is_refusal).count(), 3);
 }

@@ -69,7 +69,8 @@ fn status_corrects_a_response_that_was_covered_under_false_terms() {
         stream_challenge(&mut script, build_terms(1));
         let attempt = script.take_attempts().remove(0);
         script.certify_attempt(&attempt, 0);
-        assert_eq!(script.count_confirmations(), 1);
+        assert_eq!(script.count_confirmations(), 0, "the terms are only streamed");
+        assert!(matches!(script.events.last(), Some(SessionEvent::ProvisionallyConfirmed { .. })));
         script.advance_time(Duration::from_secs(1));
         script.status.open_challenges = vec![true_terms];
         script.serve_status(&Checkpoint {
@@ -77,6 +78,7 @@ fn status_corrects_a_response_that_was_covered_under_false_terms() {
             ..build_checkpoint(script.get_round())
         });
         assert_eq!(script.attempts.len(), expected_count, "{true_terms:?}");
+        assert_eq!(script.count_confirmations(), 1 - expected_count, "{true_terms:?}");
     }
 }
 
