@@ -235,6 +235,11 @@ impl Consensus {
         self.pacemaker.raise_signing_floor(round);
     }
 
+    /// Declares that the operators have given up every own block that this validator does not hold.
+    pub fn abandon_unknown_blocks(&mut self) {
+        self.view.has_abandoned_blocks = true;
+    }
+
     /// Returns the blocks that [`Self::propose`] would cite in `round`, without those that are known
     /// only from a snapshot. An uncommitted parent comes with its predecessor: the block of its own
     /// author that it cites in the previous round.

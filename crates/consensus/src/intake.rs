@@ -45,7 +45,9 @@ impl Intake {
 
     pub fn process_queue(&mut self, now: Duration, view: &mut View) {
         for received in self.queue.take_verified(&view.epoch) {
-            view.record_signed_block(&received.envelope.block);
+            if !view.has_abandoned_blocks || received.envelope.block.author() != view.own_index {
+                view.record_signed_block(&received.envelope.block);
+            }
             self.admit_block(now, view, received);
         }
     }

@@ -38,6 +38,8 @@ pub(crate) struct View {
     pub equivocators: Equivocators,
     /// No commit follows one whose leader round is at least this.
     pub commit_limit: Round,
+    /// An own block that is not accepted is from an abandoned history, and binds no proposal.
+    pub has_abandoned_blocks: bool,
     committer: Committer,
 }
 
@@ -50,6 +52,7 @@ impl View {
             peers: vec![Peer::default(); epoch.committee().size()],
             events: VecDeque::new(),
             commit_limit: Round::MAX,
+            has_abandoned_blocks: false,
             committer: Committer::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
             equivocators: Equivocators::new(&epoch),

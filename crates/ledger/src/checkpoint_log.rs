@@ -69,6 +69,9 @@ impl CheckpointLog {
     ///
     /// A replay skips the pairing, because a block with an invalid certificate is among its known
     /// ignored blocks.
+    ///
+    /// A certificate of another checkpoint can be from a history that `recover` abandoned, so it is
+    /// only invalid. It shows a divergence in a replay, where an honest validator has accepted it.
     pub fn verify_certificate(
         &self,
         epoch: &Epoch,
@@ -80,9 +83,9 @@ impl CheckpointLog {
         if own_digest == Some(certified_digest) {
             return Ok(is_replay || epoch.verify_certificate(certificate).is_ok());
         }
-        match epoch.verify_certificate(certificate) {
-            Ok(()) => Err(Divergence { index, own_digest, certified_digest }),
-            Err(_) => Ok(false),
+        match is_replay && epoch.verify_certificate(certificate).is_ok() {
+            true => Err(Divergence { index, own_digest, certified_digest }),
+            false => Ok(false),
         }
     }
 

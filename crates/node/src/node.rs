@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{Chain, Epoch, Registry, ValidatorIndex, ValidatorKeys, files};
+use proofledger_types::{Chain, Registry, ValidatorIndex, ValidatorKeys, files};
 use proofledger_validator::{
     Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
 };
@@ -58,7 +58,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
     let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
-    let mut transport = bind_transport(config, &identity, own_index, sequencer.epoch())?;
+    let mut transport = bind_transport(config, &identity, own_index)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
     let supervisor = Supervisor::new();
@@ -186,7 +186,6 @@ fn bind_transport(
     config: &NodeConfig,
     identity: &Config,
     own_index: ValidatorIndex,
-    epoch: &Epoch,
 ) -> anyhow::Result<Transport> {
     let listen_address = config.peer_listen_address;
     Transport::bind(TransportConfig {
@@ -195,8 +194,7 @@ fn bind_transport(
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,
-        // That release evaluates version 1 differently once this one has announced version 3.
-        accepts_older_release: !epoch.config().predates_upgrades,
+        accepts_older_release: true,
         max_message_bytes: MAX_PEER_MESSAGE_BYTES,
     })
     .with_context(|| format!("cannot listen on peer_listen_address {listen_address}"))

@@ -30,13 +30,22 @@ const STAGING_DIRECTORIES: [&str; 2] = ["source.staging", "shortened.staging"];
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
 pub fn remove_in_steps(path: &Path) -> Result<()> {
+    truncate_in_steps(path, REMOVAL_UNIT_BYTES)?;
+    access_path(path, || fs::remove_file(path))
+}
+
+/// Shortens the file at `path` to at most `max_bytes`.
+pub fn truncate_in_steps(path: &Path, max_bytes: u64) -> Result<()> {
     access_path(path, || {
         let file = File::options().write(true).open(path)?;
-        let pacing = Pacing::new(file.metadata()?.len(), REMOVAL_UNIT_BYTES);
+        let Some(excess_bytes @ 1..) = file.metadata()?.len().checked_sub(max_bytes) else {
+            return Ok(());
+        };
+        let pacing = Pacing::new(excess_bytes, REMOVAL_UNIT_BYTES);
         for step_count in (1..pacing.step_count).rev() {
-            pacing.run_step(|| file.set_len(step_count * pacing.step_bytes))?;
+            pacing.run_step(|| file.set_len(max_bytes + step_count * pacing.step_bytes))?;
         }
-        fs::remove_file(path)
+        file.set_len(max_bytes)
     })
 }
 

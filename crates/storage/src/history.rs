@@ -6,6 +6,7 @@ mod details;
 mod hash_chain;
 mod records;
 mod repair;
+mod salvage;
 mod schema;
 mod slash_proof;
 mod slot_history;
@@ -59,22 +60,24 @@ impl History {
 
     /// Fails if the file is damaged.
     pub(crate) fn check_file(path: &Path) -> Result<()> {
-        // The check rewrites pages without their checksums.
-        match std::fs::remove_file(checksummed_file::get_checksum_path(path)) {
-            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(error.into()),
-            _ => repair::check_database(path),
-        }
+        repair::check_database(path)
     }
 
     /// Opens or creates the database file at `path`, which no other process may use. A damaged
-    /// file is renamed, and replaced with an empty one.
+    /// file is renamed, and replaced with one that has its intact records.
     pub fn open(path: &Path) -> Result<Self> {
-        let database = repair::open_database(path)?;
-        let history = Self { database, path: path.to_owned(), bounds: Mutex::default() };
-        let writer = history.begin_write()?;
+        Self::from_database(repair::open_database(path)?, path).create_tables()
+    }
+
+    fn from_database(database: Database, path: &Path) -> Self {
+        Self { database, path: path.to_owned(), bounds: Mutex::default() }
+    }
+
+    fn create_tables(self) -> Result<Self> {
+        let writer = self.begin_write()?;
         create_tables(&writer.transaction)?;
         writer.commit_durably()?;
-        Ok(history)
+        Ok(self)
     }
 
     pub fn begin_write(&self) -> Result<HistoryWriter<'_>> {
@@ -97,7 +100,7 @@ impl History {
     fn report_fork(&self, index: CheckpointIndex) -> HistoryError {
         self.bounds.lock().forked_index = Some(index);
         let error = HistoryError::Fork(index);
-        repair::quarantine_database(&self.path, &error).map_or_else(Into::into, |()| error)
+        repair::quarantine_database(&self.path, &error).map_or_else(Into::into, |_| error)
     }
 
     pub fn get_certified_checkpoint(

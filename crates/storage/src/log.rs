@@ -18,7 +18,7 @@ use proofledger_validator::{CommitSummary, LoggedFragment, PrefixFragment};
 
 use self::format::*;
 pub use self::writer::Appender;
-use crate::directory::{Directory, SEGMENT_EXTENSION, remove_in_steps};
+use crate::directory::{Directory, SEGMENT_EXTENSION, remove_in_steps, truncate_in_steps};
 use crate::error::Result;
 use crate::record_file::RecordFile;
 
@@ -270,14 +270,19 @@ impl Log {
             let reserved_bytes = (1 + self.spare_count) * self.segment_bytes;
             (!is_needed && sealed_bytes + reserved_bytes > self.max_bytes).then_some(oldest.segment)
         };
-        let mut guard = self.pruning_lock.upgradable_read();
+        let (mut guard, mut retired_paths) = (self.pruning_lock.upgradable_read(), Vec::new());
         loop {
             let Some(segment) = find_prunable_segment(&self.catalog.lock()) else { break };
             guard.with_upgraded(|()| self.catalog.lock().sealed.pop_front());
             let path = self.directory.retire_file(segment.into(), SEGMENT_EXTENSION)?;
-            self.catalog.lock().spare_paths.push(path);
+            retired_paths.push(path);
         }
         drop(guard);
+        for path in retired_paths {
+            // A segment from a higher `max_bytes` would exceed this one for as long as it is reused.
+            truncate_in_steps(&path, self.segment_bytes)?;
+            self.catalog.lock().spare_paths.push(path);
+        }
         self.remove_surplus_spares()
     }
 

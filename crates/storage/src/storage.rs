@@ -43,7 +43,7 @@ pub struct Storage {
 
 /// A directory of protocol version 2 keeps its format version, because the release of that version
 /// reads only format version 1. It cannot continue what this release has evaluated in version 1.
-fn update_format_version(directory: &Directory, epoch: &EpochDescriptor) -> Result<()> {
+pub(crate) fn update_format_version(directory: &Directory, epoch: &EpochDescriptor) -> Result<()> {
     match epoch.protocol_version {
         2 => Ok(()),
         version => directory.require_protocol_version(version.max(3)),
@@ -82,15 +82,16 @@ impl Storage {
     ) -> Result<(Arc<Self>, LogWriter)> {
         let directory = Arc::new(directory);
         let handovers = read_handovers(&directory)?;
-        let last_epoch = handovers.last().map(|handover| &handover.next_epoch);
-        update_format_version(
-            &directory,
-            last_epoch.unwrap_or(chain.genesis_epoch().descriptor()),
-        )?;
+        let genesis_epoch = chain.genesis_epoch().descriptor().clone();
         let gc_depths = handovers.iter().map(|handover| handover.next_epoch.parameters.gc_depth);
         let gc_depth = gc_depths.fold(chain.genesis_epoch().parameters().gc_depth, u64::max);
         let snapshots = Snapshots::open(directory.clone())?;
         let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);
+        let last_epoch = handovers.last().map_or(&genesis_epoch, |handover| &handover.next_epoch);
+        // A lost disk starts in the version of genesis, which the network may have left.
+        if log.get_signing_floor().is_some() || last_epoch.protocol_version > 1 {
+            update_format_version(&directory, last_epoch)?;
+        }
         let appender = Some(Appender::open(log.clone(), gc_depth)?);
 
         let history_path = directory.path().join(HISTORY_FILE);
@@ -108,7 +109,7 @@ impl Storage {
             (gc_depth.into(), Mutex::new(certificates.collect()));
         let storage =
             Arc::new(Self { gc_depth, history, closing_certificates, log, snapshots, directory });
-        Ok((storage.clone(), LogWriter { storage, appender }))
+        Ok((storage.clone(), LogWriter { storage, genesis_epoch, appender }))
     }
 
     /// Returns whether `directory` has been initialized or opened.
@@ -199,6 +200,7 @@ impl Storage {
 /// The only writer of the block log.
 pub struct LogWriter {
     storage: Arc<Storage>,
+    genesis_epoch: EpochDescriptor,
     /// `None` after an error. A later sync could succeed although the kernel has dropped the data.
     appender: Option<Appender>,
 }
@@ -223,6 +225,9 @@ impl LogWriter {
                 }
                 LogCommand::SetPromiseFloor(floor) => appender.set_promise_floor(floor)?,
                 LogCommand::SetSigningFloor(floor) => {
+                    if floor.is_some() && self.storage.closing_certificates.lock().is_empty() {
+                        update_format_version(&self.storage.directory, &self.genesis_epoch)?;
+                    }
                     appender.set_signing_floor(floor)?;
                     if read_plan(&self.storage.directory)?.is_some() {
                         appender.sync_records()?;

@@ -110,11 +110,17 @@ impl TlsContext {
     }
 
     pub fn start_session(&self, is_dialer: bool) -> Result<Connection, Error> {
+        let (mut client, mut server) = (self.client.clone(), self.server.clone());
+        // The older release evaluates protocol version 1 differently once this one announces a later one.
+        if self.verifier.chain.latest_epoch().config().predates_upgrades {
+            Arc::make_mut(&mut client).alpn_protocols.truncate(1);
+            Arc::make_mut(&mut server).alpn_protocols.truncate(1);
+        }
         Ok(if is_dialer {
             let name = ServerName::try_from("validator").expect("a valid DNS name");
-            ClientConnection::new(self.client.clone(), name)?.into()
+            ClientConnection::new(client, name)?.into()
         } else {
-            ServerConnection::new(self.server.clone())?.into()
+            ServerConnection::new(server)?.into()
         })
     }
 

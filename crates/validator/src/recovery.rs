@@ -50,6 +50,8 @@ pub(crate) struct Recovery {
     own_index: ValidatorIndex,
     disk_state: DiskState,
     plan: Option<RecoveryPlan>,
+    /// This process has ended a recovery under a plan, which gave up all other own blocks.
+    has_completed_plan: bool,
     /// The highest round that the disk or a peer shows to be signed, or the signing floor.
     /// It leaves out `proposals`.
     known_round: Round,
@@ -77,6 +79,7 @@ impl Recovery {
             own_index,
             disk_state: DiskState::Unconfirmed,
             plan: None,
+            has_completed_plan: false,
             known_round: epoch.descriptor().first_round - 1,
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
@@ -134,6 +137,10 @@ impl Recovery {
         self.disk_state != DiskState::Confirmed
     }
 
+    pub fn has_completed_plan(&self) -> bool {
+        self.has_completed_plan
+    }
+
     pub fn disk_state(&self) -> DiskState {
         self.disk_state
     }
@@ -177,6 +184,7 @@ impl Recovery {
     pub fn is_forgotten(&self, block: &Block) -> bool {
         let proposed_round = self.proposals.back().map_or(Round(0), |proposal| proposal.round);
         block.author() == self.own_index
+            && !self.has_completed_plan
             && block.round() > self.known_round
             && block.round() >= proposed_round.saturating_sub(get_horizon(&self.epoch))
             && !self.proposals.contains(&block.reference())
@@ -217,6 +225,7 @@ impl Recovery {
         match outcome {
             Ok(signing_floor) => {
                 info!(signing_floor = signing_floor.0, "recovery is complete");
+                self.has_completed_plan = self.plan.is_some();
                 (self.disk_state, self.plan) = (DiskState::Confirmed, None);
                 self.known_round = signing_floor;
             }

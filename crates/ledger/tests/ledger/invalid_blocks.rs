@@ -101,7 +101,7 @@ fn invalid_certificate_slashes_nothing_and_suspends_only_its_author() {
 }
 
 #[test]
-fn only_a_valid_certificate_of_another_checkpoint_is_a_divergence() {
+fn certificate_of_another_checkpoint_is_a_divergence_only_if_it_is_valid_and_attested() {
     let certified_digest = Digest([9; 32]);
     for index in [CheckpointIndex(1), CheckpointIndex(2), CheckpointIndex::MAX] {
         let mut harness = Harness::default();
@@ -112,8 +112,14 @@ fn only_a_valid_certificate_of_another_checkpoint_is_a_divergence() {
             [forged, valid].map(|certificate| harness.build_payload(Some(certificate), &[]));
         assert_eq!(harness.commit_payloads(Round(11), &payloads[..1]).ignored_blocks, [0]);
 
+        // The ledger skips the certificates of the first offender, so another author sends this one.
+        let output = harness.commit_payloads(Round(12), &[vec![], vec![], payloads[1].clone()]);
+        assert!(output.ignored_blocks.contains(&2) && output.ordered_certificates.is_empty());
+
+        let mut harness = Harness::default();
+        harness.commit_bodies(Round(10), &[]);
         let own_digest = (index == 1).then(|| harness.records[0].checkpoint.compute_digest());
-        let error = harness.execute_commit(Round(12), &payloads, None).unwrap_err();
+        let error = harness.execute_commit(Round(12), &payloads, Some(&[0])).unwrap_err();
         assert_eq!(error, Divergence { index, own_digest, certified_digest });
     }
 }

@@ -12,12 +12,25 @@ use std::path::{Path, PathBuf};
 use redb::{BackendError, StorageBackend};
 use rustix::io::Errno;
 
-const PAGE_BYTES: usize = 4096;
+pub const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: u64 = 4;
 const ZERO_PAGE_CRC: u32 = 0xc71c_0011;
 
 pub fn get_checksum_path(database_path: &Path) -> PathBuf {
     database_path.with_extension(crate::directory::CHECKSUM_EXTENSION)
+}
+
+/// Returns where the checksums are kept while the database awaits its check and repair.
+pub fn get_suspect_path(database_path: &Path) -> PathBuf {
+    get_checksum_path(database_path).with_added_extension("suspect")
+}
+
+/// Makes the next start check the database.
+pub fn distrust_checksums(database_path: &Path) -> io::Result<()> {
+    match fs::rename(get_checksum_path(database_path), get_suspect_path(database_path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
 /// A page of zeros has checksum 0, so growing both files keeps them consistent.
@@ -56,9 +69,19 @@ pub struct ChecksummedFile {
 
 impl ChecksummedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
+        Self::open_pair(path, &get_checksum_path(path))
+    }
+
+    pub fn open_pair(path: &Path, checksum_path: &Path) -> io::Result<Self> {
         let open_file = |path: &Path| File::options().read(true).write(true).open(path);
-        let (pages, checksums) = (open_file(path)?, open_file(&get_checksum_path(path))?);
+        let (pages, checksums) = (open_file(path)?, open_file(checksum_path)?);
         Ok(Self { path: path.to_owned(), pages, checksums })
+    }
+
+    /// Reads one page of a damaged file. A failed check can have rewritten the header, which has
+    /// redb's own checksums.
+    pub fn read_original_page(&self, offset: u64, page: &mut [u8]) -> io::Result<()> {
+        if offset == 0 { self.pages.read_exact_at(page, 0) } else { self.read_pages(offset, page) }
     }
 
     fn read_pages(&self, offset: u64, pages: &mut [u8]) -> io::Result<()> {
@@ -71,13 +94,13 @@ impl ChecksummedFile {
         }
     }
 
-    /// Removes the checksum file after damage, which makes the next start check the database.
+    /// Renames the checksum file after damage, which makes the next start check the database.
     fn report_read_error(&self, offset: u64, cause: io::Error) -> io::Error {
         if !is_damage(&cause) && Errno::from_io_error(&cause) != Some(Errno::IO) {
             return cause;
         }
         // If this fails, the next read of the page fails in the same way.
-        let _ = fs::remove_file(get_checksum_path(&self.path));
+        let _ = distrust_checksums(&self.path);
         let message = format!(
             "{} is damaged at offset {offset} ({cause}); the node repairs it at its next start",
             self.path.display()

@@ -1,23 +1,27 @@
-//! Opens the history database, and replaces a damaged one with an empty one.
+//! Opens the history database, and replaces a damaged one with one that has its intact records.
 //!
 //! The replay of the log restores the records after the latest snapshot, and backfill the others.
 
 use std::fs::{self, File};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use redb::{Database, ReadableDatabase};
 use rustix::io::Errno;
 use tracing::{error, info};
 
-use super::Result;
-use super::checksummed_file::{ChecksummedFile, get_checksum_path, is_damage, write_checksums};
+use super::checksummed_file::{
+    ChecksummedFile, distrust_checksums, get_checksum_path, get_suspect_path, is_damage,
+    write_checksums,
+};
 use super::hash_chain::check_links;
+use super::salvage::salvage_records;
 use super::schema::check_tables;
+use super::{History, Result};
 use crate::HistoryError;
 
 /// The operating system caches the file too, so a miss costs only two system calls.
-const CACHE_BYTES: usize = 8 << 20;
+pub const CACHE_BYTES: usize = 8 << 20;
 /// Every start reads a file up to this size. In a larger one, the first read of a page finds damage.
 const MAX_SCANNED_BYTES: u64 = 256 << 20;
 
@@ -30,8 +34,13 @@ pub fn open_database(path: &Path) -> Result<Database> {
     }
     match check_database(path) {
         Err(cause) if cause.is_damage() => {
-            quarantine_database(path, &cause)?;
-            check_database(path)
+            let kept_path = quarantine_database(path, &cause)?;
+            let history = History::from_database(create_database(path)?, path).create_tables()?;
+            if !matches!(cause, HistoryError::Fork(_)) {
+                let record_count = salvage_records(&kept_path, &get_suspect_path(path), &history)?;
+                info!(record_count, "copied the intact records of the damaged history");
+            }
+            Ok(history.database.close()?)
         }
         result => result,
     }?;
@@ -41,8 +50,14 @@ pub fn open_database(path: &Path) -> Result<Database> {
     write_checksums(path, &file)?;
     file.sync_data()?;
     fs::rename(partial_path, checksum_path)?;
+    // The file exists only after a crash or damage, and a later repair replaces it.
+    let _ = fs::remove_file(get_suspect_path(path));
     File::open(path.with_file_name("."))?.sync_all()?;
     open_checksummed(path)
+}
+
+fn create_database(path: &Path) -> Result<Database> {
+    Ok(Database::builder().set_cache_size(CACHE_BYTES).create(path)?)
 }
 
 fn open_checksummed(path: &Path) -> Result<Database> {
@@ -62,6 +77,8 @@ fn has_usable_checksums(path: &Path) -> io::Result<bool> {
 /// Checks every page against redb's own hash tree, every row against its checksum, and the hash
 /// chain. It creates the database if there is none.
 pub fn check_database(path: &Path) -> Result<()> {
+    // The check rewrites pages without their checksums.
+    distrust_checksums(path)?;
     if let Ok(mut file) = File::open(path) {
         let byte_count = file.metadata()?.len();
         info!(path = %path.display(), byte_count, "checking the whole history database");
@@ -83,7 +100,7 @@ pub fn check_database(path: &Path) -> Result<()> {
 }
 
 /// Renames the file and keeps it, because no other validator may have its records.
-pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
+pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<PathBuf> {
     let mut candidates = (1..).map(|number| path.with_added_extension(format!("damaged-{number}")));
     let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
     fs::rename(path, &kept_path)?;
@@ -93,7 +110,7 @@ pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> 
         kept_path = %kept_path.display(),
         "the history database is damaged; rebuilding it from the log and the other validators"
     );
-    Ok(())
+    Ok(kept_path)
 }
 
 impl HistoryError {

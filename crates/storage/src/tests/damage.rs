@@ -89,7 +89,7 @@ fn count_errors(storage: &Storage, expected: &[Option<Vec<u8>>]) -> usize {
     answers.iter().filter(|answer| answer.is_none()).count()
 }
 
-/// Opens `directory`, backfills its gaps, and returns whether it had any.
+/// Opens `directory`, backfills its gaps, and returns whether its database has been replaced.
 fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bool {
     let storage = directory.open_storage().unwrap().0;
     let gaps = storage.read_history_gaps().unwrap();
@@ -101,7 +101,7 @@ fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bo
         );
     }
     assert_eq!(count_errors(&storage, expected), 0);
-    !gaps.is_empty()
+    !gaps.is_empty() || !directory.list_files("damaged-1").is_empty()
 }
 
 #[test]
@@ -134,6 +134,24 @@ fn damage_to_an_open_database_is_an_error_and_the_next_start_repairs_it() {
         is_detected
     });
     assert!(detected.count() > 50);
+}
+
+#[test]
+fn damaged_page_costs_only_the_records_that_need_it() {
+    let (original, expected) = create_directory();
+    let faults = list_faults(&original).into_iter().filter(|fault| fault.1.len() == PAGE_BYTES);
+    let (mut damaged_count, mut lost_count) = (0, 0);
+    for fault in faults.step_by(2) {
+        let directory = original.copy_files();
+        write_fault(&directory, &fault);
+        let storage = directory.open_storage().unwrap().0;
+        count_errors(&storage, &expected);
+        damaged_count += directory.list_files("damaged-1").len();
+        let gaps = storage.read_history_gaps().unwrap();
+        lost_count += gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index).sum::<u64>();
+    }
+    let record_count = damaged_count * RECORDS.len();
+    assert!(2 * (lost_count as usize) < record_count, "{lost_count} of {record_count} are lost");
 }
 
 #[test]

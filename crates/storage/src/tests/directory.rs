@@ -3,8 +3,8 @@
 use std::fs;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Genesis, Handover, Round, ValidatorId};
-use proofledger_validator::{RecoveryPlan, Store};
+use proofledger_types::{Chain, EpochDescriptor, Genesis, Handover, Round, ValidatorId};
+use proofledger_validator::{LogCommand, RecoveryPlan, Store};
 
 use super::fixtures::*;
 use crate::directory::Directory;
@@ -81,6 +81,24 @@ fn the_format_version_rises_only_when_an_earlier_release_cannot_read_the_data() 
         let certified = build_snapshot_at(Round(1), 1).certified.clone();
         save_handover(&locked, &Handover { certified, next_epoch }).unwrap();
         assert_eq!(read_version(&directory), (protocol_version + 1).clamp(3, 4));
+    }
+}
+
+#[test]
+fn replaced_disk_keeps_format_version_1_unless_it_signs_in_protocol_version_1() {
+    let chain = Chain::new(Genesis { version: 1, ..CHAIN.genesis().clone() }).unwrap();
+    let next_epoch =
+        EpochDescriptor { protocol_version: 2, ..chain.genesis_epoch().descriptor().clone() };
+    let certified = build_snapshot_at(Round(1), 1).certified.clone();
+    let handover = LogCommand::SaveHandover(Handover { certified, next_epoch }.into());
+    for (handover, expected) in [(Some(handover), 1), (None, 3)] {
+        let directory = DataDirectory::new();
+        let (_, mut writer) = Storage::open(directory.path(), &chain, OWNER, 0).unwrap();
+        writer
+            .execute(handover.into_iter().chain([LogCommand::SetSigningFloor(Some(Round(9)))]))
+            .unwrap();
+        let file = RecordFile::open(directory.path().join("identity"), 0).unwrap();
+        assert_eq!(file.read_record::<u32>(0).unwrap().0, expected);
     }
 }
 

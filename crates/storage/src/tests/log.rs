@@ -359,6 +359,23 @@ fn pruning_keeps_the_limit_and_what_a_restart_needs() {
 }
 
 #[test]
+fn log_shrinks_to_a_lowered_limit() {
+    let directory = DataDirectory::new();
+    let (_, mut writer) = Storage::open(directory.path(), &CHAIN, OWNER, 8 << 20).unwrap();
+    writer.execute(build_log_commands(Round(1)..=Round(10), 500)).unwrap();
+    drop(writer);
+    let (storage, mut writer) = directory.open_storage().unwrap();
+    for round in (20..=200).step_by(10) {
+        writer.execute(build_log_commands(Round(round - 9)..=Round(round), 500)).unwrap();
+        let snapshot = build_snapshot_at(Round(round + 200), 10);
+        storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+    }
+    let paths = ["segment", "partial"].map(|extension| directory.list_files(extension)).concat();
+    let byte_count: u64 = paths.iter().map(|path| path.metadata().unwrap().len()).sum();
+    assert!(byte_count <= MAX_LOG_BYTES * 9 / 8, "the log has {byte_count} bytes");
+}
+
+#[test]
 fn old_records_of_a_reused_file_stay_invisible() {
     let directory = DataDirectory::new();
     let (storage, mut writer) = directory.open_storage().unwrap();
@@ -426,4 +443,24 @@ fn full_disk_stops_the_writer_and_keeps_the_synced_commands() {
     assert_eq!(directory.open_storage().unwrap().0.read_snapshot_checkpoint().unwrap(), None);
     assert!(directory.list_files("partial").is_empty());
     assert!(read_contents(&lock_directory(&directory)).unwrap() == compute_contents(&commands));
+}
+
+#[test]
+fn damage_to_the_last_synced_batch_is_reported_after_a_power_loss() {
+    let directory = DataDirectory::new();
+    let (_, mut writer) = directory.open_storage().unwrap();
+    let block = build_block(Round(1), 0, 100);
+    writer.execute([LogCommand::AppendBlock(block.clone().into()), LogCommand::Sync]).unwrap();
+    drop(writer);
+    let (path, encoding) = (&directory.list_files("segment")[0], encode(&block));
+    let mut bytes = std::fs::read(path).unwrap();
+    let offset = bytes.windows(encoding.len()).position(|window| window == encoding).unwrap();
+    bytes[offset] ^= 1;
+    // The power loss drops the marker, which no sync has covered yet.
+    bytes[offset + encoding.len()..].fill(0);
+    std::fs::write(path, bytes).unwrap();
+    let is_corrupt = matches!(directory.open_storage(), Err(StorageError::Corrupt { .. }));
+    proofledger_expected_failure::expect_failure("torn tail", || {
+        assert!(is_corrupt, "the damaged batch is discarded as a torn tail")
+    });
 }

@@ -24,6 +24,9 @@ pub(super) struct SnapshotFetch {
     /// The verified checkpoint whose state is being downloaded.
     certified: Option<CertifiedCheckpoint>,
     is_checkpoint_new: bool,
+    /// What an honest validator had when the search for a checkpoint began. An older snapshot can be
+    /// from a history that `recover` abandoned, whose certificates stay valid.
+    min_commit_index: Option<CommitIndex>,
     downloaded: Option<(Arc<Snapshot>, SequenceState)>,
 }
 
@@ -55,6 +58,11 @@ impl SnapshotFetch {
         }
     }
 
+    /// Notes the snapshot that more than 1/3 of stake claims, while one `is_needed`.
+    pub fn set_claimed_index(&mut self, commit_index: CommitIndex, is_needed: bool) {
+        self.min_commit_index = is_needed.then(|| self.min_commit_index.unwrap_or(commit_index));
+    }
+
     /// Starts over, because the peers may have replaced the snapshot with a newer one.
     pub fn forget_checkpoint(&mut self) {
         self.certified = None;
@@ -72,6 +80,7 @@ impl SnapshotFetch {
             .checkpoint
             .snapshot
             .filter(|_| certified.checkpoint.commit_index > commit_index)?;
+        (Some(certified.checkpoint.commit_index) >= self.min_commit_index).then_some(())?;
         chain
             .find_certifying_epoch(certified.checkpoint.index)
             .verify_checkpoint(&certified)

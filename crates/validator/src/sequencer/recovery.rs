@@ -123,6 +123,9 @@ impl<Ticket> Sequencer<Ticket> {
             return false;
         };
         self.core.consensus.set_signing_floor(floor);
+        if self.core.recovery.has_completed_plan() {
+            self.core.consensus.abandon_unknown_blocks();
+        }
         if needs_stored_floor {
             self.store_signing_floor(now, Some(floor));
         }

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use proofledger_expected_failure::expect_failure;
+use proofledger_storage::ChallengeFilter;
 use proofledger_types::api::NodePhase;
 use proofledger_types::*;
 use proofledger_validator::*;
@@ -127,20 +129,25 @@ fn backfill_completes_if_no_peer_has_certificates() {
     assert!(count > Limits::default().backfill_checkpoints, "the evidence has {count} successors");
 }
 
+fn start_cluster_with_closed_challenge() -> Cluster {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 5);
+    let (customer, slots, expiry_round) = (CustomerId(0), vec![SlotId(0)], Round(60));
+    let body = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
+    let key = SEED.derive_customer_seed(customer).to_signing_key();
+    let results = cluster.submit_and_wait(0, body.sign(&cluster.chain, &key)).results;
+    assert_eq!(results, [api::ItemResult::Filed { challenge: ChallengeId(0) }]);
+    cluster.run_until(|cluster| {
+        let snapshot = cluster.get_validator(0).storage.read_snapshot_checkpoint().unwrap();
+        snapshot.is_some_and(|snapshot| snapshot.checkpoint.closed_challenge_end.0 > 0)
+    });
+    cluster
+}
+
 #[test]
 fn backfill_asks_other_peers_for_omitted_challenges() {
     for omitting_peers in [0..1, 0..3] {
-        let mut cluster = start_cluster(1);
-        cluster.run_until_checkpoint(0, 5);
-        let (customer, slots, expiry_round) = (CustomerId(0), vec![SlotId(0)], Round(60));
-        let body = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
-        let key = SEED.derive_customer_seed(customer).to_signing_key();
-        let results = cluster.submit_and_wait(0, body.sign(&cluster.chain, &key)).results;
-        assert_eq!(results, [api::ItemResult::Filed { challenge: ChallengeId(0) }]);
-        cluster.run_until(|cluster| {
-            let snapshot = cluster.get_validator(0).storage.read_snapshot_checkpoint().unwrap();
-            snapshot.is_some_and(|snapshot| snapshot.checkpoint.closed_challenge_end.0 > 0)
-        });
+        let mut cluster = start_cluster_with_closed_challenge();
         cluster.backfill_from_omitting_peers(omitting_peers.clone(), omit_challenged_slots);
         let history = cluster.get_validator(3).storage.history();
         let count = history.list_challenges(Default::default(), 0, 10).map(|page| page.items.len());
@@ -232,4 +239,29 @@ fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
             [0, 3].map(|other| cluster.get_validator(other).storage.read_record(index).unwrap());
         assert_eq!(actual, expected);
     }
+}
+
+#[test]
+fn backfill_restores_the_customers_of_challenges() {
+    let mut cluster = start_cluster_with_closed_challenge();
+    cluster.backfill_from_omitting_peers(0..0, |_| {});
+    let filter = ChallengeFilter { slot: None, customer: Some(CustomerId(0)) };
+    let [peer_page, page] = [0, 3]
+        .map(|index| cluster.get_validator(index).storage.history().list_challenges(filter, 0, 10));
+    assert_eq!(peer_page.unwrap().items.len(), 1);
+    expect_failure("ChallengeNotRecorded", || assert_eq!(page.unwrap().items.len(), 1));
+}
+
+#[test]
+fn verdicts_survive_disk_replacements_that_do_not_wait_for_the_backfill() {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 25);
+    for index in 0..4 {
+        cluster.restart_with_empty_disk(index);
+        cluster.get_validator(index).is_archive_paused = true;
+        cluster.run_until(|cluster| cluster.get_phase(index) == NodePhase::Ready);
+        assert_ne!(cluster.get_readiness(index).1, 0, "/health/ready must fail");
+    }
+    let is_held = (0..4).any(|index| cluster.has_record(index, 1));
+    expect_failure("no disk holds", || assert!(is_held, "no disk holds checkpoint 1"));
 }

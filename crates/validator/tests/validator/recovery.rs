@@ -1,10 +1,13 @@
 //! Lost and rolled-back disks cause no second block for a round and break no receipt.
 
-use proofledger_consensus::MAX_SECURING_ROUNDS;
+use proofledger_consensus::{BlockEnvelope, MAX_SECURING_ROUNDS, Message};
+use proofledger_expected_failure::expect_failure;
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
-use proofledger_validator::{PeerMessage, RecoveryPlan};
+use proofledger_validator::{
+    BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, RecoveryPlan, Store, serve_request,
+};
 use tempfile::TempDir;
 
 use crate::durable_cluster::*;
@@ -348,4 +351,105 @@ fn running_peer_is_not_queried_every_second() {
         false
     });
     assert!((1..=2).contains(&query_count), "query_count is {query_count}");
+}
+
+impl Cluster {
+    /// Continues from round 20 of validator 3 after the others have reached round 300. Returns a
+    /// copy of the abandoned disk of validator 0, and the last abandoned block of each of the others.
+    fn abandon_history(&mut self) -> (TempDir, Vec<BlockEnvelope>) {
+        self.stop_validator(3);
+        let references = self.run_until_round(Round(300));
+        let find_block = |(index, reference)| self.get_consensus(index).find_block(reference);
+        let blocks =
+            references.into_iter().enumerate().map(find_block).map(Option::unwrap).collect();
+        (0..3).for_each(|index| self.stop_validator(index));
+        let [abandoned, survivor] = [0, 3].map(|index| self.take_backup(index));
+        self.start_validator(3);
+        (0..3).for_each(|index| self.recover_from(index, &survivor, &[]));
+        self.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+        (abandoned, blocks)
+    }
+
+    /// Validator 3 sends each of `blocks` to its author. Returns whether commits continue.
+    fn replay_abandoned_blocks(&mut self, blocks: Vec<BlockEnvelope>) -> bool {
+        for envelope in blocks {
+            let (to, epoch) = (envelope.block.author().to_usize(), EpochIndex(0));
+            let message = PeerMessage::Consensus(Message::Block(envelope));
+            self.packets.push(Packet { from: 3, to, epoch, message });
+        }
+        let round = self.get_consensus(3).commit_state().leader_round() + 20;
+        self.run_with_timeout(10, |cluster| {
+            cluster.get_consensus(3).commit_state().leader_round() > round
+        })
+    }
+}
+
+#[test]
+fn abandoned_own_blocks_do_not_halt_the_recovered_chain() {
+    let mut cluster = start_cluster(4);
+    let blocks = cluster.abandon_history().1;
+    assert!(cluster.replay_abandoned_blocks(blocks));
+}
+
+#[test]
+fn abandoned_own_blocks_do_not_halt_the_recovered_chain_after_a_restart() {
+    let mut cluster = start_cluster(4);
+    let blocks = cluster.abandon_history().1;
+    for index in 0..3 {
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+        cluster.run_until_ready(index);
+    }
+    let has_continued = cluster.replay_abandoned_blocks(blocks);
+    expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
+}
+
+impl Cluster {
+    /// Validator 1 replaces its disk once the recovered chain has reached `round`. Validator 3
+    /// answers its snapshot requests, one step before the others, from the abandoned history.
+    /// Returns whether it installs an abandoned snapshot.
+    fn offer_abandoned_snapshot(&mut self, round: Round) -> bool {
+        let directory = self.abandon_history().0;
+        let abandoned = Storage::open_unshared(directory.path(), &self.chain, to_id(0)).unwrap();
+        self.run_until(|cluster| cluster.get_consensus(3).own_round() >= round);
+        self.snapshot_threshold_commits = 1;
+        self.restart_with_empty_disk(1);
+        let (mut delayed, mut has_served) = (Vec::new(), false);
+        self.run_until(|cluster| {
+            let is_delayed = |packet: &mut Packet| packet.to == 1 && packet.from != 3;
+            let later = cluster.packets.extract_if(.., is_delayed).collect();
+            cluster.packets.extend(std::mem::replace(&mut delayed, later));
+            for packet in cluster.packets.iter_mut().filter(|packet| packet.from == 3) {
+                if let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, offset, .. }) =
+                    packet.message
+                    && matches!(blob, BlobId::SnapshotCheckpoint | BlobId::Snapshot(_))
+                {
+                    let (request, limits) =
+                        (CatchUpRequest::Chunk { blob, offset }, Limits::default());
+                    packet.message =
+                        serve_request(&abandoned, to_validator(1), &request, &limits).unwrap();
+                    has_served = true;
+                }
+            }
+            cluster.get_validator(1).storage.read_snapshot_checkpoint().unwrap().is_some()
+        });
+        assert!(has_served);
+        let installed = self.get_validator(1).storage.read_snapshot_checkpoint().unwrap();
+        installed == abandoned.read_snapshot_checkpoint().unwrap()
+    }
+}
+
+#[test]
+fn snapshot_of_an_abandoned_history_that_the_chain_has_passed_is_refused() {
+    assert!(!start_cluster(4).offer_abandoned_snapshot(Round(420)));
+}
+
+#[test]
+fn snapshot_of_an_abandoned_history_that_the_chain_has_not_passed_is_refused() {
+    let parameters = Parameters { snapshot_interval_checkpoints: 5, ..Parameters::default() };
+    let is_installed =
+        start_cluster_with_parameters(4, parameters).offer_abandoned_snapshot(Round(120));
+    expect_failure("is installed", || {
+        assert!(!is_installed, "the abandoned snapshot is installed")
+    });
 }
