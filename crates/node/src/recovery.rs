@@ -83,6 +83,15 @@ pub fn recover_directory(
         storage.merge_history(source_state.checkpoint_index, &own).with_context(|| {
             format!("cannot join the histories of {own_name} and {}", path.display())
         })?;
+        let own_handover =
+            state.chain.iter_handovers().last().filter(|_| !request.discards_unevaluated);
+        if let Some(epoch) = own_handover.map(|handover| handover.next_epoch.index) {
+            // The rounds after a handover that this validator has seen can have been certified.
+            source_state.obstacle = source_state.obstacle.or_else(|| {
+                (epoch > source_state.reached_epoch)
+                    .then_some(RecoveryObstacle::UnreachedHandover(epoch))
+            });
+        }
         request.certificates.extend(state.newest.map(|certified| certified.certificate));
         (source, owner, state) = (Some(storage), source_owner, source_state);
     }

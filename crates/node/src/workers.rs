@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use proofledger_api::Feeds;
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
+use proofledger_types::api::NodePhase;
 use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
@@ -187,6 +188,15 @@ impl WorkerContext {
         }
     }
 
+    /// In a catch-up the ledger can be many periods ahead of the archive.
+    fn declare_certified(&self, effect: &EvaluatorEffect) {
+        if let EvaluatorEffect::PublishView(view) = effect
+            && self.sequencer.status.read().consensus.phase != NodePhase::Ready
+        {
+            self.storage.history().set_queued_checkpoint(view.certified.checkpoint.clone());
+        }
+    }
+
     fn run_evaluator(
         &self,
         evaluator: &mut Evaluator,
@@ -202,6 +212,7 @@ impl WorkerContext {
             }
             let mut effects = priority.run_input(queued_at, || evaluator.handle_input(input))?;
             extension.rewrite_effects(&mut effects);
+            effects.iter().for_each(|effect| self.declare_certified(effect));
             let mut routed = RoutedEffects::default();
             effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
             self.archive.push_commands(routed.archive_commands);

@@ -47,6 +47,8 @@ pub struct History {
 struct Bounds {
     /// The checkpoint of the snapshot from which evaluation last started.
     snapshot_checkpoint: Option<Checkpoint>,
+    /// A certified checkpoint whose record may still await the archive.
+    queued_checkpoint: Option<Checkpoint>,
     /// Queries see no record after both this index and the snapshot.
     evaluated_index: Option<CheckpointIndex>,
     /// A stored record that contradicts the certified hash chain. Every read then fails.
@@ -89,6 +91,11 @@ impl History {
     /// records that the log does not reach, and `recover` can continue the chain without them.
     pub fn hide_records_after(&self, index: CheckpointIndex) {
         self.bounds.lock().evaluated_index = Some(index);
+    }
+
+    /// Makes queries report a gap, instead of nothing, until the certified `checkpoint` is stored.
+    pub fn set_queued_checkpoint(&self, checkpoint: Checkpoint) {
+        self.bounds.lock().queued_checkpoint = Some(checkpoint);
     }
 
     fn get_snapshot_index(&self) -> CheckpointIndex {
@@ -216,12 +223,14 @@ impl History {
     }
 
     fn begin_read(&self) -> Result<View> {
-        let Bounds { snapshot_checkpoint, evaluated_index, forked_index } =
+        let Bounds { snapshot_checkpoint, queued_checkpoint, evaluated_index, forked_index } =
             self.bounds.lock().clone();
         forked_index.map_or(Ok(()), |index| Err(HistoryError::Fork(index)))?;
         let snapshot_index = snapshot_checkpoint.as_ref().map(|snapshot| snapshot.index);
         let last_index = evaluated_index.map(|index| index.max(snapshot_index.unwrap_or(index)));
         let last_index = last_index.unwrap_or(CheckpointIndex::MAX);
-        View::new(self.database.begin_read()?, snapshot_checkpoint, last_index)
+        let declared = snapshot_checkpoint.into_iter().chain(queued_checkpoint);
+        let declared_checkpoint = declared.max_by_key(|checkpoint| checkpoint.index);
+        View::new(self.database.begin_read()?, declared_checkpoint, last_index)
     }
 }

@@ -177,6 +177,11 @@ impl CatchUp {
         self.backfill.add_gap(gap, latest_snapshot.closed_challenge_end);
     }
 
+    pub fn request_history_sync(&mut self, record_count: u64) {
+        self.has_new_response = true;
+        self.backfill.request_sync(record_count);
+    }
+
     pub fn handle_history_synced(&mut self) {
         self.has_new_response = true;
         self.backfill.handle_synced();

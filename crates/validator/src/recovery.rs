@@ -39,7 +39,7 @@ pub struct RecoveryPlan {
 pub enum RecoveryObstacle {
     #[error("it lacks fragments that commit {0} or a later one orders")]
     MissingFragments(CommitIndex),
-    #[error("it holds the handover to epoch {0}, but not the commits before it")]
+    #[error("the handover to epoch {0} is known, but it lacks the commits before that")]
     UnreachedHandover(EpochIndex),
     #[error("it holds the round {round} block of validator {author}, but not its parents")]
     OrphanBlock { author: ValidatorIndex, round: Round },

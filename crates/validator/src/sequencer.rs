@@ -19,7 +19,9 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{CommitIndex, Epoch, Limits, QueueDelay, Round, ValidatorIndex};
+use proofledger_types::{
+    CheckpointIndex, CommitIndex, Epoch, Limits, QueueDelay, Round, ValidatorIndex,
+};
 use tracing::{debug, warn};
 
 use crate::backlog::EvaluationBacklog;
@@ -91,6 +93,8 @@ pub struct Sequencer<Ticket> {
     /// The log sync of the last installed snapshot. Backfilled records wait for it, because a
     /// restart serves no record after its state.
     snapshot_sync_number: u64,
+    /// The last checkpoint that was certified while the validator was ready, or that a sync follows.
+    archived_index: CheckpointIndex,
     phase: NodePhase,
     /// The commit whose evaluation ends the catch-up. It is set once the validator is not behind.
     catch_up_target: Option<CommitIndex>,
@@ -159,6 +163,7 @@ impl<Ticket> Sequencer<Ticket> {
             admission,
             core,
             mempool: Mempool::new(epoch.clone(), own_index, evaluator.ledger().clone()),
+            archived_index: replay.outbox.certified_index(),
             outbox: replay.outbox,
             pacing: Pacing::new(config.leader_timeout),
             evaluation: EvaluationBacklog::new(leader_round),
@@ -288,7 +293,9 @@ impl<Ticket> Sequencer<Ticket> {
         if is_tick || has_recovered {
             self.next_tick_at = now + TICK_INTERVAL;
             self.forward_votes();
+            let was_ready = self.phase == NodePhase::Ready;
             self.update_phase(now);
+            self.sync_replayed_history(was_ready);
             self.update_stall_delay(now);
         }
     }

@@ -55,7 +55,9 @@ impl History {
     /// Returns the gaps among the records from 1 through the snapshot checkpoint.
     pub(crate) fn read_gaps(&self) -> Result<Vec<HistoryGap>> {
         let view = self.begin_read()?;
-        let Some(snapshot) = &view.snapshot_checkpoint else { return Ok(Vec::new()) };
+        let Some(snapshot) = self.bounds.lock().snapshot_checkpoint.clone() else {
+            return Ok(Vec::new());
+        };
         let headers = HEADERS.open(&view.transaction)?;
         let (mut gaps, mut first_index) = (Vec::new(), CheckpointIndex(1));
         for run in RUNS.open(&view.transaction)?.iter_rows(..=snapshot.index)? {
@@ -68,7 +70,7 @@ impl History {
         }
         // The backfill of a record that contradicts the snapshot reveals the fork.
         let stored = headers.find_value(snapshot.index)?;
-        if stored.is_none_or(|header| header.checkpoint != *snapshot) {
+        if stored.is_none_or(|header| header.checkpoint != snapshot) {
             let first_index = first_index.min(snapshot.index);
             let (last_index, last_digest) = (snapshot.index, snapshot.compute_digest());
             gaps.push(HistoryGap { first_index, last_index, last_digest });

@@ -76,7 +76,8 @@ impl Coverage {
 
 pub struct View {
     pub transaction: ReadTransaction,
-    pub snapshot_checkpoint: Option<Checkpoint>,
+    /// It is certified, whether or not its record is stored.
+    declared_checkpoint: Option<Checkpoint>,
     /// The first and last index of each run of stored records that a certificate covers.
     certified_runs: Vec<(CheckpointIndex, CheckpointIndex)>,
 }
@@ -85,7 +86,7 @@ impl View {
     /// No record after `last_index` counts as certified.
     pub fn new(
         transaction: ReadTransaction,
-        snapshot_checkpoint: Option<Checkpoint>,
+        declared_checkpoint: Option<Checkpoint>,
         last_index: CheckpointIndex,
     ) -> Result<Self> {
         let certificates = CERTIFICATES.open(&transaction)?;
@@ -96,7 +97,7 @@ impl View {
                 certified_runs.push((first, row?.0));
             }
         }
-        Ok(Self { transaction, snapshot_checkpoint, certified_runs })
+        Ok(Self { transaction, declared_checkpoint, certified_runs })
     }
 
     pub fn get_certified_index(&self) -> Option<CheckpointIndex> {
@@ -114,7 +115,7 @@ impl View {
             }
             (end, next_index) = (sequence.get_range(headers.get_value(last)?).end, last + 1);
         }
-        if let Some(checkpoint) = self.snapshot_checkpoint.clone()
+        if let Some(checkpoint) = self.declared_checkpoint.clone()
             && checkpoint.index >= next_index
         {
             let gap = HistoryError::Gap { first: next_index, last: checkpoint.index };

@@ -36,13 +36,23 @@ fn collect_answers(storage: &Storage) -> Vec<Option<Vec<u8>>> {
     fn encode_answer<E>(result: Result<impl borsh::BorshSerialize, E>) -> Option<Vec<u8>> {
         result.ok().as_ref().map(encode)
     }
+    /// Each list fits in one page, so a second one can only be the error of a gap.
+    fn encode_list<T: borsh::BorshSerialize, E>(
+        get_page: impl Fn(u64) -> Result<api::Page<T>, E>,
+    ) -> Option<Vec<u8>> {
+        let page = get_page(0).ok()?;
+        page.next_cursor.map(get_page).transpose().ok()?;
+        Some(encode(&page))
+    }
     let history = storage.history();
     let mut answers = vec![
-        encode_answer(history.list_checkpoints(0, 10_000)),
-        encode_answer(history.list_missed_challenges(0, 10_000)),
+        encode_list(|cursor| history.list_checkpoints(cursor, 10_000)),
+        encode_list(|cursor| history.list_missed_challenges(cursor, 10_000)),
     ];
     for provider in [None, Some(0), Some(1), Some(2)] {
-        answers.push(encode_answer(history.list_slashes(provider.map(ProviderId), 0, 10_000)));
+        answers.push(encode_list(|cursor| {
+            history.list_slashes(provider.map(ProviderId), cursor, 10_000)
+        }));
     }
     for period in 0..8 {
         let challenge = ChallengeId(180 * u64::from(period));

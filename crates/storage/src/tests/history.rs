@@ -404,6 +404,15 @@ fn list_of_challenges_fails_where_their_slots_are_absent() {
 }
 
 #[test]
+fn queued_checkpoint_is_a_gap_until_it_is_stored() {
+    let (_directory, storage) = create_storage(&RECORDS[..2]);
+    storage.history().set_queued_checkpoint(RECORDS[5].checkpoint.clone());
+    assert_eq!(expect_gap(storage.history().get_period_checkpoint(0)), (3, 6));
+    archive_records(&storage, &RECORDS[2..6]);
+    assert_history(&storage, &RECORDS[..6]);
+}
+
+#[test]
 fn crash_keeps_the_history_before_a_sync() {
     let (directory, storage) = create_storage(&RECORDS[..6]);
     storage.archive(vec![ArchiveCommand::Sync]).unwrap();

@@ -95,9 +95,15 @@ impl Backfill {
         std::mem::take(&mut self.commands)
     }
 
+    /// Counts `record_count` records that the archive has been given as missing, until a sync.
+    pub fn request_sync(&mut self, record_count: u64) {
+        self.unsynced_groups.push_back(UnsyncedGroup { record_count, byte_count: 0 });
+        self.commands.push(ArchiveCommand::Sync);
+    }
+
     pub fn handle_synced(&mut self) {
-        self.unsynced_groups.pop_front().expect("the host reports each sync once");
-        if self.count_missing_records() == 0 {
+        let group = self.unsynced_groups.pop_front().expect("the host reports each sync once");
+        if group.byte_count > 0 && self.count_missing_records() == 0 {
             info!("backfilled the verdict history");
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
+use proofledger_types::api::NodePhase;
 use tracing::info;
 
 use super::epoch_core::EpochCore;
@@ -39,6 +40,18 @@ impl<Ticket> Sequencer<Ticket> {
             self.send_message(peer, PeerMessage::CatchUpRequest(request));
         }
         Ok(())
+    }
+
+    /// At the end of a catch-up, its records count as missing until the archive has synced them.
+    pub(super) fn sync_replayed_history(&mut self, was_ready: bool) {
+        if self.phase == NodePhase::Ready {
+            let index = self.outbox.certified_index();
+            let record_count =
+                index.saturating_sub(std::mem::replace(&mut self.archived_index, index));
+            if !was_ready && record_count > 0 {
+                self.core.catch_up.request_history_sync(record_count);
+            }
+        }
     }
 
     /// Applies a downloaded snapshot or commit, and returns whether there was one that could be. A
@@ -114,6 +127,7 @@ impl<Ticket> Sequencer<Ticket> {
             last_digest: checkpoint.compute_digest(),
         };
         self.core.catch_up.add_history_gap(gap, checkpoint);
+        self.archived_index = checkpoint.index;
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.extend(later_epoch.map(LogCommand::StartEpoch).map(Effect::Log));
         self.snapshot_sync_number = self.log.request_sync();

@@ -163,7 +163,7 @@ fn records_count_as_missing_until_they_survive_a_crash() {
     cluster.get_validator(3).is_archive_paused = true;
     cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
     assert!(!cluster.get_validator(3).pending_archive.is_empty());
-    assert_eq!(cluster.get_readiness(3), (NodePhase::Ready, 40));
+    assert!(cluster.get_readiness(3).1 >= 40);
 
     // No snapshot may follow, because it syncs the history.
     (0..3).for_each(|index| cluster.stop_validator(index));
@@ -173,6 +173,20 @@ fn records_count_as_missing_until_they_survive_a_crash() {
     cluster.restart_with_disk(3, cluster.take_backup(3));
     assert!(cluster.has_record(3, 1));
     assert_eq!(cluster.get_readiness(3).1, 0);
+}
+
+#[test]
+fn replayed_records_count_as_missing_until_they_are_synced() {
+    let mut cluster = start_cluster(1);
+    cluster.stop_validator(3);
+    cluster.run_until_checkpoint(0, 45);
+    cluster.snapshot_threshold_commits = u64::MAX;
+    cluster.start_validator(3);
+    cluster.get_validator(3).is_archive_paused = true;
+    cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
+    assert!(cluster.get_readiness(3).1 >= 40);
+    cluster.get_validator(3).is_archive_paused = false;
+    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 0));
 }
 
 #[test]
