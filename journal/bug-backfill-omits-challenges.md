@@ -1,0 +1,13 @@
+# A peer could remove challenges from a validator's lists
+
+**Found by** a model that wrote none of the product.
+
+**How it showed.** A Byzantine peer served true records without the slots of their challenges. `/v1/challenges` then omitted five certified challenges, with status 200.
+
+**Cause.** A record may lack those slots once they expire, and the backfill accepted that at any age. The list took its first stored row for the boundary of expiry.
+
+**Fix.** An answer without unexpired slots is used only after every other peer has been asked, and the answers are merged. The list computes the boundary from the latest challenge, so an absent slot gives `history_incomplete`.
+
+**Test.** `backfill_asks_other_peers_for_omitted_challenges`. The original scenario passed 3 of 4 runs, and in the other the faulty peer was not chosen. Its control passes.
+
+**Cost.** Slots that no peer has cost one request per peer.
