@@ -53,7 +53,7 @@ fn genesis_defaults_to_compact_and_takes_the_commitment_that_the_owner_computes(
     directory.write_file("files/a", generate_contents(0));
     let [compact, digest] = ["", "--proof-scheme merkle"].map(|option| {
         let table = directory.run_command(&format!("commitment files/a {option}"));
-        table.lines().nth(1).unwrap().strip_suffix(",20000,files/a").unwrap().to_owned()
+        table.lines().nth(1).unwrap().split_once(",20000,files/a,").unwrap().0.to_owned()
     });
     assert_eq!(digest, proofledger_types::Digest::hash_bytes(&generate_contents(0)).to_string());
     directory.assert_error("commitment absent", "cannot read absent");

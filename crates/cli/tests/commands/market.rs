@@ -161,7 +161,7 @@ fn file_moves_to_a_compact_slot_without_a_slash() {
 
     let rows = directory.run_command("provider index slots-0 --provider 0 --proof-scheme compact");
     let owner_table = directory.run_command("commitment slots-0/1");
-    assert_contains(&rows, owner_table.lines().nth(1).unwrap().strip_suffix("slots-0/1").unwrap());
+    assert_contains(&rows, owner_table.lines().nth(1).unwrap().split_once("slots-0/1,").unwrap().0);
     directory.write_file("rows.csv", rows);
     directory.run_command("market assign --from-csv rows.csv");
     wait_until(|| directory.query_json("slot 7")["provider"] == 0);
