@@ -117,7 +117,9 @@ impl ApiState {
             }
             NodePhase::CatchingUp => Some("is catching up"),
             NodePhase::Recovering => Some("is recovering from an empty or stale data directory"),
-            NodePhase::Isolated => Some("is isolated: it has no connected quorum"),
+            NodePhase::Isolated => {
+                Some("is isolated: it has no connected quorum, or lags its peers")
+            }
         })?;
         let wait = status.recovery_wait.map(|wait| format!(": {wait}")).unwrap_or_default();
         Some(format!(

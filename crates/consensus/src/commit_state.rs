@@ -184,6 +184,11 @@ impl CommitState {
         median.map_or(0, |(timestamp_ms, _)| timestamp_ms)
     }
 
+    /// Returns the round of the highest block of `author` that this epoch has committed, or 0.
+    pub fn get_committed_round(&self, author: ValidatorIndex) -> Round {
+        self.latest_blocks[author.to_usize()].round
+    }
+
     pub fn index(&self) -> CommitIndex {
         self.index
     }

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::ValidatorIndex;
-use proofledger_types::api::{ConsensusStatus, PeerStatus, Rejection};
+use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
 use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
 
@@ -35,7 +36,12 @@ pub(crate) struct PublishedStatus {
     pub consensus: ConsensusStatus,
     pub peers: Vec<PeerStatus>,
     pub leaders: Vec<ValidatorIndex>,
+    /// When the sequencer last found this to be its status.
+    pub published_at: Option<Instant>,
 }
+
+/// After a pause of the process, the API can answer before the sequencer has noticed it.
+const MAX_READY_STATUS_AGE: Duration = Duration::from_secs(2);
 
 pub(crate) struct SequencerHandle {
     completions: Sender<Completion>,
@@ -97,7 +103,13 @@ impl Sequencing for SequencerHandle {
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {
-        self.status.read().consensus
+        let PublishedStatus { mut consensus, published_at, .. } = *self.status.read();
+        if consensus.phase == NodePhase::Ready
+            && published_at.is_some_and(|time| time.elapsed() > MAX_READY_STATUS_AGE)
+        {
+            consensus.phase = NodePhase::Isolated;
+        }
+        consensus
     }
 
     fn get_peer_statuses(&self) -> Vec<PeerStatus> {

@@ -61,10 +61,10 @@ impl<E: Extension> SequencerLoop<E> {
             self.handle.is_shedding_challenges.store(is_shedding, Relaxed);
             self.handle.is_starved.store(self.sequencer.is_starved(), Relaxed);
 
-            let status = self.sequencer.get_status();
+            let status = self.sequencer.get_serving_status();
             if now >= next_publish_at {
                 next_publish_at = now + PUBLISH_INTERVAL;
-                self.publish_status();
+                self.publish_status(started_at + now);
             } else if status != self.handle.status.read().consensus {
                 self.handle.status.write().consensus = status;
             }
@@ -178,13 +178,14 @@ impl<E: Extension> SequencerLoop<E> {
         }
     }
 
-    fn publish_status(&self) {
-        let consensus = self.sequencer.get_status();
+    fn publish_status(&self, now: Instant) {
+        let consensus = self.sequencer.get_serving_status();
         let state = self.sequencer.consensus().commit_state();
         let rounds = Round::iter(consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
         let leaders = rounds.map(|round| state.get_first_leader(&self.epoch, round)).collect();
         let peers = self.sequencer.get_peer_statuses();
-        *self.handle.status.write() = PublishedStatus { consensus, peers, leaders };
+        *self.handle.status.write() =
+            PublishedStatus { consensus, peers, leaders, published_at: Some(now) };
         let usages = self.sequencer.iter_peer_usages();
         for (peer, usage) in self.epoch.committee().iter_validators().zip(usages) {
             self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));

@@ -4,6 +4,7 @@ mod boundary;
 mod catch_up;
 mod epoch_core;
 mod evaluation;
+mod lag;
 mod pacing;
 mod peer_messages;
 mod proposal;
@@ -83,6 +84,7 @@ pub struct Sequencer<Ticket> {
     mempool: Mempool<Ticket>,
     outbox: VoteOutbox,
     pacing: Pacing,
+    lag: lag::LagDetector,
     evaluation: EvaluationBacklog,
     deadline_clock: DeadlineClock,
     log: LogBacklog,
@@ -166,6 +168,7 @@ impl<Ticket> Sequencer<Ticket> {
             archived_index: replay.outbox.certified_index(),
             outbox: replay.outbox,
             pacing: Pacing::new(config.leader_timeout),
+            lag: Default::default(),
             evaluation: EvaluationBacklog::new(leader_round),
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),

@@ -120,7 +120,7 @@ async fn list_checkpoints(
     Query(query): Query<PageQuery>,
     format: Format,
 ) -> ApiResult {
-    list_history(&state, format, move |history| {
+    list_history(&state, format, SortOrder::Ascending, move |history| {
         history.list_checkpoints(query.cursor, query.limit.0)
     })
     .await
@@ -155,14 +155,14 @@ async fn list_missed_challenges(
     Query(query): Query<PageQuery>,
     format: Format,
 ) -> ApiResult {
-    list_history(&state, format, move |history| {
+    list_history(&state, format, SortOrder::Ascending, move |history| {
         history.list_missed_challenges(query.cursor, query.limit.0)
     })
     .await
 }
 
 /// `descending` lists the newest item first.
-#[derive(Default, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum SortOrder {
     #[default]
@@ -198,7 +198,7 @@ async fn list_slashes(
     if matches!(order, SortOrder::Descending) {
         state.check_caught_up()?;
     }
-    list_history(&state, format, move |history| match order {
+    list_history(&state, format, order, move |history| match order {
         SortOrder::Ascending => history.list_slashes(provider, cursor.unwrap_or(0), limit),
         SortOrder::Descending => {
             history.list_slashes_descending(provider, cursor.unwrap_or(u64::MAX), limit)
@@ -289,7 +289,7 @@ async fn list_challenges(
     slot.map(|slot| find_slot(&state, slot)).transpose()?;
     customer.map(|customer| find_customer(&state, customer)).transpose()?;
     let filter = ChallengeFilter { slot, customer };
-    list_history(&state, format, move |history| match order {
+    list_history(&state, format, order, move |history| match order {
         SortOrder::Ascending => history.list_challenges(filter, cursor.unwrap_or(0), limit),
         SortOrder::Descending => {
             history.list_challenges_descending(filter, cursor.unwrap_or(u64::MAX), limit)
@@ -475,14 +475,16 @@ fn build_history_job<T, Query: FnOnce(&History) -> ApiResult<T>>(
 async fn list_history<T: BorshSerialize + Serialize>(
     state: &ApiState,
     format: Format,
+    order: SortOrder,
     list: impl FnOnce(&History) -> Result<Page<T>, HistoryError> + Send + 'static,
 ) -> ApiResult {
     let caught_up = state.check_caught_up();
     let response = query_page(state, move |history| {
         let page = list(history)?;
-        match page.next_cursor {
-            Some(_) => Ok(mark_final(format.encode_response(&page))),
-            None => caught_up.map(|()| format.encode_response(&page)),
+        // A descending page starts at the end that grows.
+        match (page.next_cursor, order) {
+            (Some(_), SortOrder::Ascending) => Ok(mark_final(format.encode_response(&page))),
+            _ => caught_up.map(|()| format.encode_response(&page)),
         }
     });
     response.await

@@ -22,6 +22,7 @@ async fn an_isolated_validator_marks_each_answer_that_can_change() {
         ("periods/1/certificate", true),
         ("slashes?limit=10000", true),
         ("slashes/stream", true),
+        ("slashes?limit=1&order=descending", true),
         ("slashes?limit=1", false),
         ("certificates/1", false),
         ("periods/0/certificate", false),

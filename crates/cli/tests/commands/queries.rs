@@ -63,6 +63,39 @@ fn queries_prefer_a_current_validator_and_otherwise_warn() {
 }
 
 #[test]
+fn validator_that_hears_its_peers_late_is_not_ready() {
+    let mut network = Network::start(ProofScheme::Token);
+    network.wait_for_readiness(3, "200 OK");
+    // Small steps keep its rounds from stalling.
+    for delay_us in (1..=8).map(|step| step * 500_000) {
+        for process in &mut network.devnet.validators_mut()[..3] {
+            let mut links = vec![LinkConditions::default(); 4];
+            links[3].delay_us = delay_us;
+            process.set_control(Control { links, ..Default::default() }).unwrap();
+        }
+        std::thread::sleep(std::time::Duration::from_millis(600));
+    }
+    let query_ledger = |validator| {
+        let status = network.directory.query_json(&format!("status --validator {validator}"));
+        (status["ledger"]["commit_round"].as_u64().unwrap(), status["consensus"]["phase"].clone())
+    };
+    // Its commits show the delay once they are those from after the last step.
+    let (start_round, _) = query_ledger(0);
+    wait_until(|| query_ledger(3).0 > start_round + 60);
+    assert_ne!(query_ledger(3).1, "ready");
+    let command = "market add-collateral --provider 0 --amount 1 --validator 3";
+    network.directory.run_command(command);
+    assert_eq!(network.directory.query_json("status")["ledger"]["market_sequence"], 1);
+
+    for process in network.devnet.validators_mut() {
+        process
+            .set_control(Control { links: vec![Default::default(); 4], ..Default::default() })
+            .unwrap();
+    }
+    network.wait_for_readiness(3, "200 OK");
+}
+
+#[test]
 fn every_command_names_a_genesis_of_another_chain() {
     let network = Network::start(ProofScheme::Token);
     network.wait_for_readiness(1, "200 OK");

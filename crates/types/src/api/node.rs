@@ -19,7 +19,7 @@ pub enum NodePhase {
     CatchingUp,
     /// Its data directory was empty or stale; it waits to pass every round it may have signed.
     Recovering,
-    /// It hears from no quorum, or its rounds have stalled. It admits only proofs and responses.
+    /// It hears from no quorum, lags its peers or has stalled. It admits only proofs and responses.
     Isolated,
     /// It accepts submissions.
     Ready,

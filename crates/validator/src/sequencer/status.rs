@@ -8,6 +8,7 @@ use proofledger_types::{QueueDelay, ValidatorIndex};
 use tracing::info;
 
 use super::Sequencer;
+use super::lag::LagSample;
 use crate::{DiskState, decode_stream_header};
 
 /// The DAG is behind when an honest validator has proposed this many rounds above it.
@@ -33,6 +34,16 @@ impl<Ticket> Sequencer<Ticket> {
             queue_delay: self.mempool.queue_delay().max(self.stall_delay),
             period_deadline_round: self.deadline_clock.period_deadline,
             recovery_wait: self.core.recovery.wait(),
+        }
+    }
+
+    /// Returns the status for clients. A validator that keeps up with the rounds, but sees them
+    /// seconds after its peers, is isolated to them.
+    pub fn get_serving_status(&self) -> ConsensusStatus {
+        let is_late = self.phase == NodePhase::Ready && self.lag.is_lagging();
+        ConsensusStatus {
+            phase: if is_late { NodePhase::Isolated } else { self.phase },
+            ..self.get_status()
         }
     }
 
@@ -70,6 +81,11 @@ impl<Ticket> Sequencer<Ticket> {
         self.catch_up_target = (!is_behind).then(|| self.catch_up_target.unwrap_or(commit_index));
         let is_catching_up =
             self.catch_up_target.is_none_or(|index| !self.evaluation.is_evaluated(index));
+        let was_lagging = self.lag.is_lagging();
+        let is_lagging = self.lag.observe_sample(now, self.build_lag_sample());
+        if is_lagging != was_lagging {
+            info!(is_lagging, "the lag behind the peers changed");
+        }
         let phase = match self.core.recovery.disk_state() {
             _ if is_catching_up || self.core.boundary.is_stopping() => NodePhase::CatchingUp,
             _ if self.core.recovery.is_disk_lost() => NodePhase::Recovering,
@@ -81,6 +97,17 @@ impl<Ticket> Sequencer<Ticket> {
         if phase != self.phase {
             info!(?phase, round = self.core.consensus.highest_round().0, "the phase changed");
             self.phase = phase;
+        }
+    }
+
+    fn build_lag_sample(&self) -> LagSample {
+        let state = self.core.consensus.commit_state();
+        LagSample {
+            own_round: self.core.consensus.own_round(),
+            committed_round: state.get_committed_round(self.core.own_index),
+            leader_round: state.leader_round(),
+            epoch_first_round: self.core.epoch.descriptor().first_round,
+            round_duration: self.pacing.round_duration(),
         }
     }
 

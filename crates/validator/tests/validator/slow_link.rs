@@ -46,6 +46,13 @@ fn check_restart(missed_rounds: u64, is_disk_erased: bool, max_round_trips: u64)
         now >= last_unready_at + Duration::from_secs(5)
     });
     assert!(stays_ready, "{:?}", cluster.get_validator(SLOW_INDEX).sequencer.get_status());
+    let phases = [0, SLOW_INDEX]
+        .map(|index| cluster.get_validator(index).sequencer.get_serving_status().phase);
+    assert_eq!(
+        phases,
+        [NodePhase::Ready, NodePhase::Isolated],
+        "only the late one tells its clients"
+    );
 }
 
 #[test]

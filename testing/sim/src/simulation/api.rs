@@ -151,7 +151,7 @@ impl Simulation<'_> {
             }
             (Some(process), ApiRequest::Load) => {
                 let (status, peers) =
-                    (process.sequencer.get_status(), process.sequencer.get_peer_statuses());
+                    (process.sequencer.get_serving_status(), process.sequencer.get_peer_statuses());
                 ApiResponse::Load(LoadTable::new(validator, &status, &peers))
             }
             (Some(process), ApiRequest::Readiness) if process.is_ready() => ApiResponse::Ready,

@@ -137,7 +137,7 @@ impl Simulation<'_> {
             && self.schedule.is_honest(validator);
         let (pending, batches) = process.admission.admit_request(
             call.request.clone(),
-            process.sequencer.get_status().phase,
+            process.sequencer.get_serving_status().phase,
             is_shedding,
         );
         let admitted = Admitted {

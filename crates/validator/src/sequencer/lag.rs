@@ -1,0 +1,93 @@
+//! Detects that the validator sees the network late, without comparing clocks.
+//!
+//! Behind a slow link, rounds and commits arrive at the usual rate, so nothing in them looks old.
+//! But the peers receive the own blocks long after they have passed those rounds, and the commits
+//! show that distance.
+
+use std::time::Duration;
+
+use proofledger_types::Round;
+
+/// Own blocks are late if they are committed this many rounds and this long after their round.
+const MAX_LAG_ROUNDS: u64 = 16;
+const MAX_LAG: Duration = Duration::from_secs(2);
+
+pub(super) struct LagSample {
+    pub own_round: Round,
+    /// The highest committed own block, or 0 if the epoch has none.
+    pub committed_round: Round,
+    pub leader_round: Round,
+    pub epoch_first_round: Round,
+    pub round_duration: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct LagDetector {
+    sampled_at: Option<Duration>,
+    /// The validator lags until an own block of this round or a later one is committed.
+    required_round: Option<Round>,
+}
+
+impl LagDetector {
+    /// Returns whether the validator lags. A gap between two calls counts as a pause of the process.
+    pub fn observe_sample(&mut self, now: Duration, sample: LagSample) -> bool {
+        let LagSample { own_round, committed_round, leader_round, .. } = sample;
+        let round_count =
+            leader_round.saturating_sub(committed_round.max(sample.epoch_first_round));
+        let lag = sample.round_duration.saturating_mul(round_count.try_into().unwrap_or(u32::MAX));
+        if self.sampled_at.replace(now).is_some_and(|sampled_at| now > sampled_at + MAX_LAG) {
+            // The messages that waited during the pause look like progress.
+            self.required_round = Some(own_round + 1);
+        } else if round_count > MAX_LAG_ROUNDS && lag > MAX_LAG {
+            self.required_round = self.required_round.max(Some(committed_round + 1));
+        }
+        self.required_round.take_if(|required_round| committed_round >= *required_round);
+        self.is_lagging()
+    }
+
+    pub fn is_lagging(&self) -> bool {
+        self.required_round.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each step is the time in seconds, and the own, committed, leader and first round.
+    fn observe_steps<const N: usize>(round_ms: u64, steps: [[u64; 5]; N]) -> [bool; N] {
+        let mut detector = LagDetector::default();
+        steps.map(|[seconds, own, committed, leader, first]| {
+            let sample = LagSample {
+                own_round: Round(own),
+                committed_round: Round(committed),
+                leader_round: Round(leader),
+                epoch_first_round: Round(first),
+                round_duration: Duration::from_millis(round_ms),
+            };
+            detector.observe_sample(Duration::from_secs(seconds), sample)
+        })
+    }
+
+    #[test]
+    fn lag_needs_both_many_rounds_and_a_long_time() {
+        assert_eq!(observe_steps(10, [[0, 202, 100, 200, 1]]), [false]);
+        assert_eq!(observe_steps(1000, [[0, 202, 195, 200, 1]]), [false]);
+        assert_eq!(
+            observe_steps(50, [[0, 202, 100, 200, 1], [1, 222, 219, 220, 1]]),
+            [true, false]
+        );
+    }
+
+    #[test]
+    fn only_a_lagging_validator_lags_at_the_start_of_an_epoch() {
+        assert_eq!(observe_steps(50, [[0, 202, 199, 200, 1], [1, 203, 0, 200, 201]]), [false; 2]);
+        assert_eq!(observe_steps(50, [[0, 202, 100, 200, 1], [1, 203, 0, 200, 201]]), [true; 2]);
+    }
+
+    #[test]
+    fn pause_is_a_lag_until_a_later_own_block_is_committed() {
+        let steps = [[0, 12, 9, 10, 1], [9, 13, 10, 11, 1], [9, 16, 13, 14, 1], [9, 17, 14, 15, 1]];
+        assert_eq!(observe_steps(50, steps), [false, true, true, false]);
+    }
+}
