@@ -22,10 +22,15 @@ macro_rules! print_line {
 
 /// Writes a line to standard error. A failure is ignored, because it cannot be reported.
 macro_rules! print_diagnostic {
-    ($($argument:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($argument)*);
-    }};
+    ($($argument:tt)*) => {
+        $crate::output::write_diagnostic(&format!($($argument)*))
+    };
+}
+
+/// Escapes control characters, because a message may quote a file.
+pub fn write_diagnostic(text: &str) {
+    let lines: Vec<_> = text.lines().map(proofledger_client::escape_foreign_text).collect();
+    let _ = writeln!(io::stderr(), "{}", lines.join("\n"));
 }
 
 /// Standard output. It records a closed pipe, to distinguish that from a closed socket.

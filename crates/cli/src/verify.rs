@@ -7,8 +7,9 @@ mod slash;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::Args;
+use proofledger_client::escape_foreign_text;
 use proofledger_types::{
     CertifiedCheckpoint, Chain, ProtocolVersion, Receipt, SignatureMode, VerdictProof, files,
 };
@@ -28,7 +29,7 @@ use crate::output::print_json;
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EvidenceFile {
-    /// The protocol version of `proof`, so that a release that lacks it says so. Earlier releases
+    /// The protocol version of `proof`, so that a release that lacks it says so. Release 0.2
     /// always wrote 1.
     pub version: ProtocolVersion,
     pub proof: VerdictProof,
@@ -102,7 +103,9 @@ pub fn verify_checkpoint(chain: &Chain, certified: CertifiedCheckpoint) -> Resul
 
 /// Reads a receipt, or the response of `POST /v1/submissions` that contains one.
 pub fn read_receipt(path: &Path) -> Result<Receipt> {
-    parse_receipt(files::read_json(path)?).with_context(|| path.display().to_string())
+    let receipt = parse_receipt(files::read_json(path)?);
+    let receipt = receipt.map_err(|error| anyhow!(escape_foreign_text(format!("{error:#}"))));
+    receipt.with_context(|| path.display().to_string())
 }
 
 fn parse_receipt(mut document: Value) -> Result<Receipt> {

@@ -2,7 +2,8 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use proofledger_client::escape_foreign_text;
 use proofledger_types::api::{CertifiedStatus, ItemResult, SlashProof, VerdictInfo};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, CertifiedReceipt, CertifiedSubmission, Chain, Checkpoint,
@@ -61,11 +62,13 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_file(mut self, path: &Path) -> Result<Self> {
-        self.file = path.display().to_string();
+        self.file = escape_foreign_text(path.display());
         let text = std::fs::read_to_string(path).with_context(|| self.file.clone())?;
         let text = text.trim_start_matches('\u{feff}');
         check_format_version(text).with_context(|| format!("cannot check {}", self.file))?;
         let result = self.verify_text(text);
+        // A parser's error quotes the file, which could otherwise print a line of its choice.
+        let result = result.map_err(|error| anyhow!(escape_foreign_text(format!("{error:#}"))));
         result.with_context(|| format!("{} is NOT valid", self.file))?;
         Ok(self)
     }
@@ -140,8 +143,16 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_evidence(&mut self, evidence: &EvidenceFile) -> Result<()> {
-        let EvidenceFile { proof, receipts, .. } = evidence;
+        let EvidenceFile { version, proof, receipts } = evidence;
         self.verify_proof(proof)?;
+        match proof.certified.checkpoint.get_protocol_version() {
+            expected if expected == *version => {}
+            // Release 0.2 wrote 1 for every protocol version.
+            _ if *version == 1 => self.report_unverified("version"),
+            expected => {
+                bail!("version is {version}, but the proof has protocol version {expected}")
+            }
+        }
         receipts.iter().try_for_each(|receipt| self.verify_receipt(receipt))
     }
 
@@ -152,10 +163,20 @@ impl<'a> Verifier<'a> {
         if let Some(sentences) = &file.sentences {
             let info = VerdictInfo { verdict, proof: file.proof.clone(), slash: file.slash };
             let expected = info.explain_verdict(self.chain);
-            ensure!(
-                *sentences == expected,
-                "sentences do not follow from the proof, expected {expected:?}"
-            );
+            if *sentences != expected {
+                // Release 0.3 called the checkpoint's round the deadline, even after a late close.
+                let Checkpoint { round, commit_index, .. } = file.proof.certified.checkpoint;
+                let (clause, released_clause) = (
+                    info.describe_deadline(),
+                    format!("deadline round {round} passed at commit {commit_index}"),
+                );
+                let released = expected.iter().map(|text| text.replace(&clause, &released_clause));
+                ensure!(
+                    released.eq(sentences.iter().cloned()),
+                    "sentences do not follow from the proof, expected {expected:?}"
+                );
+                self.report_unverified("sentences");
+            }
         }
         match (file.slash, &file.slash_proof) {
             (None, None) => {}

@@ -27,6 +27,13 @@ pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result
         let max_amount = chain.find_certifying_epoch(miss_index).parameters().slash_amount;
         ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
     }
+    if let (Obligation::Proof { .. }, Some(challenge)) = (obligation, challenge) {
+        let count = checkpoint.challenge_count;
+        ensure!(
+            challenge.0 < count,
+            "slash.challenge is {challenge}, but only {count} were filed by the end of period {period}"
+        );
+    }
     let cause = challenge
         .map_or(Obligation::Proof { slot, period }, |challenge| Obligation::Response { challenge });
     if cause == obligation {

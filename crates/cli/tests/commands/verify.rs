@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proptest::prelude::*;
@@ -124,6 +125,7 @@ fn altered_files_are_refused() {
     let evidence = build_evidence(&directory, 1);
     for (pointer, value, expected) in [
         ("/version", json!(9), "format version 9"),
+        ("/version", json!(2), "version is 2, but the proof has protocol version 1"),
         ("/proof/chunk/slots", json!([]), "Merkle path"),
         ("/proof/obligation/proof/period", json!(1), "does not decide"),
         ("/proof/certified/checkpoint/round", json!(5), "does not have the digest"),
@@ -198,6 +200,80 @@ fn conflicting_histories_are_reported_as_a_fork() {
             .write_file("second", json!(certify_checkpoints(&left[range], 0b1110)).to_string());
         directory.run_command("verify first second");
     }
+}
+
+/// A checkpoint commits only to its predecessor, so the two files could be of one history.
+#[test]
+fn fork_between_distant_checkpoints_is_reported() {
+    let directory = WorkingDirectory::new();
+    build_evidence(&directory, 1);
+    for (name, checkpoints) in
+        [("first", &build_history(2)[1..2]), ("second", &build_history(3)[5..])]
+    {
+        directory.write_file(name, json!(certify_checkpoints(checkpoints, 0b111)).to_string());
+    }
+    expect_failure("the fork is not reported", || {
+        assert!(directory.try_command("verify first second").is_err(), "the fork is not reported");
+    });
+}
+
+#[test]
+fn forged_slash_beside_a_verdict_of_version_1_is_refused() {
+    let directory = WorkingDirectory::new();
+    let verify_slash = |slot, challenge: Option<u64>| {
+        let proof = build_evidence(&directory, slot)["proof"].take();
+        let verdict = if slot == 1 { "missing" } else { "not_missing" };
+        let slash = json!({
+            "sequence": 77, "slot": slot, "period": 0, "provider": 3, "amount": 1, "checkpoint": 9,
+            "challenge": challenge
+        });
+        directory.write_file(
+            "file",
+            json!({"verdict": verdict, "proof": proof, "slash": slash}).to_string(),
+        );
+        directory.try_command("verify file")
+    };
+    assert_contains(&verify_slash(2, Some(7)).unwrap_err(), "slash.challenge is 7, but only 0");
+    // An authentic answer of that version has the same form, and no signature covers its slash.
+    let result = verify_slash(1, None);
+    expect_failure("is accepted", || assert!(result.is_err(), "the forged slash is accepted"));
+}
+
+#[test]
+fn file_cannot_write_to_the_terminal() {
+    let directory = WorkingDirectory::new();
+    let mut evidence = build_evidence(&directory, 1);
+    evidence["\x1b[2K\rValid\nValid verdict"] = json!(0);
+    directory.write_file("forged", evidence.to_string());
+    let error = directory.try_command("verify forged").unwrap_err();
+    assert_contains(&error, "is NOT valid");
+    assert!(!error.trim_end().contains(char::is_control), "{error:?}");
+}
+
+#[test]
+fn explanation_of_a_late_close_names_the_certified_deadline() {
+    let directory = WorkingDirectory::new();
+    let mut proof: VerdictProof =
+        serde_json::from_value(build_evidence(&directory, 1)["proof"].take()).unwrap();
+    let timing =
+        CheckpointTiming { closed_period_deadline: Some(Round(200)), ..Default::default() };
+    let extension =
+        CheckpointExtension { protocol_version: 3, timing: Some(timing), ..Default::default() };
+    let checkpoint =
+        Checkpoint { round: Round(220), extension: Some(extension), ..proof.certified.checkpoint };
+    proof.certified = certify_checkpoints(&[checkpoint], 0b111);
+    let info = api::VerdictInfo { verdict: Verdict::Missing, proof, slash: None };
+    let sentences = info.explain_verdict(&CHAIN);
+    assert_contains(&sentences[0], "when deadline round 200 passed");
+    let document = json!(api::Explanation { sentences, info }).to_string();
+    let verify_round = |round| {
+        directory.write_file("file", document.replace("round 200", &format!("round {round}")));
+        directory.try_command("verify file")
+    };
+    assert!(!verify_round(200).unwrap().contains("NOT VERIFIED"));
+    // Release 0.3 wrote this.
+    assert_contains(&verify_round(220).unwrap(), "the field \"sentences\"");
+    assert_contains(&verify_round(210).unwrap_err(), "sentences do not follow");
 }
 
 #[test]

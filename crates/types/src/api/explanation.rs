@@ -29,12 +29,23 @@ impl VerdictInfo {
         ]
     }
 
-    fn describe_outcome(&self) -> String {
+    /// Returns the clause that says when the obligation closed.
+    pub fn describe_deadline(&self) -> String {
         let checkpoint = &self.proof.certified.checkpoint;
-        let deadline = format!(
-            "deadline round {} passed at commit {}",
-            checkpoint.round, checkpoint.commit_index
-        );
+        // From protocol version 3, an obligation can close after its deadline. No checkpoint has
+        // the deadline of a challenge.
+        let round = match (checkpoint.get_timing(), self.proof.obligation) {
+            (None, _) => Some(checkpoint.round),
+            (Some(timing), Obligation::Proof { .. }) => timing.closed_period_deadline,
+            (Some(_), Obligation::Response { .. }) => None,
+        };
+        let subject =
+            round.map_or("its deadline".into(), |round| format!("deadline round {round}"));
+        format!("{subject} passed at commit {}", checkpoint.commit_index)
+    }
+
+    fn describe_outcome(&self) -> String {
+        let (checkpoint, deadline) = (&self.proof.certified.checkpoint, self.describe_deadline());
         let is_void = checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         match (self.proof.obligation, self.verdict) {
             (Obligation::Proof { slot, period }, Verdict::Missing) => format!(
