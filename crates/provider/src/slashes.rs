@@ -12,8 +12,15 @@ pub struct SlashHistory {
     pub slashed_amount: Amount,
     pub last_slash: Option<Slash>,
     pub evicted_slots: BTreeSet<SlotId>,
-    /// Per slot, its last slash and the number of consecutive periods with a slash.
-    streaks: HashMap<SlotId, (Slash, u32)>,
+    streaks: HashMap<SlotId, Streak>,
+}
+
+/// The last consecutive periods in which a slot was slashed.
+struct Streak {
+    last_period: Period,
+    length: u32,
+    /// The last period whose slash is for a challenge.
+    challenge_period: Option<Period>,
 }
 
 impl SlashHistory {
@@ -53,11 +60,14 @@ impl SlashHistory {
         self.slash_count += 1;
         self.slashed_amount = self.slashed_amount.saturating_add(slash.amount);
         self.last_slash = Some(slash);
-        let (last, length) = self.streaks.entry(slash.slot).or_insert((slash, 1));
-        if slash.period > last.period {
-            *length = if slash.period - 1 == last.period { *length + 1 } else { 1 };
-            *last = slash;
+        let Slash { slot, period, challenge, .. } = slash;
+        let first = Streak { last_period: period, length: 1, challenge_period: None };
+        let streak = self.streaks.entry(slot).or_insert(first);
+        if period > streak.last_period {
+            streak.length = if period - 1 == streak.last_period { streak.length + 1 } else { 1 };
+            streak.last_period = period;
         }
+        streak.challenge_period = streak.challenge_period.max(challenge.map(|_| period));
     }
 
     /// Returns the newly evicted slots. `owed_slots` are those of `period`, in ascending order.
@@ -69,22 +79,27 @@ impl SlashHistory {
     ) -> Result<Vec<SlotId>, ClientError> {
         let miss_count = client.chain().latest_epoch().parameters().eviction_miss_count;
         let is_owed = |slot| owed_slots.binary_search_by_key(&slot, |owed| owed.slot).is_ok();
-        let has_ended = |&(last, length): &(Slash, u32)| {
-            (1..=length).contains(&miss_count) && last.period < period && !is_owed(last.slot)
+        let has_ended = |slot, streak: &Streak| {
+            (1..=streak.length).contains(&miss_count)
+                && streak.last_period < period
+                && !is_owed(slot)
         };
         let mut evicted = Vec::new();
-        for streak @ &(Slash { slot, period, challenge, .. }, _) in self.streaks.values() {
+        for (&slot, streak) in
+            self.streaks.iter().filter(|&(&slot, streak)| has_ended(slot, streak))
+        {
             // Only missing proofs evict, and a slash for a challenge does not show whether one was.
-            let proof = Obligation::Proof { slot, period };
-            if has_ended(streak)
-                && (challenge.is_none()
-                    || client.get_verdict(proof).await?.verdict == Verdict::Missing)
-            {
-                evicted.push(slot);
+            let periods = streak.last_period - (miss_count - 1)..=streak.last_period;
+            let mut is_evicted = true;
+            for period in periods.filter(|&period| Some(period) <= streak.challenge_period) {
+                let proof = Obligation::Proof { slot, period };
+                is_evicted =
+                    is_evicted && client.get_verdict(proof).await?.verdict == Verdict::Missing;
             }
+            evicted.extend(is_evicted.then_some(slot));
         }
         evicted.sort_unstable();
-        self.streaks.retain(|_, streak| !has_ended(streak));
+        self.streaks.retain(|&slot, streak| !has_ended(slot, streak));
         self.evicted_slots.retain(|&slot| !is_owed(slot));
         self.evicted_slots.extend(&evicted);
         Ok(evicted)

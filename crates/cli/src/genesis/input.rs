@@ -1,5 +1,6 @@
 //! Reads the participants' files, separate or concatenated.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::read_to_string;
 use std::path::{Path, PathBuf};
@@ -23,6 +24,19 @@ pub fn read_validators(paths: &[PathBuf]) -> Result<Vec<ValidatorEntry>> {
     let mut entries = Vec::new();
     for path in paths {
         entries.extend(read_validator_file(path).with_context(|| path.display().to_string())?);
+    }
+    // Clients would count one server's answer with the stake of both.
+    let mut owners = HashMap::new();
+    for entry in &entries {
+        for address in [&entry.peer_address, entry.api_url.trim_end_matches('/')] {
+            if let Some(other) = owners.insert(address, entry).filter(|other| *other != entry) {
+                bail!(
+                    "validators {:?} and {:?} both have the address {address}",
+                    other.name,
+                    entry.name
+                );
+            }
+        }
     }
     Ok(entries)
 }

@@ -90,7 +90,7 @@ impl<'a> AssignedContents<'a> {
 
     /// Returns at least the slots that protocol version 1 created in the open period. No list
     /// endpoint has them.
-    async fn fetch_new_slots(&self) -> Result<Vec<SlotInfo>> {
+    pub async fn fetch_new_slots(&self) -> Result<Vec<SlotInfo>> {
         let queries = (0..self.slot_count).rev().map(|slot| self.client.get_slot(SlotId(slot)));
         let answers = stream::iter(queries).buffered(CONCURRENT_QUERIES);
         Ok(answers

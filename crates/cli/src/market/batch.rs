@@ -60,8 +60,18 @@ impl Session {
         Ok(outcomes.into_iter().map(|outcome| outcome.result).collect())
     }
 
+    /// Returns whether the chain contains `planned`, whose sequence number must be used and retained.
+    pub async fn is_applied(&self, planned: &PlannedOperation) -> Result<bool> {
+        let results = self.submit_operations(std::slice::from_ref(planned), None).await?;
+        match find_rejection(&results, SEQUENCE_USED) {
+            Some((_, reason)) => Err(report_unknown_result(planned, reason)),
+            None => Ok(results == [ItemResult::Applied]),
+        }
+    }
+
     /// Applies the journal's batch. If an operation is rejected, it cancels the rest and fails.
-    pub async fn apply_batch(&mut self) -> Result<()> {
+    /// If `is_resumed`, operations may have been cancelled already, and their rows stay pending.
+    pub async fn apply_batch(&mut self, is_resumed: bool) -> Result<()> {
         let batch = self.journal.state.batch.clone();
         let results = self.submit_operations(&batch, None).await?;
         let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) else {
@@ -72,7 +82,9 @@ impl Session {
             return Err(report_unknown_result(&batch[index], reason));
         }
         let results = self.cancel_batch().await?;
-        let Some((first_index, _)) = find_rejection(&results, ItemResult::Applied) else {
+        let unapplied = find_rejection(&results, ItemResult::Applied);
+        let is_taken = reason == Rejection::SequenceUsed;
+        let Some((first_index, _)) = unapplied.filter(|_| !(is_resumed && is_taken)) else {
             return Ok(());
         };
         let position = format_position(&batch[first_index]);
@@ -81,10 +93,12 @@ impl Session {
             false => "was cancelled, because an earlier one was refused at first".into(),
         };
         ensure!(batch[0].row_number.is_some(), "the operation at {position} {cause}");
+        let is_faulty = first_index == index && !is_taken;
         bail!(
-            "the operation at {position} {cause}. {} rows of the file are applied; correct or \
-             delete that row, and run the same command again for the others",
-            self.journal.get_newest_run().count_applied_rows()
+            "the operation at {position} {cause}. {} rows of the file are applied; {}run the same \
+             command again for the others",
+            self.journal.get_newest_run().count_applied_rows(),
+            if is_faulty { "correct or delete that row, and " } else { "" }
         )
     }
 

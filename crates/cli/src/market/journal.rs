@@ -33,8 +33,10 @@ pub enum OperationKind {
 pub struct Source {
     pub kind: OperationKind,
     pub idempotency_key: Option<String>,
-    /// The absolute path and the digest of the CSV file.
-    pub file: Option<(String, Digest)>,
+    /// The digest of the CSV file.
+    pub file_digest: Option<Digest>,
+    /// Its absolute path, until another file takes that.
+    pub path: Option<String>,
     pub rows_digest: Digest,
 }
 
@@ -42,7 +44,6 @@ pub struct Source {
 #[derive(Serialize, Deserialize)]
 pub struct Run {
     pub source: Source,
-    pub first_row: u64,
     /// The indexes of the applied rows, in the order of their application.
     pub applied_ranges: Vec<Range<usize>>,
     /// The hash chain over the digests of those rows.
@@ -88,7 +89,6 @@ impl Run {
     pub fn new(source: Source) -> Self {
         Self {
             source,
-            first_row: 0,
             applied_ranges: Vec::new(),
             applied_digest: Digest::default(),
             first_sequence: None,
@@ -117,9 +117,9 @@ impl Run {
 
     /// Returns whether the record must outlast other commands, to prevent a second application.
     fn is_needed(&self) -> bool {
-        let Source { kind, idempotency_key, file, .. } = &self.source;
+        let Source { kind, idempotency_key, file_digest, .. } = &self.source;
         let is_guarded = match self.is_reported {
-            true => *kind == OperationKind::Deposit && file.is_some(),
+            true => *kind == OperationKind::Deposit && file_digest.is_some(),
             false => *kind != OperationKind::Update,
         };
         self.last_applied.is_some() && (is_guarded || idempotency_key.is_some())

@@ -21,16 +21,15 @@ pub async fn plan_operations(
     state: MarketState,
 ) -> Result<Vec<PlannedOperation>> {
     let mut status = state.status;
-    let is_selected = |row: &RequestRow| row.number.is_none_or(|number| number >= run.first_row);
-    let mut is_pending: Vec<_> = request.rows.iter().map(is_selected).collect();
+    let mut is_pending: Vec<_> = request.rows.iter().map(|row| request.is_selected(row)).collect();
     run.iter_applied_indexes().for_each(|index| is_pending[index] = false);
     skip_assigned_rows(connection, &request.rows, &mut is_pending, status.slot_count).await?;
     let rows = request.rows.iter().enumerate().filter(|&(index, _)| is_pending[index]);
     let plan = rows.map(|(row_index, row)| {
         let sequence = status.market_sequence;
         let operation = plan_operation(row, &mut status);
-        let operation = match request.source.file.as_ref().zip(row.number) {
-            Some(((path, _), number)) => operation.with_context(|| format!("{path}: row {number}")),
+        let operation = match request.source.path.as_ref().zip(row.number) {
+            Some((path, number)) => operation.with_context(|| format!("{path}: row {number}")),
             None => operation,
         }?;
         let (row_number, row_digest) = (row.number, row.compute_digest());

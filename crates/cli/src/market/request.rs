@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use proofledger_types::{Digest, MarketOperation};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
@@ -27,6 +27,15 @@ pub struct Request {
     pub first_row: Option<u64>,
 }
 
+/// Why a run may be of a request, from the weakest reason to the strongest.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Match {
+    Path,
+    Rows,
+    FileContents,
+    IdempotencyKey,
+}
+
 impl Request {
     pub fn new(rows: Vec<RequestRow>, file: Option<(&Path, Digest)>) -> Self {
         use MarketOperation::*;
@@ -39,10 +48,10 @@ impl Request {
         };
         let rows_digest =
             rows.iter().map(RequestRow::compute_digest).fold(Digest::default(), extend_hash_chain);
-        let file = file.map(|(path, digest)| {
-            (path.canonicalize().unwrap_or_else(|_| path.into()).display().to_string(), digest)
-        });
-        let source = Source { kind, idempotency_key: None, file, rows_digest };
+        let (path, file_digest) = file.unzip();
+        let path = path
+            .map(|path| path.canonicalize().unwrap_or_else(|_| path.into()).display().to_string());
+        let source = Source { kind, idempotency_key: None, file_digest, path, rows_digest };
         Self { rows, source, first_row: None }
     }
 
@@ -50,25 +59,34 @@ impl Request {
         Self::new(vec![RequestRow { operation, number: None, has_identifier: false }], None)
     }
 
-    /// Returns whether `run` was started for this request, which may have been edited since.
-    fn is_continuation_of(&self, run: &Run) -> bool {
+    fn match_run(&self, run: &Run) -> Option<Match> {
         let (own, other) = (&self.source, &run.source);
-        let (has_same_path, has_same_text) = match (&own.file, &other.file) {
-            (Some(own), Some(other)) => (own.0 == other.0, own.1 == other.1),
-            (None, None) => (false, false),
-            _ => {
-                return own.idempotency_key.is_some()
-                    && own.idempotency_key == other.idempotency_key;
-            }
-        };
-        let has_same_rows = own.rows_digest == other.rows_digest;
-        match own.idempotency_key {
-            Some(_) => own.idempotency_key == other.idempotency_key,
-            None if run.is_reported => {
-                own.kind == OperationKind::Deposit && has_same_rows && has_same_text
-            }
-            None => has_same_rows || has_same_path && own.kind == other.kind,
+        if own.idempotency_key.is_some() {
+            return (own.idempotency_key == other.idempotency_key).then_some(Match::IdempotencyKey);
         }
+        let is_open = !run.is_reported && other.idempotency_key.is_none() && own.kind == other.kind;
+        if self.has_same_file(run) && (is_open || own.kind == OperationKind::Deposit) {
+            Some(Match::FileContents)
+        } else if !is_open || own.file_digest.is_some() != other.file_digest.is_some() {
+            None
+        } else if own.rows_digest == other.rows_digest {
+            Some(Match::Rows)
+        } else {
+            (own.path.is_some() && own.path == other.path).then_some(Match::Path)
+        }
+    }
+
+    fn has_same_file(&self, run: &Run) -> bool {
+        let (own, other) = (&self.source, &run.source);
+        own.file_digest.is_some()
+            && (own.file_digest, own.rows_digest) == (other.file_digest, other.rows_digest)
+    }
+
+    /// Returns the index of the run that was started for this request, which may have been edited.
+    fn find_run(&self, runs: &[Run]) -> Option<usize> {
+        let matches =
+            runs.iter().enumerate().filter_map(|(index, run)| Some((self.match_run(run)?, index)));
+        matches.max().map(|(_, index)| index)
     }
 
     fn get_row_digest(&self, index: usize) -> Option<Digest> {
@@ -83,53 +101,71 @@ impl Request {
         digest == Some(run.applied_digest)
     }
 
-    /// Returns whether the journal's batch consists of rows of this request.
+    /// Returns whether the journal's batch consists of rows that this request applies.
     pub fn owns_batch(&self, journal: &Journal) -> bool {
         let has_row = |planned: &PlannedOperation| {
             self.get_row_digest(planned.row_index) == Some(planned.row_digest)
+                && self.is_selected(&self.rows[planned.row_index])
         };
-        let is_own = |run: &Run| self.is_continuation_of(run) && self.has_applied_rows_of(run);
-        journal.state.runs.last().is_some_and(is_own) && journal.state.batch.iter().all(has_row)
+        let runs = &journal.state.runs;
+        let is_own =
+            |index: usize| index + 1 == runs.len() && self.has_applied_rows_of(&runs[index]);
+        self.find_run(runs).is_some_and(is_own) && journal.state.batch.iter().all(has_row)
+    }
+
+    pub fn is_selected(&self, row: &RequestRow) -> bool {
+        row.number.is_none() || row.number >= self.first_row
     }
 
     /// Makes the run of this request the newest one. The journal must have no batch.
     pub fn start_run(&self, journal: &mut Journal) -> Result<()> {
         let runs = &mut journal.state.runs;
-        let earlier = runs.iter().rposition(|run| self.is_continuation_of(run));
-        let mut run = match earlier {
+        runs.retain(|run| run.last_applied.is_some());
+        let mut run = match self.find_run(runs) {
             Some(index) if self.has_applied_rows_of(&runs[index]) => runs.remove(index),
             Some(index) => {
                 self.check_replacement(&runs[index])?;
-                runs.remove(index);
+                runs[index].source.path = None;
                 Run::new(self.source.clone())
             }
-            None => Run::new(self.source.clone()),
+            None => {
+                let is_unfinished = |run: &Run| {
+                    !run.is_reported
+                        && run.source.idempotency_key.is_none()
+                        && self.has_same_file(run)
+                };
+                ensure!(
+                    !runs.iter().any(is_unfinished),
+                    "an unfinished command without --idempotency-key has applied rows of this file; \
+                     run that one again first"
+                );
+                Run::new(self.source.clone())
+            }
         };
         ensure!(
             !run.is_reported || run.source.rows_digest == self.source.rows_digest,
             "--idempotency-key has been used for other operations"
         );
-        let idempotency_key = self.source.idempotency_key.clone().or(run.source.idempotency_key);
-        run.source = Source { idempotency_key, ..self.source.clone() };
+        run.source = Source { idempotency_key: run.source.idempotency_key, ..self.source.clone() };
         journal.push_run(run);
         Ok(())
     }
 
-    /// Fails if the rows that `run` has applied could be among those of this request.
+    /// Fails if the rows that `run` has applied could be among those that this request applies.
     fn check_replacement(&self, run: &Run) -> Result<()> {
         ensure!(
             self.source.idempotency_key.is_none(),
             "--idempotency-key has been used for other operations"
         );
-        if self.source.kind == OperationKind::Deposit && self.first_row.is_none() {
-            bail!(
-                "an unfinished command has applied {} rows of this file, up to row {}, and those \
-                 rows have changed since; restore them, or give the first row to apply with \
-                 --first-row",
-                run.count_applied_rows(),
-                run.last_applied.as_ref().and_then(|last| last.row_number).unwrap_or_default()
-            );
-        }
+        let last_number = run.last_applied.as_ref().and_then(|last| last.row_number);
+        ensure!(
+            self.source.kind != OperationKind::Deposit || self.first_row > last_number,
+            "an unfinished command has applied {} rows of this file, up to row {}, and the file \
+             has changed above or in those rows; restore it, or save the rows to apply under \
+             another name",
+            run.count_applied_rows(),
+            last_number.unwrap_or_default()
+        );
         Ok(())
     }
 }

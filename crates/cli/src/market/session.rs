@@ -12,7 +12,7 @@ use proofledger_types::{
 
 use super::MarketArguments;
 use super::batch::format_position;
-use super::journal::{Journal, PlannedOperation};
+use super::journal::{Journal, PlannedOperation, Run};
 use super::plan::plan_operations;
 use super::request::Request;
 use crate::connection::Connection;
@@ -108,26 +108,15 @@ impl Session {
     /// journal's newest. Call [`Self::report_success`] last.
     pub async fn apply_request(&mut self, mut request: Request) -> Result<()> {
         request.source.idempotency_key = self.idempotency_key.clone();
-        let is_resumed = self.settle_batch(&request).await?;
-        request.start_run(&mut self.journal).context("nothing was applied")?;
+        self.settle_batch(&request).await?;
         let state = self.fetch_state().await?;
-        let (journal_path, run) = (self.journal.path.clone(), self.journal.get_newest_run());
-        // An interruption leaves the user no way to know the right row.
-        match request.first_row.filter(|&first_row| first_row != run.first_row) {
-            Some(_) if is_resumed => print_diagnostic!("Ignoring --first-row in order to resume"),
-            first_row => run.first_row = first_row.unwrap_or(run.first_row),
-        }
+        let next_sequence = state.status.market_sequence;
+        // `recover` can discard applied operations.
+        self.journal.state.runs.retain(|run| run.first_sequence < Some(next_sequence));
+        request.start_run(&mut self.journal).context("nothing was applied")?;
+        self.check_run(next_sequence).await?;
+        let run = self.journal.get_newest_run();
         let applied_count = run.count_applied_rows();
-        if let Some(last) = &run.last_applied {
-            ensure!(
-                last.sequence < state.status.market_sequence,
-                "{} records sequence {} as applied, but the network has only reached {}, as after \
-                 `recover`; compare the balances, and delete that file",
-                journal_path.display(),
-                last.sequence,
-                state.status.market_sequence
-            );
-        }
         let plan = plan_operations(&self.connection, &request, run, state).await;
         let plan = plan.with_context(|| match applied_count {
             0 => "nothing was applied".into(),
@@ -150,21 +139,46 @@ impl Session {
             self.journal.state.batch = batch.to_vec();
             self.journal.write_state().context("the next operations were not signed")?;
             report_batch(batch);
-            self.apply_batch().await?;
+            self.apply_batch(false).await?;
         }
         Ok(())
     }
 
-    /// Completes the batch that an interrupted command has left if it is of `request`, and cancels
-    /// it otherwise. Returns whether it was completed.
-    async fn settle_batch(&mut self, request: &Request) -> Result<bool> {
-        let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(false) };
-        let next_sequence = self.fetch_state().await?.status.market_sequence;
-        let config = self.connection.client.chain().latest_epoch().config();
-        // Validators recognize an applied operation only while they retain it.
-        let distance = next_sequence.checked_sub(first.sequence);
+    /// Restarts the newest run, or fails, if the chain no longer contains its last operation.
+    async fn check_run(&mut self, next_sequence: u64) -> Result<()> {
+        let Some(last) = self.journal.get_newest_run().last_applied.clone() else { return Ok(()) };
+        if last.sequence < next_sequence
+            && (!self.is_retained(&last, next_sequence) || self.is_applied(&last).await?)
+        {
+            return Ok(());
+        }
+        let (path, run) = (self.journal.path.clone(), self.journal.get_newest_run());
         ensure!(
-            distance.is_some_and(|distance| distance <= config.retained_operation_count as u64),
+            run.count_applied_rows() == 1,
+            "nothing was applied: an earlier command has applied this file up to {}, which the chain \
+             no longer contains, as after `recover`; find the missing rows from the balances, and \
+             save them under another name. {} has the record",
+            format_position(&last),
+            path.display()
+        );
+        *run = Run::new(run.source.clone());
+        Ok(())
+    }
+
+    /// Validators recognize an applied operation only while they retain it.
+    fn is_retained(&self, planned: &PlannedOperation, next_sequence: u64) -> bool {
+        let config = self.connection.client.chain().latest_epoch().config();
+        let distance = next_sequence.checked_sub(planned.sequence);
+        distance.is_some_and(|distance| distance <= config.retained_operation_count as u64)
+    }
+
+    /// Completes the batch that an interrupted command has left if it is of `request`, and cancels
+    /// it otherwise.
+    async fn settle_batch(&mut self, request: &Request) -> Result<()> {
+        let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(()) };
+        let next_sequence = self.fetch_state().await?.status.market_sequence;
+        ensure!(
+            self.is_retained(&first, next_sequence),
             "an interrupted command has signed operations from {}, whose results validators no \
              longer know, because their market sequence is {next_sequence}; compare the balances \
              with {}, and delete that file",
@@ -173,7 +187,7 @@ impl Session {
         );
         if request.owns_batch(&self.journal) {
             report_batch(&self.journal.state.batch);
-            return self.apply_batch().await.map(|()| true);
+            return self.apply_batch(true).await;
         }
         let context =
             "nothing of this command was signed, because an interrupted one is not settled";
@@ -185,7 +199,7 @@ impl Session {
             results.len(),
             format_position(&first)
         );
-        Ok(false)
+        Ok(())
     }
 
     /// Prints `text`. Once that is recorded, the same options are a new operation.

@@ -1,9 +1,12 @@
 //! `proofledger market schedule-upgrade` and `cancel-upgrade`.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result};
 use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
-use proofledger_types::api::ProtocolStatus;
+use proofledger_types::api::{ProtocolStatus, SlotInfo};
 use proofledger_types::{
     Amount, Limits, MarketOperation, Period, ProtocolConfig, ProtocolVersion, ProviderId,
     ScheduledUpgrade,
@@ -11,10 +14,11 @@ use proofledger_types::{
 use serde::Serialize;
 use serde_json::json;
 
-use super::MarketArguments;
 use super::request::Request;
 use super::session::MarketState;
+use super::{AssignedContents, MarketArguments};
 
+const CONCURRENT_QUERIES: usize = 8;
 const MAX_PRINTED_SHORTFALLS: usize = 20;
 
 #[derive(Args)]
@@ -42,17 +46,30 @@ struct Shortfall {
     missing_collateral: Amount,
 }
 
-/// Returns the providers that would lose slots if the active version ended now.
-async fn list_shortfalls(client: &Client, version: ProtocolVersion) -> Result<Vec<Shortfall>> {
+/// Returns the providers that would lose slots if the active version ended with the open period.
+async fn list_shortfalls(client: &Client, state: &MarketState) -> Result<Vec<Shortfall>> {
     let parameters = client.chain().genesis().parameters.clone();
-    let config = ProtocolConfig::new(version, parameters, Limits::default());
+    let config = ProtocolConfig::new(state.version, parameters, Limits::default());
     if config.requires_collateral {
         return Ok(Vec::new());
     }
-    let accounts = client.list_providers().fetch_all().await?.into_iter();
-    let shortfalls = accounts.map(|account| {
+    let accounts = client.list_providers().fetch_all().await?;
+    let mut owed_counts = HashMap::<ProviderId, u64>::new();
+    let mut count_slots = |slots: Vec<SlotInfo>| {
+        for provider in slots.into_iter().filter_map(|info| info.next_provider) {
+            *owed_counts.entry(provider).or_default() += 1;
+        }
+    };
+    count_slots(AssignedContents::new(client, state.status.slot_count).fetch_new_slots().await?);
+    let mut lists = stream::iter(accounts.iter().filter(|account| account.owed_count > 0))
+        .map(async |account| client.list_owed_slots(account.provider, false).fetch_all().await)
+        .buffer_unordered(CONCURRENT_QUERIES);
+    while let Some(slots) = lists.try_next().await? {
+        count_slots(slots);
+    }
+    let shortfalls = accounts.iter().map(|account| {
         let collateral = account.collateral.saturating_add(account.pending_deposit);
-        let owed_count = u64::from(account.owed_count);
+        let owed_count = owed_counts.get(&account.provider).copied().unwrap_or_default();
         Shortfall {
             provider: account.provider,
             uncovered_slot_count: owed_count.saturating_sub(config.count_covered_slots(collateral)),
@@ -85,11 +102,11 @@ fn warn_of_shortfalls(shortfalls: &[Shortfall]) {
 impl MarketArguments {
     pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
         let mut session = self.open_session().await?;
-        let version = session.fetch_state().await?.version;
+        let state = session.fetch_state().await?;
         let shortfalls = match operation {
             MarketOperation::CancelUpgrade => Vec::new(),
             _ => (session.connection)
-                .fetch_confirmed(async |client| list_shortfalls(&client, version).await)
+                .fetch_confirmed(async |client| list_shortfalls(&client, &state).await)
                 .await
                 .context("cannot check the providers' collateral")?,
         };

@@ -97,6 +97,16 @@ fn genesis_errors_name_the_file_row_and_cause() {
 }
 
 #[test]
+fn genesis_refuses_two_validators_with_one_address() {
+    let (directory, command) = prepare_examples();
+    directory.run_command(
+        "keygen b.key --validator b --peer-address b.example:7100 --api-url http://a.example:7200",
+    );
+    let command = command.replace("a.public.json", "a.public.json b.public.json");
+    directory.assert_error(&command, "both have the address http://a.example:7200");
+}
+
+#[test]
 fn genesis_refuses_a_repeated_key_and_warns_about_uncovered_slots() {
     let (directory, command) = prepare_examples();
     for (role, identifier) in [("provider", 3), ("customer", 2)] {

@@ -4,7 +4,7 @@ mod resume;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{Digest, Period, ProofScheme, ValidatorIndex};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
@@ -195,4 +195,14 @@ fn schedule_upgrade_warns_of_the_slots_that_it_will_release() {
     let warning = String::from_utf8(output.stderr).unwrap();
     assert_contains(&warning, "the upgrade will release 1 slots");
     assert_contains(&warning, &format!("provider 0 needs {missing_amount} more for 1 slots"));
+
+    // These take effect before the upgrade.
+    directory.run_command("market move --slot 0 --provider 1");
+    directory.run_command(&format!(
+        "market assign --provider 1 --commitment {} --size-bytes 1",
+        Digest::default()
+    ));
+    let result = directory.query_json(command);
+    let expected = json!([{"provider": 1, "uncovered_slot_count": 2, "missing_collateral": INITIAL_COLLATERAL}]);
+    assert_eq!(result["collateral_shortfalls"], expected);
 }

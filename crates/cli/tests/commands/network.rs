@@ -1,6 +1,6 @@
 //! Four validators and a market of two providers with real files.
 
-use proofledger_devnet::{Devnet, DevnetConfig};
+use proofledger_devnet::{Devnet, DevnetConfig, ValidatorProcess};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
@@ -69,6 +69,16 @@ impl Network {
         devnet.start_all().unwrap();
         wait_until(|| directory.try_command("certificate").is_ok());
         Self { devnet, directory, seed }
+    }
+
+    /// Kills every validator, calls `edit` with each, and starts them again.
+    pub fn restart_all(&mut self, edit: fn(&mut ValidatorProcess) -> anyhow::Result<()>) {
+        let validators = self.devnet.validators_mut();
+        validators.iter_mut().for_each(|validator| validator.kill().unwrap());
+        for validator in validators {
+            edit(validator).and_then(|()| validator.start()).unwrap();
+        }
+        (0..4).for_each(|validator| self.wait_for_readiness(validator, "200 OK"));
     }
 
     pub fn start_agent(&self, provider: u32, options: &str) -> Process {

@@ -50,6 +50,42 @@ fn copy_altered(
 }
 
 #[test]
+fn follower_reports_that_printed_slashes_were_discarded() {
+    let mut network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 80);
+    network.restart_all(|validator| validator.back_up_data("early"));
+    let period = network.directory.query_json("status")["ledger"]["period"].as_u64().unwrap();
+    let mut follower = network.directory.spawn_command("slashes --follow --json");
+    follower.wait_for_output(&format!("\"period\":{period}"));
+    // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
+    network.restart_all(|validator| validator.roll_back_data("early"));
+    follower.wait_for_output("error: FORK: the chain no longer contains checkpoint");
+}
+
+#[test]
+fn slash_for_a_challenge_does_not_count_towards_an_eviction() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.parameters.period_rounds, config.parameters.eviction_miss_count) = (100, 2);
+    });
+    let (directory, agent) = (&network.directory, network.start_agent(0, ""));
+    wait_until(|| directory.query_json("slot 0")["is_proved"] == true);
+    drop(agent);
+    directory.run_command("challenge --customer 0 --key customer.key --slot 0 --no-wait");
+    let period = directory.query_json("slot 0")["period"].as_u64().unwrap() as u32;
+    network.wait_for_deadline(period);
+    directory.run_command("market release --slot 0");
+    wait_until(|| directory.query_json("slot 0")["provider"].is_null());
+    // On a busy machine, the release can come after a second missing proof.
+    let is_evicted = directory.run_command("history --slot 0").matches("missing").count() >= 2;
+    let status = directory.query_json("provider status --provider 0");
+    assert_eq!(
+        status["evicted_slots"].as_array().unwrap().contains(&json!(0)),
+        is_evicted,
+        "{status}"
+    );
+}
+
+#[test]
 fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     let network = Network::start(ProofScheme::Token);
     let directory = &network.directory;

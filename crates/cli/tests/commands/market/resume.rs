@@ -101,7 +101,7 @@ fn files_that_are_interrupted_at_random_apply_exactly_once() {
 }
 
 #[test]
-fn deposit_with_an_unknown_result_is_resumed_whatever_the_first_row() {
+fn deposit_with_an_unknown_result_is_resumed_at_once() {
     let mut network = start_network(ProofScheme::Token);
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
     let pids = [2, 3].map(|index| {
@@ -122,7 +122,7 @@ fn deposit_with_an_unknown_result_is_resumed_whatever_the_first_row() {
     assert_contains(&error.unwrap_err(), "at row 2 (sequence 0), the result is unknown");
     network
         .directory
-        .assert_output(&format!("{DEPOSIT_COMMAND} --first-row 3"), "Applied 3 operations");
+        .assert_output(&format!("{DEPOSIT_COMMAND} --first-row 2"), "Applied 3 operations");
     assert_eq!(get_deposit(&network, 0), 111);
 }
 
@@ -168,6 +168,85 @@ fn signed_rows_that_were_not_applied_cannot_apply_later() {
     let sequence = get_sequence();
     directory.assert_error("market cancel-upgrade", "was rejected: no upgrade is scheduled");
     assert_eq!(get_sequence(), sequence + 1, "a rejected operation is cancelled");
+}
+
+#[test]
+fn interrupted_command_does_not_change_the_meaning_of_another() {
+    let network = start_network(ProofScheme::Token);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    let interrupt_command = |command: &str, is_applied: bool| {
+        let withheld = withhold_submissions(&proxy);
+        let mut process = directory.spawn_command(&format!("{command} --genesis proxied.json"));
+        wait_until(|| !withheld.lock().unwrap().is_empty());
+        process.stop_with_signal(Signal::KILL);
+        if is_applied {
+            let request = withheld.lock().unwrap()[0].clone();
+            let get_sequence =
+                || directory.query_json("status")["ledger"]["market_sequence"].as_u64();
+            let sequence = get_sequence();
+            wait_until(|| request.forward().0 == 200 && get_sequence() > sequence);
+        }
+    };
+    let write_rows =
+        |rows: &str| directory.write_file("deposits.csv", format!("provider,amount\n{rows}"));
+    let from_row_3 = &format!("{DEPOSIT_COMMAND} --first-row 3");
+
+    write_rows("0,1\n0,2\n");
+    interrupt_command(DEPOSIT_COMMAND, false);
+    directory.run_command(from_row_3);
+    assert_eq!(get_deposit(&network, 0), 2, "--first-row excludes a signed row");
+
+    write_rows("0,10\n0,20\n");
+    interrupt_command(from_row_3, false);
+    write_rows("0,1\n0,2\n");
+    directory.assert_error(from_row_3, "an earlier command has applied all of this file");
+    write_rows("0,30\n0,40\n");
+    interrupt_command(from_row_3, false);
+    directory.run_command(DEPOSIT_COMMAND);
+    assert_eq!(get_deposit(&network, 0), 72, "--first-row is not inherited");
+
+    write_rows("0,x\n0,100\n");
+    interrupt_command(from_row_3, true);
+    directory
+        .assert_error(&format!("{from_row_3} --idempotency-key late"), "run that one again first");
+    write_rows("0,5\n0,100\n");
+    directory.assert_error(from_row_3, "has applied 1 rows of this file");
+    assert_eq!(get_deposit(&network, 0), 172);
+
+    let unnamed = "market add-collateral --provider 1 --amount 1000";
+    let named = &format!("{unnamed} --idempotency-key invoice");
+    interrupt_command(named, true);
+    directory.run_command(unnamed);
+    directory.run_command(named);
+    assert_eq!(get_deposit(&network, 1), 2000);
+}
+
+#[test]
+fn discarded_or_cancelled_deposit_is_applied_by_its_retry() {
+    let mut network = start_network(ProofScheme::Token);
+    network.restart_all(|validator| validator.back_up_data("early"));
+    let named = "market add-collateral --provider 0 --amount 1000 --idempotency-key invoice";
+    network.directory.run_command(named);
+    // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
+    network.restart_all(|validator| validator.roll_back_data("early"));
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    directory
+        .run_command("market add-collateral --provider 1 --amount 1 --journal-directory other");
+    directory.run_command(named);
+    assert_eq!(get_deposit(&network, 0), 1000);
+
+    // The second command is killed while it cancels the first, and a validator still sends that.
+    directory.write_file("deposits.csv", "provider,amount\n0,5\n");
+    let [_, cancellation] = [DEPOSIT_COMMAND, "market release --slot 0"].map(|command| {
+        let withheld = withhold_submissions(&proxy);
+        let mut process = directory.spawn_command(&format!("{command} --genesis proxied.json"));
+        wait_until(|| !withheld.lock().unwrap().is_empty());
+        process.stop_with_signal(Signal::KILL);
+        withheld
+    });
+    send_withheld(&cancellation);
+    directory.run_command(DEPOSIT_COMMAND);
+    assert_eq!(get_deposit(&network, 0), 1005);
 }
 
 #[test]
