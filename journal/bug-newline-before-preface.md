@@ -11,4 +11,7 @@
 **Tests.** `http2_is_served_only_if_the_preface_is_the_first_input` failed before the fix. `only_the_whole_preface_selects_http2_however_the_input_is_split` covers the detection.
 The original scenario now grows the node by 9 MiB, and its control without the newline by 60.
 
+**A regression of the fix.** Another model, which read the change, found that the library's header timeout now started after the detection, so the first request of HTTP/1 had twice the time.
+Both now share one deadline (`the_header_timeout_of_the_first_request_runs_from_the_connection`).
+
 **Cost.** One more read of at most 24 bytes per connection. HTTP/2 after an empty line, which the protocol does not allow, is refused.

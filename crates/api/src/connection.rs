@@ -221,6 +221,10 @@ impl ConnectionContext {
         }
     }
 
+    pub fn has_received_request(&self) -> bool {
+        self.requests.lock().next_id > 0
+    }
+
     fn has_stalled_response(&self, now: Instant, write_timeout: Duration) -> bool {
         let requests = self.requests.lock();
         requests.unwritten.values().any(|&(_, progress_at)| progress_at + write_timeout < now)

@@ -5,6 +5,7 @@ use std::io;
 use std::num::NonZeroUsize;
 use std::pin::pin;
 use std::sync::{Arc, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::BoxError;
@@ -18,7 +19,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -248,9 +249,11 @@ impl Server {
                 Either::Right(Box::new(timeout(header_timeout, handshake).await??))
             }
         };
+        let first_header_deadline = Instant::now() + header_timeout;
         let detection = TrackedStream::detect_protocol(stream, context.frames.clone());
         // Boxed, so that the task does not keep a second copy of the stream.
-        let detection = self.shutdown.run_until_cancelled(timeout(header_timeout, detection));
+        let detection =
+            self.shutdown.run_until_cancelled(timeout_at(first_header_deadline, detection));
         let Some(stream) = Box::pin(detection).await else { return Ok(()) };
         let (stream, deferred_tasks) = (stream??, Arc::default());
         let http = self.build_http(RequestExecutor {
@@ -258,6 +261,9 @@ impl Server {
             connection: context.resources.clone(),
             deferred_tasks: Arc::downgrade(&deferred_tasks),
         });
+        // The library's timer for the first HTTP/1 headers starts only after the detection.
+        let mut header_timer =
+            (!stream.is_http2()).then(|| Box::pin(sleep_until(first_header_deadline)));
         let http = if stream.is_http2() { http.http2_only() } else { http.http1_only() };
         let (api, service_context) = (self.api.clone(), context.clone());
         let service = service_fn(move |request| accept_request(&api, &service_context, request));
@@ -268,7 +274,12 @@ impl Server {
             for task in std::mem::take(&mut *deferred_tasks.lock()) {
                 tokio::spawn(task);
             }
-            protocol.as_mut().poll(task_context)
+            let result = protocol.as_mut().poll(task_context);
+            header_timer.take_if(|_| result.is_ready() || context.has_received_request());
+            match header_timer.as_mut().map(|timer| timer.as_mut().poll(task_context)) {
+                Some(Poll::Ready(())) => Poll::Ready(Err("no request in header_timeout_ms".into())),
+                _ => result,
+            }
         })
         .await
     }

@@ -179,3 +179,18 @@ async fn the_largest_timeouts_leave_the_api_usable() {
     let node = TestNode::start(&settings.concat()).await;
     node.connect().await.send_get("/health/live").await.read_body(200).await;
 }
+
+/// Each part is within the timeout of the one before it, but the headers as a whole are late.
+#[tokio::test]
+async fn the_header_timeout_of_the_first_request_runs_from_the_connection() {
+    let node = TestNode::start("header_timeout_ms = 1500").await;
+    let mut stream = TcpStream::connect(node.address).await.unwrap();
+    for part in ["GET /health/live", " HTTP/1.0\r\n\r\n"] {
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        // The server may have closed the connection.
+        _ = stream.write_all(part.as_bytes()).await;
+    }
+    let mut response = String::new();
+    _ = stream.read_to_string(&mut response).await;
+    assert!(!response.contains("200 OK"), "{response}");
+}
