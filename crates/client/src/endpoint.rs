@@ -182,7 +182,8 @@ impl Endpoint {
         let sent_at = Instant::now();
         let body = self.apply_timeout(self.open_response(path, accept, None)).await?;
         let record_bytes = |byte_count| self.downloads.record_bytes(self.validator, byte_count);
-        self.read_body(body, get_max_response_bytes(path), sent_at, record_bytes).await
+        let max_bytes = get_max_response_bytes(path, accept == BINARY_CONTENT_TYPE);
+        self.read_body(body, max_bytes, sent_at, record_bytes).await
     }
 
     /// Ignores the fields that a later release has added.

@@ -2,11 +2,12 @@
 //!
 //! A slow answer can mean a faulty validator or a slow link, which a second copy would make slower.
 //! So silence starts another attempt soon, and an answer that is arriving only rarely. At most two
-//! then receive at once: the one that has received the most, and a copy that is replaced at doubling
+//! then receive at once: the one that has received the most, and a copy that is replaced at growing
 //! intervals. A slow link so delivers at half its rate, and a faulty validator holds one of the two.
+//! Each copy is drawn by stake, because faulty validators can be the first and the most numerous.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 use crate::downloads::{PROGRESS, Progress};
 use crate::endpoint::Endpoint;
 use crate::local_delay::await_answer;
+use crate::policy::NetworkView;
 use crate::response_limits::compute_transfer_time;
 use crate::{Client, ClientError};
 
@@ -25,6 +27,10 @@ use crate::{Client, ClientError};
 const ATTEMPT_TIMEOUT_FACTOR: u32 = 3;
 /// The failure of an attempt that has received more starts one other attempt instead of two.
 const MAX_SMALL_ANSWER_BYTES: usize = 16 << 10;
+/// Two of three copies are honest, so a factor below 3 keeps the expected delay finite.
+const COPY_INTERVAL_FACTOR: f64 = 1.5;
+/// A validator is not asked again after this many of its answers have begun and then failed.
+const MAX_BROKEN_ANSWERS: u32 = 3;
 
 struct Attempt {
     validator: ValidatorIndex,
@@ -39,6 +45,7 @@ struct Race {
     untried: VecDeque<ValidatorIndex>,
     /// The validators whose attempt has failed or was cancelled, oldest first.
     failed: VecDeque<ValidatorIndex>,
+    broken_counts: BTreeMap<ValidatorIndex, u32>,
     open: Vec<Attempt>,
     max_receiving_count: usize,
     copy_interval: Duration,
@@ -46,15 +53,44 @@ struct Race {
 }
 
 impl Race {
-    /// Takes `count` validators, each with whether it is a retry. Retries go only beside a first
-    /// attempt, so that the query ends.
-    fn take_validators(&mut self, count: usize, may_retry: bool) -> Vec<(ValidatorIndex, bool)> {
+    /// Takes at most `count` validators, each with whether it is a retry. Retries go only beside a first
+    /// attempt or an answer that is arriving. Both are limited in number, so the query ends.
+    fn take_validators(
+        &mut self,
+        view: &NetworkView,
+        count: usize,
+        may_retry: bool,
+    ) -> Vec<(ValidatorIndex, bool)> {
+        if self.open.iter().any(|attempt| attempt.progress.is_receiving()) {
+            // A draw among the untried validators alone could have only faulty ones.
+            let mut order =
+                view.get_stake_order(rand::random()).iter().filter(|_| may_retry && count > 0);
+            return Vec::from_iter(order.find_map(|&validator| self.take_validator(validator)));
+        }
         let may_retry = may_retry && self.open.iter().any(|attempt| !attempt.is_retry);
         let take_validator = || match self.untried.pop_front() {
             Some(validator) => Some((validator, false)),
             None => Some((self.failed.pop_front_if(|_| may_retry)?, true)),
         };
         std::iter::from_fn(take_validator).take(count).collect()
+    }
+
+    fn take_validator(&mut self, validator: ValidatorIndex) -> Option<(ValidatorIndex, bool)> {
+        let is_retry = self.failed.contains(&validator);
+        let queue = if is_retry { &mut self.failed } else { &mut self.untried };
+        let index = queue.iter().position(|&other| other == validator)?;
+        Some((queue.remove(index)?, is_retry))
+    }
+
+    /// Returns the bytes that the failed attempt at `validator` has received.
+    fn record_failure(&mut self, validator: ValidatorIndex) -> usize {
+        let byte_count = self.end_attempt(validator);
+        let broken_count = self.broken_counts.entry(validator).or_default();
+        *broken_count += u32::from(byte_count > 0);
+        if *broken_count >= MAX_BROKEN_ANSWERS {
+            self.failed.retain(|&other| other != validator);
+        }
+        byte_count
     }
 
     /// Returns the bytes that the attempt at `validator` has received.
@@ -83,7 +119,7 @@ impl Race {
         let mut kept_count = self.max_receiving_count;
         if !receiving.is_empty() && Instant::now() >= self.next_copy_at {
             (kept_count, self.max_receiving_count) = (1, 2);
-            self.copy_interval *= 2;
+            self.copy_interval = self.copy_interval.mul_f64(COPY_INTERVAL_FACTOR);
             self.next_copy_at = Instant::now() + self.copy_interval;
         }
         for &(_, validator) in receiving.iter().skip(kept_count) {
@@ -107,6 +143,7 @@ impl Client {
         let mut race = Race {
             untried: self.list_candidates().into(),
             failed: VecDeque::new(),
+            broken_counts: BTreeMap::new(),
             open: Vec::new(),
             max_receiving_count: 1,
             copy_interval,
@@ -114,7 +151,8 @@ impl Client {
         };
         let mut results = FuturesUnordered::new();
         let mut refusers = StakeTally::new(committee);
-        let (mut reported_error, mut starts) = (None, race.take_validators(1, false));
+        let (mut reported_error, mut starts) =
+            (None, race.take_validators(&self.shared.view.load(), 1, false));
         loop {
             for (validator, is_retry) in starts.drain(..) {
                 let (progress, started_at) = (Arc::<Progress>::default(), Instant::now());
@@ -140,7 +178,7 @@ impl Client {
                 None => {
                     let Some(validator) = race.find_expired(timeout) else {
                         let start_count = usize::from(race.limit_copies());
-                        starts = race.take_validators(start_count, true);
+                        starts = race.take_validators(&self.shared.view.load(), start_count, true);
                         continue;
                     };
                     let error = ClientError::Timeout { subject: "complete answer", timeout };
@@ -148,7 +186,7 @@ impl Client {
                 }
             };
             self.shared.record_error(validator, &error);
-            let is_small = race.end_attempt(validator) <= MAX_SMALL_ANSWER_BYTES;
+            let is_small = race.record_failure(validator) <= MAX_SMALL_ANSWER_BYTES;
             if error.is_refusal() {
                 refusers.insert(committee, validator);
             }
@@ -159,7 +197,7 @@ impl Client {
                 reported_error = Some(error);
             }
             let start_count = if race.limit_copies() { 1 + usize::from(is_small) } else { 0 };
-            starts = race.take_validators(start_count, false);
+            starts = race.take_validators(&self.shared.view.load(), start_count, false);
         }
     }
 

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail};
-use proofledger_client::Client;
+use proofledger_client::{Client, ClientError};
 use proofledger_types::api::{CertifiedOffers, SlotInfo};
-use proofledger_types::{Offer, OwedSlot, Period, ProviderId, ValidatorIndex, hash_owed_slots};
+use proofledger_types::{Offer, OwedSlot, Period, ProviderId, ValidatorIndex};
 
 /// The list and the status differ for a few rounds after a period opens with other slots.
 const MAX_LIST_ATTEMPTS: usize = 8;
@@ -28,9 +28,10 @@ impl ProviderNeeds {
         for _ in 0..MAX_LIST_ATTEMPTS {
             let CertifiedOffers { certified, proof, offers } =
                 client.get_certified_offers(provider).await?;
-            let infos = client.list_owed_slots(provider, false).fetch_all().await?;
-            let owed_slots: Vec<_> = infos.iter().map(to_owed_slot).collect();
-            if hash_owed_slots(&owed_slots) == proof.status.owed_digest {
+            let (count, digest) = (proof.status.owed_count, proof.status.owed_digest);
+            let result = client.get_owed_slots(provider, count, digest).await;
+            if !matches!(result, Err(ClientError::InvalidList(_))) {
+                let owed_slots = result?.to_vec();
                 let mut slots: Vec<_> =
                     proof.status.open_challenges.iter().map(|open| open.slot).collect();
                 slots.retain(|slot| owed_slots.binary_search_by_key(slot, |it| it.slot).is_err());

@@ -161,10 +161,15 @@ impl Driver {
             Action::Subscribe(validator) => {
                 client.add_subscriber(validator, (provider, Arc::downgrade(self)));
             }
-            Action::FetchOwedSlots { count, digest } => self.spawn_fetch(
-                client.clone().fetch_owed_slots(provider, count, digest),
-                move |session, context, slots| session.handle_owed_slots(context, digest, slots),
-            ),
+            Action::FetchOwedSlots { count, digest } => {
+                let client = client.clone();
+                self.spawn_fetch(
+                    async move { client.get_owed_slots(provider, count, digest).await },
+                    move |session, context, slots| {
+                        session.handle_owed_slots(context, digest, slots)
+                    },
+                );
+            }
             Action::FetchContent(obligation, slot) => self.spawn_fetch(
                 client.clone().fetch_content(slot),
                 move |session, context, content| {

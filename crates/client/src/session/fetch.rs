@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use proofledger_types::api::SlotInfo;
+use proofledger_types::api::{MAX_PAGE_ITEMS, SlotInfo};
 use proofledger_types::{
     Committee, Digest, Obligation, OwedSlot, Period, ProviderId, SlotContent, SlotId,
     VERDICT_CHUNK_SPAN, Verdict, VerdictProof, hash_owed_slots,
@@ -21,13 +21,16 @@ const MAX_CACHED_CHUNKS: usize = 1 << 15;
 pub(crate) type ChunkCache = Mutex<BTreeMap<(Period, u64), Arc<OnceCell<VerdictProof>>>>;
 
 impl Client {
-    pub(super) async fn fetch_owed_slots(
-        self,
+    /// Returns the slots that `provider` owes, verified against the `owed_count` and `owed_digest` of a
+    /// certified status. It fails with `InvalidList` once the validators are in a period with others.
+    pub async fn get_owed_slots(
+        &self,
         provider: ProviderId,
         count: u32,
         digest: Digest,
     ) -> Result<Arc<[OwedSlot]>, ClientError> {
-        let pager = &self.list_owed_slots(provider, false).with_binary_encoding();
+        let limit = (count as usize).clamp(1, MAX_PAGE_ITEMS);
+        let pager = &self.list_owed_slots(provider, false).with_binary_encoding().with_limit(limit);
         self.fetch_from_any(|endpoint| async move {
             let infos = pager.collect_pages(endpoint, count as usize).await?;
             let slots: Arc<[_]> = infos

@@ -125,3 +125,35 @@ async fn stream_that_floods_comments_is_replaced() {
     let event = tokio::time::timeout(Duration::from_secs(60), stream.receive_event()).await;
     assert_eq!(event.expect("the call ends").unwrap().sequence, 0);
 }
+
+/// The honest validators count as failing, so all 20 others precede them.
+#[tokio::test]
+async fn many_validators_with_little_stake_cannot_hold_a_list_by_dripping_it() {
+    let stakes = [[Stake(1); 20].as_slice(), &[Stake(1000); 3]].concat();
+    let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
+    let network = Network::start_with_stakes(&stakes, parameters, None, |request| {
+        let is_list = request.uri.path() == "/v1/periods/0/missing";
+        match (request.validator.0 < 20, is_list) {
+            (_, false) => Response::Error(503, "not_ready"),
+            (false, true) => Response::Body(build_slot_page(7..9, None)),
+            (true, true) => {
+                let interval = Duration::from_millis(100);
+                Response::Chunks { body: vec![0; 1 << 20], chunk_bytes: 1024, interval }
+            }
+        }
+    })
+    .await;
+    let client = network.create_client(ClientConfig::default());
+    for validator in (20..23).map(ValidatorIndex) {
+        client.with_validator(validator).get_status().await.unwrap_err();
+    }
+    assert_eq!(fetch_missing_slots(&client).await.unwrap(), [7, 8].map(SlotId));
+}
+
+#[tokio::test]
+async fn list_of_owed_slots_may_not_exceed_its_certified_size() {
+    let (_, client) = Network::start(|_| Response::Endless(vec![0; 1024])).await;
+    let client = client.with_validator(FIRST);
+    let error = client.get_owed_slots(ProviderId(0), 20, Digest::default()).await.unwrap_err();
+    assert!(error.to_string().contains("more than 3584 bytes"), "{error}");
+}

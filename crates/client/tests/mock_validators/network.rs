@@ -184,7 +184,16 @@ impl Network {
         tls: Option<TlsAcceptor>,
         script: impl Fn(&Request) -> Response + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &Registry::default());
+        Self::start_with_stakes(&[Stake(1); 4], parameters, tls, script).await
+    }
+
+    pub async fn start_with_stakes(
+        stakes: &[Stake],
+        parameters: Parameters,
+        tls: Option<TlsAcceptor>,
+        script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let mut genesis = SEED.build_genesis(parameters, stakes, &Registry::default());
         let mut listeners = Vec::new();
         for entry in &mut genesis.validators {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
