@@ -4,7 +4,7 @@
 
 **Cause.** Each hedge delay started another download, whether or not the first was arriving. The copies shared the link until each passed the fixed 10 s timeout.
 
-**Fix.** A request times out on a gap, or when it falls below 4 KiB/s. A query starts another attempt quickly only during silence. While one is arriving, a single copy starts after half a poll interval, and is
+**Fix.** A request times out on a gap, or when it falls below 4 KiB/s. A query starts another attempt quickly only during silence. While one is arriving, a single copy starts after an eighth of a poll interval, and is
 replaced at growing intervals; the attempt with the most bytes stays. A slow link so delivers at half its rate at worst.
 
 **Rejected.** No copy while bytes arrive: a liar can send them too. A minimum rate: a liar can meet any that a slow link meets. One more copy per doubling interval without cancelling: by computation a list
@@ -16,8 +16,8 @@ collected that list with no bound but 1 GiB, uses the same verified call. The te
 
 The list of offers had the same fault as that of owed slots, and the same fix: 20,000 offers now arrive at 512 kbit/s.
 
-**Test.** `answer_that_is_arriving_gets_at_most_one_copy_and_no_timeout`.
+**Test.** `answer_that_is_arriving_gets_few_copies_and_no_timeout`.
 
 **Script.** 0 of 10,000 missing.
 
-**Cost.** A validator that drips its answer delays a query by 7.5 s instead of 0.7 s. A copy is faulty with a probability below 1/3, and each such copy costs 1.5 times the last delay.
+**Cost.** A validator that drips its answer delays a query by about 2 s instead of 0.7 s. A copy is faulty with a probability below 1/3, and each such copy costs 1.5 times the last delay.

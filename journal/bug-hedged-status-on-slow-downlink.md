@@ -4,11 +4,14 @@
 
 **Cause.** The status check asked another validator after each hedge delay while the 0.8 MB were arriving, and cancelled none. Each change of the stream's source repeated all open challenges.
 
-**Fix.** The host tells the policy which connections are delivering. That is measured per connection, because a status can wait behind stream events in one socket. The check then waits, but at most 3/4 of a poll
-interval, after which it goes wide. Superseded copies are cancelled, early checks pause in proportion to the status's size, and a stream starts at the certified `opening_count`.
+**Fix.** The host tells the policy which connections are delivering. That is measured per connection, because a status can wait behind stream events in one socket. For 3/4 of a poll interval, a copy that
+passes 32 KiB is cancelled while an earlier validator is delivering. Superseded copies are cancelled too, early checks pause in proportion to the status's size, and a stream starts at the certified `opening_count`.
 
-**Test.** `status_that_is_arriving_defers_the_next_query_for_a_bounded_time`.
+**A first version was wrong.** It deferred the next query instead. A model that wrote none of the fix padded one validator's status, which delayed a daemon's start by 11 s, past the 100 rounds that are promised to suffice.
+Cancelling wastes what is already in flight, but a small status always passes.
 
-**Script.** 0 of 8,000 slashed, with 10 status requests and 8.4 MB instead of 28.6.
+**Test.** `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
 
-**Cost.** A validator that sends junk can delay the wide query from 1.5 to 1.75 poll intervals.
+**Script.** 0 of 8,000 slashed.
+
+**Cost.** A validator that sends junk can delay a status above 32 KiB, which is about 300 open challenges or 250,000 slots, by 3/4 of a poll interval.

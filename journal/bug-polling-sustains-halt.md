@@ -12,11 +12,14 @@ share one budget. Streams start at the certified `opening_count`, and rotate qui
 
 **Failed attempt.** Backing off early status checks from the first late checkpoint raised the p99 of a receipt under censors from under 3 s to 3.06 s, which a test caught. The backoff now starts after `max_lag`.
 
+The first version also backed off before a session had any status. A model that wrote none of the fix started 12 daemons during an outage that ended 40 rounds before the deadline, and 4 were slashed. Until the first status, failures now pause
+for at most a checkpoint interval (`session_without_a_status_keeps_asking_validators_that_refuse`).
+
 **Tests.** `idle_session_sends_few_requests_during_a_halt`, `status_queries_back_off_during_a_halt`, `budget_admits_a_burst_and_then_only_refunds`.
 
 **Scripts.** Shared uplink: 298 rounds in 30 s, and traffic was at its steady level within 20 s. API uplink only: 0 slashes; 273 of 300 kbit/s for 10 s after the partition, then 161 and 148.
 
-**Cost.** After a long outage a client can take 7.5 s to notice that it is over.
+**Cost.** After a long outage a running session can take 7.5 s to refresh its status. Its evidence does not wait for that.
 
 **Remains.** A synchronization still asks every validator, because a third of stake can be liars and one isolated honest validator. And a validator whose uplink is full for another reason still moves no deadline.
 The obvious signals are unsafe: a stranger who does not read his answers can raise any mean or median of the connections' delays, and so stop all challenges, while one client on a fast path hides the minimum.

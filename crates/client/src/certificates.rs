@@ -83,7 +83,8 @@ impl Shared {
         }
     }
 
-    /// The pause after a synchronization doubles while the chain has no newer checkpoint.
+    /// The pause after a synchronization doubles while the chain has no newer checkpoint, but not before
+    /// the first has completed: sessions wait for that one.
     pub async fn run_syncs(self: Arc<Self>) {
         let mut backoff = Backoff::new(self.timing.max_lag / 2, self.timing.poll_interval / 2);
         let mut previous_head = self.view.load().clock.head;
@@ -91,8 +92,10 @@ impl Shared {
             self.sync_request.notified().await;
             while self.view.load().clock.needs_sync {
                 self.sync_clock().await;
-                let head = self.view.load().clock.head;
-                if std::mem::replace(&mut previous_head, head) != head {
+                let clock = self.view.load().clock;
+                if std::mem::replace(&mut previous_head, clock.head) != clock.head
+                    || !clock.is_synced()
+                {
                     backoff.reset_delay();
                 }
                 sleep(backoff.take_delay()).await;

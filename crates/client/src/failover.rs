@@ -139,7 +139,7 @@ impl Client {
     ) -> Result<T, ClientError> {
         let committee = self.chain().latest_epoch().committee();
         let timeout = self.shared.config.request_timeout * ATTEMPT_TIMEOUT_FACTOR;
-        let copy_interval = self.shared.timing.poll_interval.min(timeout) / 2;
+        let copy_interval = self.shared.timing.poll_interval.min(timeout) / 8;
         let mut race = Race {
             untried: self.list_candidates().into(),
             failed: VecDeque::new(),

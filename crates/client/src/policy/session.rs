@@ -213,9 +213,14 @@ impl Session {
         self.sender.retained_bytes > 0
     }
 
-    /// Returns whether the session still needs the status that it has requested from `validator`.
-    pub fn is_awaiting_status(&self, validator: ValidatorIndex) -> bool {
-        self.poller.is_awaited(validator)
+    /// Returns whether the session needs the large status that `validator` is sending. If no session
+    /// does, the host can cancel the request and call [`Self::handle_cancelled_status`].
+    pub fn needs_large_status(&self, context: Context, validator: ValidatorIndex) -> bool {
+        self.poller.needs_large_answer(context, validator)
+    }
+
+    pub fn handle_cancelled_status(&mut self, validator: ValidatorIndex) {
+        self.poller.record_cancellation(validator);
     }
 
     /// Returns the lowest `sequence` that a stream must deliver. The status has all earlier openings.

@@ -2,8 +2,11 @@
 //!
 //! A *check* lasts from the first query until the session holds a status that is younger than the
 //! poll interval. It asks one validator at a time until the status is overdue, and then more than
-//! 1/3 of stake at a time. The pause between its queries doubles, and while an asked validator is
-//! filling the link, the next query waits for most of a poll interval.
+//! 1/3 of stake at a time. The pause between its queries doubles.
+//!
+//! Copies of a large status would fill a slow link, but a faulty validator can pretend to send one. So
+//! at first the queries go on, and the host cancels a copy that proves large while an earlier one is
+//! arriving. Only a later wide query, whose copies all run, defers the next one.
 
 use std::time::Duration;
 
@@ -32,6 +35,10 @@ pub(super) struct StatusPoller {
     awaited: Vec<ValidatorIndex>,
     /// The queries of the running check.
     query_count: u32,
+    /// A copy was cancelled, so a query is due at `exclusive_until`.
+    has_cancelled_copy: bool,
+    /// Until this time, only one large answer of the running check is received.
+    exclusive_until: Duration,
     /// Until this time, an answer that may be arriving defers the next query.
     deferrable_until: Duration,
     /// Only the regular check can start before this time, because the last status was large.
@@ -58,6 +65,9 @@ impl StatusPoller {
         let Context { now, view } = context;
         let input_time = view.get_input_time(now);
         let due_at = self.get_due_time(context, route, needed_since);
+        if self.has_cancelled_copy && self.asked_at < self.exclusive_until {
+            self.next_query_at = self.next_query_at.min(self.exclusive_until);
+        }
         if input_time >= self.next_query_at && input_time < due_at {
             self.end_check();
         }
@@ -81,11 +91,27 @@ impl StatusPoller {
     }
 
     fn end_check(&mut self) {
-        (self.asked, self.awaited, self.query_count) = Default::default();
+        (self.asked, self.awaited, self.query_count, self.has_cancelled_copy) = Default::default();
     }
 
-    pub fn is_awaited(&self, validator: ValidatorIndex) -> bool {
-        self.awaited.contains(&validator)
+    /// Returns whether the large answer that `validator` is sending is worth its share of the link.
+    pub fn needs_large_answer(
+        &self,
+        Context { now, view }: Context,
+        validator: ValidatorIndex,
+    ) -> bool {
+        let Some(index) = self.awaited.iter().position(|&other| other == validator) else {
+            return false;
+        };
+        let is_busy = |&earlier: &_| view.download_rates.is_busy(now, earlier);
+        now >= self.exclusive_until || !self.awaited[..index].iter().any(is_busy)
+    }
+
+    /// Records that the host has cancelled the request to `validator`.
+    pub fn record_cancellation(&mut self, validator: ValidatorIndex) {
+        if self.awaited.extract_if(.., |other| *other == validator).count() > 0 {
+            self.has_cancelled_copy = true;
+        }
     }
 
     /// Returns the shortest time between the last query and the next.
@@ -141,7 +167,9 @@ impl StatusPoller {
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
         let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
-        if self.asked.is_empty() || is_wide {
+        if self.asked.is_empty() {
+            (self.exclusive_until, self.deferrable_until) = (now + interval * 3 / 4, now);
+        } else if is_wide && now >= self.exclusive_until {
             self.deferrable_until = now + interval * 3 / 4;
         }
         if self.asked.len() == view.committee().size() {
@@ -197,7 +225,12 @@ impl StatusPoller {
         if is_fresh && answer.is_some() && !is_stale {
             self.end_check();
         }
-        self.next_query_at = self.next_query_at.min(self.asked_at + self.get_backoff(context));
+        // Without any status nothing can be proved, and a failure takes little of a validator's link.
+        let backoff = match self.position {
+            None => self.get_backoff(context).min(view.timing.checkpoint_interval),
+            Some(_) => self.get_backoff(context),
+        };
+        self.next_query_at = self.next_query_at.min(self.asked_at + backoff);
         is_newest
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::HashSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::api::{CertifiedStatus, MAX_PROVIDERS_PER_REQUEST};
@@ -11,6 +12,11 @@ use super::Driver;
 use crate::ClientError;
 use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::client::Shared;
+use crate::downloads::{PROGRESS, Progress};
+
+/// A status of up to this size is never cancelled, so no other validator's answer can delay it.
+const MAX_SMALL_STATUS_BYTES: usize = 32 << 10;
+const SURPLUS_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct StatusQuery(pub ProviderId, pub Weak<Driver>);
 
@@ -33,6 +39,19 @@ impl BatchEntry for StatusQuery {
 
     fn get_batch_weight(&self) -> usize {
         MAX_PROVIDERS_PER_REQUEST
+    }
+}
+
+/// Completes once the answer has proved large, and no session of `batch` needs it. A silent validator is
+/// left to its timeout, which marks it as failing.
+async fn wait_until_surplus(validator: ValidatorIndex, batch: &[StatusQuery], progress: &Progress) {
+    let is_needed = |driver: Arc<Driver>| {
+        driver.read_session(|session, context| session.needs_large_status(context, validator))
+    };
+    while progress.get_byte_count() <= MAX_SMALL_STATUS_BYTES
+        || batch.iter().filter_map(|query| query.1.upgrade()).any(is_needed)
+    {
+        tokio::time::sleep(SURPLUS_CHECK_INTERVAL).await;
     }
 }
 
@@ -74,9 +93,17 @@ impl Shared {
         let mut providers: Vec<_> = batch.iter().map(|query| query.0).collect();
         providers.sort_unstable();
         providers.dedup();
+        let progress = Arc::<Progress>::default();
+        let fetch =
+            PROGRESS.scope(progress.clone(), self.fetch_certified_status(validator, &providers));
         let result = tokio::select! {
-            result = self.fetch_certified_status(validator, &providers) => result,
-            () = self.wait_until_superseded(validator, &batch) => return,
+            result = fetch => result,
+            () = wait_until_surplus(validator, &batch, &progress) => {
+                for driver in batch.iter().filter_map(|query| query.1.upgrade()) {
+                    driver.update_session(|session, _| session.handle_cancelled_status(validator));
+                }
+                return;
+            }
         };
         let answer = result.inspect_err(|error| self.record_error(validator, error)).ok();
         for StatusQuery(provider, driver) in batch {
@@ -90,22 +117,6 @@ impl Shared {
             });
             if let Some((checkpoint, Some(status))) = status {
                 driver.review_offers(checkpoint, status);
-            }
-        }
-    }
-
-    /// Completes once `validator` is filling the link although other validators have answered all of
-    /// `batch`. A silent validator is left to its timeout, which marks it as failing.
-    async fn wait_until_superseded(&self, validator: ValidatorIndex, batch: &[StatusQuery]) {
-        let is_awaited = |driver: Arc<Driver>| {
-            driver.read_session(|session, _| session.is_awaiting_status(validator))
-        };
-        loop {
-            tokio::time::sleep(self.timing.query_interval).await;
-            if self.view.load().download_rates.is_busy(self.get_time(), validator)
-                && !batch.iter().filter_map(|query| query.1.upgrade()).any(is_awaited)
-            {
-                return;
             }
         }
     }

@@ -70,7 +70,7 @@ async fn endless_lists_of_all_validators_end_in_an_error() {
 
 /// The answer takes longer than `request_timeout`, and than five hedge delays.
 #[tokio::test]
-async fn answer_that_is_arriving_gets_at_most_one_copy_and_no_timeout() {
+async fn answer_that_is_arriving_gets_few_copies_and_no_timeout() {
     let network =
         Network::start_with_parameters(Parameters::default(), None, |_| Response::Chunks {
             body: build_slot_page(0..10_000, None),
@@ -81,7 +81,7 @@ async fn answer_that_is_arriving_gets_at_most_one_copy_and_no_timeout() {
     let request_timeout = Duration::from_secs(3);
     let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
     assert_eq!(fetch_missing_slots(&client).await.unwrap().len(), 10_000);
-    assert!(network.list_requests("/v1/periods/0/missing").len() <= 2);
+    assert!(network.list_requests("/v1/periods/0/missing").len() <= 3);
 }
 
 #[tokio::test]

@@ -54,7 +54,8 @@ impl Session {
         let timing = &context.view.timing;
         self.owed_failure_count =
             if owed_slots.is_some() { 0 } else { self.owed_failure_count + 1 };
-        self.owed_fetch_at = context.now + timing.get_query_backoff(self.owed_failure_count / 2);
+        let backoff = timing.get_query_backoff(self.owed_failure_count / 2);
+        self.owed_fetch_at = context.now + backoff.min(timing.checkpoint_interval);
         let Some(owed_slots) = owed_slots else { return };
         for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
             let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);

@@ -5,7 +5,8 @@ use std::time::Duration;
 use proofledger_types::*;
 
 use super::scripted::*;
-use crate::policy::{Answer, Attempt, Route, Session, SessionEvent};
+use crate::policy::status_poller::StatusPoller;
+use crate::policy::{Answer, Attempt, Context, Route, START_TIME, Session, SessionEvent};
 
 const FIRST_INVENTED: u64 = 1 << 30;
 
@@ -71,19 +72,45 @@ fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_i
 }
 
 #[test]
-fn status_that_is_arriving_defers_the_next_query_for_a_bounded_time() {
+fn large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query() {
     let mut script = Script::new(3, 0, 1);
     while script.status_sources.is_empty() {
         script.advance_time(ROUND_INTERVAL);
     }
-    let (source, started_at) = (script.status_sources[0], script.now);
-    while script.status_sources.len() == 1 {
-        script.view.download_rates.record_bytes(script.now, source, 16 << 10);
+    let (first, started_at) = (script.status_sources.remove(0), script.now);
+    let (mut query_times, mut received) = (Vec::new(), Vec::new());
+    while received.is_empty() {
+        script.view.download_rates.record_bytes(script.now, first, 16 << 10);
         script.advance_time(ROUND_INTERVAL);
+        for copy in std::mem::take(&mut script.status_sources) {
+            query_times.push(script.now - started_at);
+            script.update_session(|session, context| {
+                assert!(session.needs_large_status(context, first));
+                match session.needs_large_status(context, copy) {
+                    true => received.push(copy),
+                    false => session.handle_cancelled_status(copy),
+                }
+            });
+        }
     }
+    assert!(query_times[0] < Duration::from_secs(2), "{query_times:?}");
     let interval = script.view.timing.poll_interval;
-    assert!((interval / 2..interval).contains(&(script.now - started_at)));
-    assert!(script.view.exceeds_one_third(script.status_sources.iter().copied()));
+    assert!((interval / 2..interval).contains(&(script.now - started_at)), "{query_times:?}");
+}
+
+#[test]
+fn session_without_a_status_keeps_asking_validators_that_refuse() {
+    let (view, route) = (Script::new(3, 0, 1).view, &mut Route::new(None, 0));
+    let (mut poller, mut now) = (StatusPoller::default(), START_TIME);
+    while now < START_TIME + 8 * view.timing.poll_interval {
+        let context = Context { now, view: &view };
+        for validator in poller.poll_query(context, route, None).0 {
+            poller.record_answer(context, route, validator, None);
+        }
+        let next_at = poller.poll_query(context, route, None).1;
+        assert!(next_at - now <= view.timing.checkpoint_interval);
+        now = next_at;
+    }
 }
 
 #[test]
