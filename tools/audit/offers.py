@@ -66,6 +66,8 @@ class Offers:
             client = monitor.choose_client()
             async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
                 (result,), *_ = await client.submit_batch([submission])
-                if client.index in monitor.honest and not result.is_retryable():
-                    acceptance.result = result.reason or result.status
+                if client.index in monitor.honest:
+                    acceptance.was_undecided |= result.reason == "undecided"
+                    if not result.is_retryable():
+                        acceptance.result = result.reason or result.status
             await asyncio.sleep(0.5)

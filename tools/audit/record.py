@@ -57,6 +57,8 @@ class Acceptance(Struct):
     evidence: EvidenceKind
     # "applied" or a final rejection, from an honest validator.
     result: str | None = None
+    # An honest validator answered `undecided`, as it does while collateral is lacking.
+    was_undecided: bool = False
 
 
 class SentOperation(Struct):

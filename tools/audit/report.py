@@ -100,6 +100,9 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
         )
     counts["market_operations"] = len(record.operations)
     counts["uncovered_slots"] = sum(map(len, OwnershipModel(verdicts).uncovered))
+    counts["undecided_acceptances"] = sum(
+        entry.was_undecided for entry in record.acceptances
+    )
     counts.update(
         f"acceptances_{entry.result}" for entry in record.acceptances if entry.result
     )

@@ -6,7 +6,7 @@ use proofledger_types::{
 };
 use tokio::time::{Instant, sleep};
 
-use crate::submit_outcomes::{Trust, is_undecided};
+use crate::submit_outcomes::Trust;
 use crate::submit_queue::Group;
 use crate::{Client, ClientError, ItemOutcome};
 
@@ -24,9 +24,9 @@ impl Client {
     /// `Obligation::Response { challenge }` to [`Self::wait_for_verdict`] to follow it. A customer's
     /// concurrent calls share signatures.
     ///
-    /// A rejection needs more than 1/3 of stake, except `overloaded`. So does the identifier,
-    /// except as `ClientConfig::challenge_audit_interval` allows. After
-    /// [`ClientError::UnknownResult`], the challenge may still be filed until it expires.
+    /// A rejection needs more than 1/3 of stake. So does the identifier, except as
+    /// `ClientConfig::challenge_audit_interval` allows. After [`ClientError::UnknownResult`], the
+    /// challenge may still be filed until it expires, even by a validator that has shed it.
     pub async fn file_challenge(
         &self,
         customer: CustomerId,
@@ -41,21 +41,25 @@ impl Client {
             let round = self.wait_for_recent_round(min_round, deadline).await?;
             let (result, expiry_round) =
                 self.deliver_challenge(customer, key, slot, round + lifetime).await;
+            // Without a result, a rejection is the client's own, and no validator has the challenge.
+            let is_sent = result.is_ok();
             match result.and_then(require_acceptance) {
                 Ok(ItemResult::Filed { challenge }) => return Ok(challenge),
                 Ok(other) => unreachable!("{other:?} passed as the result of a challenge"),
                 Err(ClientError::Rejected(Rejection::TooLate)) if Instant::now() < deadline => {
                     min_round = round + 1;
                 }
+                // Validators of release 0.3.0 report a limit, which can end before the expiry.
                 Err(ClientError::Rejected(reason))
-                    if !is_undecided(ItemResult::Rejected { reason }) =>
+                    if !is_sent
+                        || !(reason.is_retryable() || reason == Rejection::LimitExceeded) =>
                 {
                     return Err(ClientError::Rejected(reason));
                 }
                 Err(error) => {
                     let instruction = format!(
                         "the challenge may be filed until round {expiry_round}. After that, \
-                         `proofledger customer {customer}` shows whether it has used the quota"
+                         `proofledger quota --customer {customer}` shows whether it has used the quota"
                     );
                     return Err(to_unknown_result(error, instruction));
                 }
@@ -92,6 +96,7 @@ impl Client {
 
     /// Applies `operation` once, and returns its sequence number. After
     /// [`ClientError::UnknownResult`], it may still be applied until another one uses its number.
+    /// Before a rejection that a later period could lift, a deposit of 0 uses that number.
     pub async fn apply_market_operation(
         &self,
         key: &SigningKey,
@@ -101,11 +106,19 @@ impl Client {
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         loop {
             let sequence = self.get_market_status().await?.market_sequence.max(*next_sequence);
-            let body = SubmissionBody::Market { sequence, operation: operation.clone() };
-            let outcomes = self.deliver_agreed(body, key).await;
-            let result = match outcomes.and_then(|outcomes| require_acceptance(outcomes[0].result))
-            {
-                Ok(_) => Ok(()),
+            let result = match self.deliver_operation(key, sequence, operation.clone()).await {
+                Ok(()) => Ok(()),
+                Err(ClientError::Rejected(reason)) if reason.needs_cancellation() => {
+                    let is_applied = self.cancel_operation(key, sequence, &operation).await;
+                    let is_applied =
+                        is_applied.map_err(|error| to_unknown_operation(error, sequence))?;
+                    *next_sequence = sequence + 1;
+                    return if is_applied {
+                        Ok(sequence)
+                    } else {
+                        Err(ClientError::Rejected(reason))
+                    };
+                }
                 Err(error) => Err(self.classify_market_error(sequence, error).await),
             };
             let is_taken = matches!(result, Err(ClientError::Rejected(Rejection::SequenceUsed)));
@@ -115,6 +128,35 @@ impl Client {
             if !is_taken || Instant::now() >= deadline {
                 return result.map(|()| sequence);
             }
+        }
+    }
+
+    async fn deliver_operation(
+        &self,
+        key: &SigningKey,
+        sequence: u64,
+        operation: MarketOperation,
+    ) -> Result<(), ClientError> {
+        let outcomes =
+            self.deliver_agreed(SubmissionBody::Market { sequence, operation }, key).await?;
+        require_acceptance(outcomes[0].result).map(drop)
+    }
+
+    /// Has `sequence` used, and returns whether `operation` has used it after all.
+    async fn cancel_operation(
+        &self,
+        key: &SigningKey,
+        sequence: u64,
+        operation: &MarketOperation,
+    ) -> Result<bool, ClientError> {
+        const SEQUENCE_USED: Rejection = Rejection::SequenceUsed;
+        match self.deliver_operation(key, sequence, MarketOperation::CANCELLATION).await {
+            Err(ClientError::Rejected(SEQUENCE_USED)) => {}
+            result => return result.map(|()| false),
+        }
+        match self.deliver_operation(key, sequence, operation.clone()).await {
+            Err(ClientError::Rejected(SEQUENCE_USED)) => Ok(false),
+            result => result.map(|()| true),
         }
     }
 
@@ -130,15 +172,10 @@ impl Client {
                 status
                     .is_ok_and(|status| status.market_sequence <= sequence + retained_count as u64)
             }
-            ClientError::Rejected(reason) => !reason.is_retryable(),
+            ClientError::Rejected(reason) => !reason.is_retryable() && !reason.needs_cancellation(),
             _ => false,
         };
-        let instruction = format!(
-            "the operation may be applied later. Do not repeat it until validators with more than \
-             2/3 of stake are ready. Then, unless another market command has run, it was applied \
-             if `proofledger status` shows a market sequence above {sequence}"
-        );
-        if is_final { error } else { to_unknown_result(error, instruction) }
+        if is_final { error } else { to_unknown_operation(error, sequence) }
     }
 
     /// Returns the registry counts and the next sequence number that a quorum reports. An operation
@@ -182,6 +219,14 @@ fn require_acceptance(result: ItemResult) -> Result<ItemResult, ClientError> {
         ItemResult::Rejected { reason } => Err(ClientError::Rejected(reason)),
         result => Ok(result),
     }
+}
+
+fn to_unknown_operation(error: ClientError, sequence: u64) -> ClientError {
+    let instruction = format!(
+        "the operation may be applied until another one uses sequence {sequence}. Repeat it only \
+         with that sequence, which applies it at most once and returns its result"
+    );
+    to_unknown_result(error, instruction)
 }
 
 fn to_unknown_result(error: ClientError, instruction: String) -> ClientError {

@@ -6,13 +6,17 @@ use proofledger_types::{Round, SubmissionBody};
 /// Returns whether an item of `body` can still take effect, although a ledger whose open period has
 /// `period_deadline` rejects it for a `reason` that clients take as final.
 pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline: Round) -> bool {
-    use Rejection::{LimitExceeded, QuotaExceeded, UnknownSigner, UnknownSlot};
+    use Rejection::{
+        InsufficientCollateral, LimitExceeded, QuotaExceeded, UnknownSigner, UnknownSlot,
+    };
     match (body.get_challenge(0), reason) {
         (Some(_), LimitExceeded) => true,
         // Owners and quotas change only when a period opens, which no commit up to its deadline sees.
         (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
             request.expiry_round > period_deadline
         }
+        // A deposit, or the withdrawal of another accepted offer, can follow in the same period.
+        (_, InsufficientCollateral) => true,
         _ => false,
     }
 }

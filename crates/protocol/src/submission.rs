@@ -32,6 +32,12 @@ pub enum MarketOperation {
     AdoptCompactScheme(CompactAdoption),
 }
 
+impl MarketOperation {
+    /// Changes nothing but uses its sequence number, which invalidates every other operation with it.
+    pub const CANCELLATION: Self =
+        Self::AddCollateral { provider: ProviderId(0), amount: Amount(0) };
+}
+
 /// The signed part of a submission.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]

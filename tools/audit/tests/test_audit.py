@@ -19,7 +19,7 @@ COMMON_CASES = [
     "shared_openings",
     "uncovered_slots",
     "acceptances_applied",
-    "acceptances_insufficient_collateral",
+    "undecided_acceptances",
     "verdicts_proved",
     "verdicts_answered",
     "verdicts_not_owed",

@@ -5,13 +5,11 @@
 
 use anyhow::{Result, anyhow, bail, ensure};
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Amount, MarketOperation, ProviderId, SubmissionBody};
+use proofledger_types::{MarketOperation, SubmissionBody};
 
 use super::journal::PlannedOperation;
 use super::session::Session;
 
-const CANCELLATION: MarketOperation =
-    MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(0) };
 const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
 
 pub fn format_position(
@@ -106,13 +104,20 @@ impl Session {
     /// Records and returns the results.
     pub async fn cancel_batch(&mut self) -> Result<Vec<ItemResult>> {
         let batch = self.journal.state.batch.clone();
-        let cancellations = self.submit_operations(&batch, Some(&CANCELLATION)).await?;
+        let cancellations =
+            self.submit_operations(&batch, Some(&MarketOperation::CANCELLATION)).await?;
         let is_cancelled = match find_rejection(&cancellations, SEQUENCE_USED) {
             None => true,
             Some((_, Rejection::UnknownProvider)) => false,
             Some((index, reason)) => return Err(report_unknown_result(&batch[index], reason)),
         };
-        let results = self.submit_operations(&batch, None).await?;
+        let mut results = self.submit_operations(&batch, None).await?;
+        // Validators check the kind before the sequence number.
+        let inactive_kind = ItemResult::Rejected { reason: Rejection::InactiveKind };
+        results
+            .iter_mut()
+            .filter(|result| **result == inactive_kind)
+            .for_each(|result| *result = SEQUENCE_USED);
         if !is_cancelled {
             print_diagnostic!(
                 "warning: nothing can be cancelled before a provider is registered, so the \

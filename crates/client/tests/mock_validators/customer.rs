@@ -55,13 +55,22 @@ async fn challenge_is_filed_past_a_false_identifier_or_rejection() {
 
 #[tokio::test]
 async fn challenge_reports_the_rejection_of_honest_validators() {
-    for reason in [Rejection::QuotaExceeded, Rejection::Overloaded] {
-        let result =
-            file_challenge(ItemResult::Rejected { reason }, ItemResult::Rejected { reason }).await;
-        assert!(
-            matches!(result, Err(ClientError::Rejected(actual)) if actual == reason),
-            "{result:?}"
-        );
+    let rejected = ItemResult::Rejected { reason: Rejection::QuotaExceeded };
+    let result = file_challenge(rejected, rejected).await;
+    assert!(matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded))), "{result:?}");
+}
+
+#[track_caller]
+fn assert_unknown_result(result: Result<ChallengeId, ClientError>, reason: Rejection) {
+    let Err(ClientError::UnknownResult { cause, .. }) = &result else { panic!("{result:?}") };
+    assert_eq!(*cause, reason.to_string());
+}
+
+#[tokio::test]
+async fn challenge_that_every_validator_sheds_or_limits_has_an_unknown_result() {
+    for reason in [Rejection::Overloaded, Rejection::LimitExceeded] {
+        let rejected = ItemResult::Rejected { reason };
+        assert_unknown_result(file_challenge(rejected, rejected).await, reason);
     }
 }
 
@@ -72,7 +81,7 @@ async fn challenge_is_sent_once_while_the_network_is_overloaded() {
     let count_sends = async || {
         let previous_count = network.list_requests("/v1/submissions").len();
         let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
-        assert!(matches!(result, Err(ClientError::Rejected(Rejection::Overloaded))), "{result:?}");
+        assert_unknown_result(result, Rejection::Overloaded);
         network.list_requests("/v1/submissions").len() - previous_count
     };
     assert!(count_sends().await > 1);
@@ -151,7 +160,7 @@ async fn shed_challenge_awaits_its_copy_at_a_failing_validator() {
     };
     let (result, _) =
         tokio::join!(client.file_challenge(CustomerId(0), &key, SlotId(0)), file_second_challenge);
-    assert!(matches!(result, Err(ClientError::Rejected(Rejection::Overloaded))), "{result:?}");
+    assert_unknown_result(result, Rejection::Overloaded);
 }
 
 #[tokio::test]
@@ -240,6 +249,8 @@ async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
         (Rejection::Undecided, 3, false),
         (Rejection::Overloaded, 3, false),
         (Rejection::FutureSequence, 3, false),
+        // The cancellation is rejected too.
+        (Rejection::TooManyOffers, 3, false),
         // The validators no longer know which operation has used sequence 3.
         (Rejection::SequenceUsed, 1_000_000, false),
     ] {
@@ -257,7 +268,7 @@ async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
         let result = client.apply_market_operation(&derive_client_key(), operation).await;
         let message = result.unwrap_err().to_string();
         assert_eq!(message.contains("was rejected"), is_final, "{message}");
-        assert_eq!(message.contains("market sequence above 3"), !is_final, "{message}");
+        assert_eq!(message.contains("another one uses sequence 3"), !is_final, "{message}");
     }
 }
 
@@ -300,4 +311,38 @@ async fn file_concurrent_challenges(has_rejection: bool) {
 async fn batched_challenges_get_their_own_results_past_a_false_identifier() {
     file_concurrent_challenges(false).await;
     file_concurrent_challenges(true).await;
+}
+
+#[tokio::test]
+async fn market_operation_that_a_later_period_could_allow_is_cancelled_before_its_rejection() {
+    let [too_many, used] = [Rejection::TooManyOffers, Rejection::SequenceUsed]
+        .map(|reason| ItemResult::Rejected { reason });
+    for (cancellation_result, later_result, expected) in [
+        (ItemResult::Applied, used, None),
+        (used, used, None),
+        (used, ItemResult::Applied, Some(3)),
+    ] {
+        let is_cancelled = Arc::new(AtomicBool::new(false));
+        let flag = is_cancelled.clone();
+        let (_network, client) = Network::start(move |request| {
+            match request.submissions.first().map(|submission| &submission.body) {
+                Some(SubmissionBody::Market { sequence: 3, operation })
+                    if *operation == MarketOperation::CANCELLATION =>
+                {
+                    flag.store(true, Relaxed);
+                    request.answer_items(cancellation_result)
+                }
+                Some(_) if flag.load(Relaxed) => request.answer_items(later_result),
+                Some(_) => request.answer_items(too_many),
+                None => request.answer_status(3),
+            }
+        })
+        .await;
+        let operation = MarketOperation::MoveSlot { slot: SlotId(0), provider: ProviderId(0) };
+        let actual = match client.apply_market_operation(&derive_client_key(), operation).await {
+            Err(ClientError::Rejected(Rejection::TooManyOffers)) => None,
+            result => Some(result.unwrap()),
+        };
+        assert_eq!((actual, is_cancelled.load(Relaxed)), (expected, true));
+    }
 }

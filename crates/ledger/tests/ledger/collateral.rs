@@ -41,6 +41,12 @@ fn unproved_slot_is_released_first_and_returns_after_a_deposit_and_an_acceptance
     assert_eq!(list_owners(&harness), [None, Some(1), Some(0)]);
     assert_eq!(harness.get_offer(0).unwrap().origin, OfferOrigin::InsufficientCollateral);
     harness.assert_rejected(&harness.build_acceptance(0), Rejection::InsufficientCollateral);
+    let (body, deadline_round) = (harness.build_acceptance(0), harness.get_status().deadline_round);
+    assert!(proofledger_ledger::may_take_effect(
+        &body,
+        Rejection::InsufficientCollateral,
+        deadline_round
+    ));
     harness.apply_operations(&[build_deposit(100)]);
     harness.prove_and_settle(&[1, 2]);
     assert_eq!(list_owners(&harness)[0], None);

@@ -1,5 +1,6 @@
 //! Offers, their acceptance, and unique keys.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{Executor, ItemCheck};
 use proofledger_types::MarketOperation::*;
 use proofledger_types::api::{ItemResult, KeyRegistration, Rejection};
@@ -160,6 +161,36 @@ fn offers_are_limited_per_provider_and_in_total() {
     harness.assert_operation_rejected(build_move(1, 0), Rejection::TooManyOffers);
     harness.apply_operations(&[build_move(0, 0), build_move(1, 0)]);
     assert_eq!(harness.get_status().market_sequence, 6);
+}
+
+#[test]
+fn known_issue_rejected_market_operation_applies_in_a_later_period() {
+    let mut harness = Harness::from_limits(Limits { offers_per_provider: 1, ..Limits::default() });
+    harness.apply_operations(&[build_assignment(3, 1)]);
+    harness.accept_offers(&[3]);
+    let rejected = harness.build_operations(&[build_assignment(4, 1)]);
+    harness.assert_rejected(&rejected[0], Rejection::TooManyOffers);
+    harness.prove_and_settle(&[0, 1, 2]);
+    harness.commit_in_next_round(&rejected);
+    expect_failure("the rejected operation is applied", || {
+        assert_eq!(harness.get_offer(4), None, "the rejected operation is applied");
+    });
+}
+
+/// Two holders of the market key deposit the same amount at once.
+#[test]
+fn known_issue_equal_concurrent_deposits_both_get_applied_for_one_deposit() {
+    let mut harness = Harness::start_announced();
+    let deposit = AddCollateral { provider: ProviderId(0), amount: Amount(5) };
+    let bodies =
+        [(); 2].map(|()| harness.build_operations(std::slice::from_ref(&deposit))).concat();
+    harness.commit_in_next_round(&bodies);
+    let is_applied = |body: &_| harness.check_item(body) == ItemCheck::Decided(ItemResult::Applied);
+    let reported_amount = Amount(5 * bodies.iter().filter(|body| is_applied(body)).count() as u64);
+    let actual = harness.read_ledger().get_provider(ProviderId(0)).unwrap().pending_deposit;
+    expect_failure("a reported deposit is lost", || {
+        assert_eq!(actual, reported_amount, "a reported deposit is lost");
+    });
 }
 
 #[test]

@@ -107,6 +107,13 @@ impl Rejection {
                 | Unknown
         )
     }
+
+    /// Returns whether a market operation with this rejection can become valid at a period's opening,
+    /// unless another operation uses its sequence number first.
+    pub fn needs_cancellation(self) -> bool {
+        use Rejection::*;
+        matches!(self, TooManyOffers | LimitExceeded | InactiveKind | UnexpectedVersion)
+    }
 }
 
 /// The result of one proof, response, challenge, market operation or acceptance.

@@ -98,10 +98,9 @@ impl Admission {
         for CheckedSubmission { submission, checks, batch_index } in &pending.submissions {
             let body = &submission.body;
             for (item_index, check) in checks.iter().enumerate() {
-                // The commit judges every challenge of a submission again, also a rejected one.
-                let is_judged_again = batch_index.is_some()
-                    && body.get_customer().is_some()
-                    && *check == reject(Rejection::Undecided);
+                // The commit judges every item of a submission again, also one that was not admissible.
+                let is_judged_again =
+                    batch_index.is_some() && *check == reject(Rejection::Undecided);
                 let result = match *check {
                     ItemCheck::Decided(result) if !is_judged_again => result,
                     _ => {
