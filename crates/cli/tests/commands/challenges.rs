@@ -1,5 +1,6 @@
 //! Challenges that share an opening.
 
+mod full_uplink;
 mod proxy;
 
 use futures::{StreamExt, stream};
