@@ -10,7 +10,10 @@ passes 32 KiB is cancelled while an earlier validator is delivering. Superseded 
 **A first version was wrong.** It deferred the next query instead. A model that wrote none of the fix padded one validator's status, which delayed a daemon's start by 11 s, past the 100 rounds that are promised to suffice.
 Cancelling wastes what is already in flight, but a small status always passes.
 
-**Test.** `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
+The same tester then showed that 1 Mbit/s with 7 validators still cost 7,000 slots. The stream alone needs 29 s of that link for what a status says in 7 s. Its delay made validators look silent, and each change of its source replayed it.
+A session now closes its stream after 256 events that it cannot use, until the next status, and does not take a validator that is delivering for silent.
+
+**Tests.** `burst_closes_the_stream_until_the_next_status`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
 
 **Script.** 0 of 8,000 slashed.
 

@@ -337,6 +337,7 @@ impl Sender {
                 // Another validator has answered a later request, so the silence is not the client's.
                 if std::mem::take(&mut self.load.get_window(validator).is_silent)
                     && !self.load.is_network_saturated(context)
+                    && !view.download_rates.is_busy(now, validator)
                 {
                     self.actions.push(Action::Avoid(validator));
                 }

@@ -25,8 +25,9 @@ use super::{Attempt, CheckpointPosition, Context, Job, Route, SessionEvent, Sess
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
-/// A stream with more events between two statuses is replaced.
-const MAX_EVENTS_PER_STATUS: usize = 4 * MAX_UNCERTIFIED_CHALLENGES;
+/// After this many events that started no response, the stream is closed until the next status, which
+/// gives the same challenges in a quarter of the bytes.
+const MAX_UNUSED_EVENTS: usize = 256;
 /// No further proof is built while the unconfirmed submissions have this size.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 /// Bounds the share of CPU that scans take, whatever the number of entries.
@@ -109,8 +110,10 @@ pub struct Session {
     /// The proofs that the host is building.
     building_count: usize,
     uncertified_count: usize,
-    /// The events that streams have delivered since the last status.
-    event_count: usize,
+    /// The streamed events since the last status that were ignored, or wait for a permit.
+    unused_event_count: usize,
+    /// When the session closed its stream for that reason.
+    stream_paused_at: Option<Duration>,
     admission: Admission,
     next_version: u32,
     /// No entry of `pending` needs its evidence or its verdict requested before this time.
@@ -145,7 +148,8 @@ impl Session {
             unfinished_count: 0,
             building_count: 0,
             uncertified_count: 0,
-            event_count: 0,
+            unused_event_count: 0,
+            stream_paused_at: None,
             admission: Admission::default(),
             next_version: 0,
             next_scan_at: Duration::MAX,
@@ -239,13 +243,7 @@ impl Session {
 
     /// Answers a challenge at once, although its terms are only one validator's claim.
     pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
-        self.event_count += 1;
-        if let Some((source, _)) = self.subscription
-            && self.event_count > MAX_EVENTS_PER_STATUS
-        {
-            self.event_count = 0;
-            self.sender.route.add_suspect(context, source);
-        }
+        let mut is_used = false;
         let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
         let is_new = self.certified.as_ref().is_some_and(|certified| {
             (terms.challenge >= ChallengeId(certified.challenge_count)
@@ -261,7 +259,12 @@ impl Session {
             let Context { now, view } = context;
             let round = view.clock.refine_estimate(self.sender.rounds).get_round(&view.timing, now);
             let round = round.saturating_add(view.config().parameters.response_window_rounds);
-            self.start_response(context, terms, Some(round));
+            is_used = self.start_response(context, terms, Some(round)).has_permit;
+        }
+        self.unused_event_count += usize::from(!is_used);
+        // In version 1 a response window can run without a status.
+        if self.unused_event_count > MAX_UNUSED_EVENTS && context.view.config().version > 1 {
+            (self.subscription, self.stream_paused_at) = (None, Some(context.now));
         }
     }
 
@@ -315,8 +318,8 @@ impl Session {
             timeout_at = self.open_period(context).min(self.poll_status(context));
             let (source, rotation_at) = self.sender.route.select_stream_source(context);
             // Without the owed slots, every streamed challenge would be ignored.
-            if !self.is_subscribed(source) && (self.subscription.is_some() || self.has_owed_slots())
-            {
+            let can_start = self.has_owed_slots() && self.stream_paused_at.is_none();
+            if !self.is_subscribed(source) && (self.subscription.is_some() || can_start) {
                 self.subscription = Some((source, now));
                 self.push_action(Action::Subscribe(source));
             }
@@ -334,8 +337,9 @@ impl Session {
 
     fn poll_status(&mut self, context: Context) -> Duration {
         let is_period_needed = self.backlog.keys().next().copied() > self.get_open_period();
-        let oldest_claim_at =
-            self.oldest_receipt_at.into_iter().chain(self.get_oldest_wait_time()).min();
+        let claim_times =
+            [self.oldest_receipt_at, self.get_oldest_wait_time(), self.stream_paused_at];
+        let oldest_claim_at = claim_times.into_iter().flatten().min();
         let needed_since = is_period_needed.then_some(Duration::ZERO).or(oldest_claim_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.sender.route, needed_since);
         self.sender.actions.extend(targets.into_iter().map(Action::QueryStatus));

@@ -386,6 +386,11 @@ async fn idle_session_sends_few_requests_during_a_halt() {
     let counted = BTreeSet::from(list_obligations(0));
     let (network, client) = Network::start(move |request| match request.uri.path() {
         "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/load" => encode_response(&LoadTable {
+            queue_delays: Vec::new(),
+            round: Round(1),
+            period_deadline_round: Round(36_000),
+        }),
         _ => answer_query(request, Round(1), &counted),
     })
     .await;

@@ -96,7 +96,7 @@ impl Session {
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
         self.sender.rounds = context.view.clock.estimate_rounds(checkpoint.into());
         self.poller.record_size(context, status);
-        self.event_count = 0;
+        (self.unused_event_count, self.stream_paused_at) = (0, None);
         self.requeue_lost_proofs(checkpoint, status);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);

@@ -169,3 +169,16 @@ fn proofs_for_a_later_period_are_refused_past_64_mib() {
     };
     assert_eq!(script.events.iter().filter(is_refusal).count(), 3);
 }
+
+#[test]
+fn burst_closes_the_stream_until_the_next_status() {
+    let mut script = Script::new(3, 0, 1);
+    let source = script.stream_sources[0];
+    stream_invented_challenges(&mut script, 512);
+    assert!(script.session.is_subscribed(source));
+    stream_invented_challenges(&mut script, 1);
+    assert!(!script.session.is_subscribed(source), "the stream still fills the link");
+    script.now += Duration::from_millis(500);
+    serve_open_challenges(&mut script, Vec::new());
+    assert_eq!(script.stream_sources, [source; 2]);
+}
