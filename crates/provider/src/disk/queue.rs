@@ -1,7 +1,8 @@
 //! A queue that shares workers between directories, at every depth.
 //!
 //! Tasks are kept in a tree of path components. The earliest deadline goes first, among the
-//! directories that hold the fewest workers.
+//! directories that hold the fewest workers. A worker that was killed still counts for a while,
+//! because its replacement takes a fork.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -13,6 +14,8 @@ use proofledger_types::Round;
 
 /// Deadlines decide between directories whose worker counts have the same quotient by this.
 const FAIR_SHARE_WORKERS: usize = 4;
+/// The most timeouts that count against a directory. It keeps a few of 64 workers, for its intact files.
+const MAX_COUNTED_TIMEOUTS: usize = 56;
 
 /// The lowest goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,36 +38,55 @@ pub struct FairQueue {
     ready_children: BTreeSet<(Priority, Arc<OsStr>)>,
     /// The tasks below this node that have started and are not released.
     worker_count: usize,
+    /// The recent timeouts below this node.
+    timeout_count: usize,
 }
 
 impl FairQueue {
-    /// Returns the next task, and the share of the topmost directory that has it.
+    /// Returns the next task, and the share of workers that its topmost directory holds.
     pub fn get_next_task(&self) -> Option<(Rank, usize)> {
-        self.ready_children.first().map(|&((share, .., rank), _)| (rank, share))
+        let &((.., worker_count, rank), _) = self.ready_children.first()?;
+        Some((rank, worker_count / FAIR_SHARE_WORKERS))
     }
 
     fn get_priority(&self) -> Option<Priority> {
         let rank = self.tasks.first().copied().or(self.get_next_task().map(|(rank, _)| rank))?;
-        Some((self.worker_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
+        let used_count = self.worker_count + self.timeout_count.min(MAX_COUNTED_TIMEOUTS);
+        Some((used_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
     }
 
     /// Adds the task `rank` to `path`, or removes it. `path` then holds `worker_delta` more workers.
     pub fn update_task(&mut self, path: &Path, rank: Rank, is_queued: bool, worker_delta: isize) {
-        self.worker_count = self.worker_count.strict_add_signed(worker_delta);
+        self.update_nodes(path, &mut |node, is_leaf| {
+            node.worker_count = node.worker_count.strict_add_signed(worker_delta);
+            if is_leaf {
+                _ = if is_queued { node.tasks.insert(rank) } else { node.tasks.remove(&rank) };
+            }
+        });
+    }
+
+    /// `path` then has `delta` more recent timeouts.
+    pub fn update_timeouts(&mut self, path: &Path, delta: isize) {
+        self.update_nodes(path, &mut |node, _| {
+            node.timeout_count = node.timeout_count.strict_add_signed(delta);
+        });
+    }
+
+    /// Calls `update` with each node from this one to that of `path`, and whether it is the last.
+    fn update_nodes(&mut self, path: &Path, update: &mut impl FnMut(&mut Self, bool)) {
         let mut names = path.iter();
-        let Some(name) = names.next() else {
-            _ = if is_queued { self.tasks.insert(rank) } else { self.tasks.remove(&rank) };
-            return;
-        };
+        let name = names.next();
+        update(self, name.is_none());
+        let Some(name) = name else { return };
         let entry = self.children.remove_entry(name);
         let (name, mut child) = entry.unwrap_or_else(|| (name.into(), Box::default()));
         if let Some(priority) = child.get_priority() {
             self.ready_children.remove(&(priority, name.clone()));
         }
-        child.update_task(names.as_path(), rank, is_queued, worker_delta);
+        child.update_nodes(names.as_path(), update);
         let priority = child.get_priority();
         self.ready_children.extend(priority.map(|priority| (priority, name.clone())));
-        if priority.is_some() || child.worker_count > 0 {
+        if priority.is_some() || child.worker_count + child.timeout_count > 0 {
             self.children.insert(name, child);
         }
     }

@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
+use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, oneshot, watch};
@@ -30,6 +32,12 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
 const RETRY_RESERVE: usize = 6;
+/// For this long a timeout counts against its directory as a worker does.
+const TIMEOUT_MEMORY: Duration = Duration::from_secs(10);
+/// One more fork runs concurrently for this many queued jobs. When the CPU is short, each takes
+/// several time slices.
+const JOBS_PER_FORK: usize = 16;
+const MAX_CONCURRENT_FORKS: usize = 8;
 /// How often a path with a worker that cannot exit is checked for a new mount or a due probe.
 const PROBE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// The least time between two probes of a mount. It grows to a quarter of the outage, so that a mount
@@ -178,19 +186,31 @@ impl Scheduler {
         tokio::spawn(async move {
             loop {
                 scheduler.shortage.notified().await;
-                if scheduler.state.lock().worker_count < max_count {
-                    let result = Worker::fork(&launcher).await;
-                    if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::BrokenPipe) {
-                        launcher = start_launcher(build_command()).unwrap_or(launcher);
-                    } else if result.is_err() {
-                        tokio::time::sleep(MIN_TIMEOUT / 4).await;
-                    }
-                    scheduler.state.lock().worker_count += usize::from(result.is_ok());
-                    scheduler.update_state(|state| state.idle_workers.extend(result));
+                let fork_count = {
+                    let state = scheduler.state.lock();
+                    let count = MAX_CONCURRENT_FORKS.min(1 + state.waiters.len() / JOBS_PER_FORK);
+                    count.min(max_count.saturating_sub(state.worker_count))
+                };
+                let forks = (0..fork_count).map(|_| scheduler.add_worker(&launcher));
+                let errors =
+                    Vec::from_iter(join_all(forks).await.into_iter().filter_map(Result::err));
+                if errors.iter().any(|error| error.kind() == ErrorKind::BrokenPipe) {
+                    launcher = start_launcher(build_command()).unwrap_or(launcher);
+                } else if !errors.is_empty() {
+                    tokio::time::sleep(MIN_TIMEOUT / 4).await;
                 }
             }
         });
         Ok(output)
+    }
+
+    /// After a failure too, it renews the notice of a shortage.
+    async fn add_worker(&self, launcher: &UnixStream) -> Result<()> {
+        let result = Worker::fork(launcher).await;
+        self.update_state(|state| {
+            state.worker_count += usize::from(result.is_ok());
+            result.map(|worker| state.idle_workers.push(worker))
+        })
     }
 
     /// Calls `update`, and starts the jobs that then may. The more workers a mount holds, the more
@@ -357,8 +377,20 @@ impl Lease {
         let limit = take(&mut self.min_timeout).max(timeout * LANES[self.lane].1);
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+        if is_hung {
+            self.record_timeout();
+        }
         self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));
         result
+    }
+
+    fn record_timeout(&self) {
+        let (scheduler, key, lane) = (self.scheduler.clone(), self.key.clone(), self.lane);
+        scheduler.state.lock().queues[lane].update_timeouts(&key, 1);
+        tokio::spawn(async move {
+            tokio::time::sleep(TIMEOUT_MEMORY).await;
+            scheduler.update_state(|state| state.queues[lane].update_timeouts(&key, -1));
+        });
     }
 
     /// Removes the worker from the scheduler for good. Its last call has returned.

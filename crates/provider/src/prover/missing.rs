@@ -10,6 +10,8 @@ use crate::content_key::ContentKey;
 
 /// Bounds the share of time that scans take while a file stays lost.
 const SCAN_INTERVAL_PER_ENTRY: Duration = Duration::from_micros(100);
+/// A copy of a hung file seldom appears, and the retries of such files take CPU time already.
+const HUNG_SCAN_FACTOR: u32 = 5;
 /// For this long, content is searched only where the hints point.
 pub(super) const HINTED_SEARCH_DURATION: Duration = Duration::from_secs(1);
 /// The longest interval between full scans while only offered or hung files are missing.
@@ -151,8 +153,9 @@ impl MissingSet {
         let is_owed = self.iter_entries().any(|entry| !entry.request.is_acceptance);
         let is_lost = self.iter_entries().any(|entry| entry.is_lost);
         let max_pause = if is_owed { shortest_window / 4 } else { period };
+        let factor = if is_owed && !is_lost { HUNG_SCAN_FACTOR } else { 1 };
         let is_paused = self.last_scan.is_some_and(|(started_at, entry_count)| {
-            now < started_at + (SCAN_INTERVAL_PER_ENTRY * entry_count).min(max_pause)
+            now < started_at + (SCAN_INTERVAL_PER_ENTRY * factor * entry_count).min(max_pause)
         });
         let max_delay = if is_lost { shortest_window / 2 } else { period * MAX_FULL_SCAN_PERIODS };
         let (timer_start, delay) = *self.full_scan_timer.get_or_insert((now, period));

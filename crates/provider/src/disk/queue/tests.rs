@@ -149,3 +149,19 @@ proptest! {
         prop_assert!(fixture.queue.children.is_empty() && fixture.queue.ready_children.is_empty());
     }
 }
+
+/// Each hung task destroys its worker, and the replacements arrive one at a time.
+#[test]
+fn directory_with_timeouts_leaves_the_new_workers_to_the_others_and_keeps_a_few() {
+    let mut fixture = Fixture::new();
+    for (directory, index) in
+        ["hung", "intact"].iter().flat_map(|it| std::iter::repeat(it).zip(0..200))
+    {
+        fixture.push_task(&format!("/{directory}/{index}"), Round(1), 0);
+    }
+    (0..100).for_each(|index| fixture.queue.update_timeouts(format!("/hung/{index}").as_ref(), 1));
+    let is_hung: Vec<_> =
+        (0..64).map(|_| fixture.start_task().unwrap().0.starts_with("/hung")).collect();
+    assert!(!is_hung[..48].contains(&true));
+    assert!(is_hung[48..].contains(&true));
+}
