@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
 use proofledger_types::{Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
+use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::dispatch::Dispatcher;
@@ -42,7 +43,7 @@ const OUTSIDE_PATH_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A path is logged once its calls have timed out for this long.
 const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
-/// Evidence that waits for room in the session. A further request keeps its worker.
+/// The proofs that wait for room in the session. A further one parks its lease.
 const MAX_QUEUED_EVIDENCE: usize = 64;
 /// The records and trees that wait for the state directory. Further ones are not stored.
 const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
@@ -149,7 +150,18 @@ impl Prover {
             () = wait_for_cancellation => return,
         };
         match result {
-            Ok((evidence, _lease)) => drop(self.evidence_sender.send((request, evidence)).await),
+            // Only the completion of a proof blocks.
+            Ok((evidence, _)) if !Request::from(&request).is_proof() => {
+                request.complete(Ok(evidence))
+            }
+            Ok((evidence, lease)) => {
+                if let Err(TrySendError::Full(item)) =
+                    self.evidence_sender.try_send((request, evidence))
+                {
+                    let _parked = lease.park_lease();
+                    drop(self.evidence_sender.send(item).await);
+                }
+            }
             Err(message) => request.complete(Err(EvidenceError::Failed(message))),
         }
     }

@@ -24,6 +24,8 @@ use crate::metrics::Metrics;
 const LANES: [(usize, u32); 9] =
     [(64, 1), (16, 4), (8, 16), (4, 64), (4, 256), (4, 1024), (8, 64), (2, 256), (2, 1024)];
 const FIRST_LANES: [usize; 2] = [0, 6];
+/// Has one worker for each [`ParkedLease`], for the short jobs that are not proofs.
+const SPARE_LANE: usize = LANES.len();
 /// The factor multiplies four times the recent latency, within these limits, so that a disk that is
 /// only slow loses no work.
 const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -49,12 +51,14 @@ pub struct Demand {
     lane: usize,
     deadline_round: Round,
     min_timeout: Duration,
+    /// Then it waits while parked leases fill its lane.
+    pub is_proof: bool,
 }
 
 impl Demand {
     /// The job reads a few chunks, a small file or a directory.
     pub const fn new_short(deadline_round: Round) -> Self {
-        Self { lane: FIRST_LANES[0], deadline_round, min_timeout: Duration::ZERO }
+        Self { lane: FIRST_LANES[0], deadline_round, min_timeout: Duration::ZERO, is_proof: false }
     }
 
     /// The job reads all of a large file.
@@ -93,8 +97,9 @@ struct ProbeBudget {
 
 #[derive(Default)]
 struct State {
-    queues: [FairQueue; LANES.len()],
-    running_counts: [usize; LANES.len()],
+    queues: [FairQueue; SPARE_LANE + 1],
+    running_counts: [usize; SPARE_LANE + 1],
+    parked_counts: [usize; LANES.len()],
     /// The queued jobs, with their keys, by sequence number.
     waiters: HashMap<u64, (Arc<Path>, oneshot::Sender<Worker>)>,
     next_sequence: u64,
@@ -172,6 +177,7 @@ pub struct Scheduler {
     state: Mutex<State>,
     /// Notified while a job waits for a further worker.
     shortage: Notify,
+    lease_parked: Notify,
 }
 
 impl Scheduler {
@@ -220,8 +226,13 @@ impl Scheduler {
         let state = &mut *self.state.lock();
         let output = update(state);
         for (lane, queue) in state.queues.iter_mut().enumerate() {
-            let reserve = if FIRST_LANES.contains(&lane) { 0 } else { RETRY_RESERVE };
-            while state.running_counts[lane] < LANES[lane].0
+            let is_retry = lane != SPARE_LANE && !FIRST_LANES.contains(&lane);
+            let reserve = if is_retry { RETRY_RESERVE } else { 0 };
+            let max_count = match LANES.get(lane) {
+                Some((max_count, _)) => max_count - state.parked_counts[lane],
+                None => state.parked_counts.iter().sum(),
+            };
+            while state.running_counts[lane] < max_count
                 && let Some((rank, share)) = queue.get_next_task()
             {
                 if state.idle_workers.len() <= reserve + 4 * (share + 1).ilog2() as usize {
@@ -263,7 +274,26 @@ impl Scheduler {
     }
 
     pub async fn acquire_worker(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
-        let Demand { lane, deadline_round, min_timeout } = demand;
+        let regular = self.acquire_in_lane(path, demand, demand.lane);
+        if demand.is_proof || demand.lane >= FIRST_LANES[1] {
+            return regular.await;
+        }
+        let spare = async {
+            let lease_parked = self.lease_parked.notified();
+            if self.state.lock().parked_counts == [0; LANES.len()] {
+                lease_parked.await;
+            }
+            Box::pin(self.acquire_in_lane(path, demand, SPARE_LANE)).await
+        };
+        tokio::select! {
+            biased;
+            lease = regular => lease,
+            lease = spare => lease,
+        }
+    }
+
+    async fn acquire_in_lane(self: &Arc<Self>, path: &Path, demand: Demand, lane: usize) -> Lease {
+        let Demand { deadline_round, min_timeout, .. } = demand;
         let (sender, receiver) = oneshot::channel();
         let (key, rank) = self.update_state(|state| {
             let key = format!("{}/{}", state.mounts.find_mount(path), path.display());
@@ -275,8 +305,17 @@ impl Scheduler {
             state.queues[lane].update_task(&key, rank, true, 0);
             (key, rank)
         });
-        let scheduler = self.clone();
-        let mut lease = Lease { scheduler, key, lane, rank, receiver, worker: None, min_timeout };
+        let (scheduler, timeout_factor) = (self.clone(), LANES[demand.lane].1);
+        let mut lease = Lease {
+            scheduler,
+            key,
+            lane,
+            timeout_factor,
+            rank,
+            receiver,
+            worker: None,
+            min_timeout,
+        };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
     }
@@ -337,7 +376,8 @@ impl Scheduler {
     /// Updates the gauges. Returns for how long the calls on one path have timed out, at most.
     pub fn update_metrics(&self, metrics: &Metrics) -> Option<(Duration, Arc<Path>)> {
         let state = self.state.lock();
-        let active_count: usize = FIRST_LANES.map(|lane| state.running_counts[lane]).iter().sum();
+        let active_lanes = FIRST_LANES.into_iter().chain([SPARE_LANE]);
+        let active_count: usize = active_lanes.map(|lane| state.running_counts[lane]).sum();
         let stalled_count = state.worker_count - state.idle_workers.len() - active_count;
         let hung =
             state.slow_paths.iter().filter_map(|(path, slow)| Some((slow.hung_since?, path)));
@@ -355,6 +395,7 @@ pub struct Lease {
     /// Its path in the queue, which starts with the identifier of the mount.
     key: Arc<Path>,
     lane: usize,
+    timeout_factor: u32,
     rank: Rank,
     receiver: oneshot::Receiver<Worker>,
     worker: Option<Worker>,
@@ -374,7 +415,7 @@ impl Lease {
             state.timeout = (state.timeout * 15 + latency.min(2 * timeout) * 4) / 16;
             state.last_frame_at = Some(Instant::now());
         };
-        let limit = take(&mut self.min_timeout).max(timeout * LANES[self.lane].1);
+        let limit = take(&mut self.min_timeout).max(timeout * self.timeout_factor);
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         if is_hung {
@@ -391,6 +432,13 @@ impl Lease {
             tokio::time::sleep(TIMEOUT_MEMORY).await;
             scheduler.update_state(|state| state.queues[lane].update_timeouts(&key, -1));
         });
+    }
+
+    /// Frees the worker of a proof, but keeps further proofs from taking its place in the lane.
+    pub fn park_lease(self) -> ParkedLease {
+        self.scheduler.state.lock().parked_counts[self.lane] += 1;
+        self.scheduler.lease_parked.notify_waiters();
+        ParkedLease { scheduler: self.scheduler.clone(), lane: self.lane }
     }
 
     /// Removes the worker from the scheduler for good. Its last call has returned.
@@ -426,6 +474,18 @@ impl Drop for Lease {
                 scheduler.update_state(release);
             });
         });
+    }
+}
+
+/// Stands for evidence that waits for the session, which the size of its lane therefore bounds.
+pub struct ParkedLease {
+    scheduler: Arc<Scheduler>,
+    lane: usize,
+}
+
+impl Drop for ParkedLease {
+    fn drop(&mut self) {
+        self.scheduler.update_state(|state| state.parked_counts[self.lane] -= 1);
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_client::EvidenceRequest;
-use proofledger_types::{Evidence, ProofScheme, Round, SlotContent, SlotId, Statement};
+use proofledger_types::{Evidence, Obligation, ProofScheme, Round, SlotContent, SlotId, Statement};
 use tokio::time::{Instant, timeout};
 
 use super::Prover;
@@ -54,6 +54,10 @@ impl From<&EvidenceRequest> for Request {
 impl Request {
     pub fn is_large(&self) -> bool {
         self.statement.content.size_bytes > MAX_SMALL_FILE_BYTES
+    }
+
+    pub fn is_proof(&self) -> bool {
+        !self.is_acceptance && matches!(self.statement.obligation, Obligation::Proof { .. })
     }
 
     /// Returns whether a file that satisfies one of the requests satisfies the other.
@@ -111,7 +115,8 @@ impl Prover {
         request: Request,
     ) -> Result<(Evidence, Lease), String> {
         let mut changes = self.search.lock().watch_content(request.key);
-        let first_demand = Demand::new_short(request.deadline_round);
+        let mut first_demand = Demand::new_short(request.deadline_round);
+        first_demand.is_proof = request.is_proof();
         let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
         loop {
             let summary = changes.borrow_and_update().clone();

@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, join_all};
 use parking_lot::Mutex;
-use proofledger_types::{Obligation, OwedSlot, ProofScheme, Round, SlotId};
+use proofledger_types::{OwedSlot, ProofScheme, Round, SlotId};
 use tokio::sync::watch;
 
 use super::Prover;
@@ -88,10 +88,8 @@ impl SearchState {
         self.owed_slots = owed_slots;
         self.remove_unused_watchers();
         self.missing.retain_entries(|request| {
-            let is_proof = !request.is_acceptance
-                && matches!(request.statement.obligation, Obligation::Proof { .. });
             self.watchers.contains_key(&request.key)
-                && (!is_proof || self.owed_keys.contains(&request.key))
+                && (!request.is_proof() || self.owed_keys.contains(&request.key))
         });
         self.examined_files.retain(|_, file| {
             let is_owed = |key| self.owed_keys.contains(key);

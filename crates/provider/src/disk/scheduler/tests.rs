@@ -76,7 +76,7 @@ async fn long_jobs_delay_no_short_one_and_cancelled_jobs_free_everything() {
     long.shutdown().await;
     wait_until(|| collect_metrics(&scheduler).stalled_disk_tasks.get() == 0).await;
     assert_eq!(collect_metrics(&scheduler).queued_disk_tasks.get(), 0);
-    assert!(scheduler.state.lock().running_counts == [0; LANES.len()]);
+    assert!(scheduler.state.lock().running_counts == [0; SPARE_LANE + 1]);
 }
 
 #[tokio::test]
@@ -209,6 +209,20 @@ async fn retries_leave_workers_for_first_attempts() {
     let demands: Vec<_> = lanes.map(|lane| Demand { lane, ..SHORT }).collect();
     let _retries = hold_workers(&scheduler, "/srv", &demands).await;
     assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+}
+
+#[tokio::test]
+async fn parked_proofs_stop_further_proofs_and_no_other_job() {
+    let (scheduler, proof) = (start_limited_scheduler(3, &[]), Demand { is_proof: true, ..SHORT });
+    let mut parked = Vec::new();
+    for path in list_paths(0..LANES[0].0 as u32) {
+        parked.push(scheduler.acquire_worker(&path, proof).await.park_lease());
+    }
+    let proofs = start_jobs(&scheduler, proof, list_paths(0..10), None);
+    assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+    assert_eq!(collect_metrics(&scheduler).queued_disk_tasks.get(), 10);
+    parked.pop();
+    assert_eq!(proofs.join_all().await.len(), 10);
 }
 
 #[test]
