@@ -1,7 +1,7 @@
 //! `proofledger provider status`.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
@@ -21,6 +21,10 @@ use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
+
+/// After this long without a certificate of the open period, the status is marked as stale.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
+const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
@@ -61,7 +65,18 @@ impl StatusArguments {
             let account = Account::fetch(&client, provider).await?;
             check_checkpoint_index(&account.checkpoint, min_index).map(|()| account)
         };
-        let account = connection.fetch_verified(fetch_account).await?;
+        // `provider slots` shows the open period, whose first certificate comes a little later.
+        let (open_period, started_at) =
+            (connection.fetch_status().await?.ledger.period, Instant::now());
+        let mut account = connection.fetch_verified(fetch_account).await?;
+        while account.checkpoint.period < open_period && connection.stale_reason.is_none() {
+            if started_at.elapsed() > CERTIFICATE_TIMEOUT {
+                connection.stale_reason =
+                    Some(format!("period {open_period} is open, but has no certificate yet"));
+            }
+            tokio::time::sleep(CERTIFICATE_POLL_INTERVAL).await;
+            account = connection.fetch_verified(fetch_account).await?;
+        }
         connection.require_checkpoint(account.checkpoint.index);
         let is_equal = |first: &ProviderAccount, second: &ProviderAccount| {
             (first.pending_deposit, first.debt, first.collateral, first.period)

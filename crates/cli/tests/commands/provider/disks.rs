@@ -11,6 +11,7 @@ use rustix::process::{Resource, Rlimit, Signal};
 use super::{fetch_metric, get_metrics_address};
 use crate::harness::{BINARY, Process, wait_until};
 use crate::network::Network;
+use crate::rewriting_proxy::RewritingProxy;
 
 /// Slots below `faulty_count` are in `slots-0/faulty`, and the others in `intact`.
 fn start_network(
@@ -350,6 +351,31 @@ fn hung_proofs_do_not_fill_the_send_window() {
     network.directory.write_file("hang", "");
     let agent = start_agent(&network);
     wait_until(|| fetch_metric(&agent, "proved_slots") == 150);
+}
+
+/// No proof reaches a validator, and the 600 proofs of 70 KB exceed the send window.
+#[test]
+fn response_does_not_wait_behind_blocked_proofs() {
+    let network = start_network_with(600, 1, ProofScheme::Merkle, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 1200);
+        parameters.merkle_sample_count = 64;
+    });
+    index_files(&network);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| {
+        let submissions = borsh::from_slice::<api::SubmitRequest>(&request.body)
+            .map(|it| it.submissions)
+            .unwrap_or_default();
+        let is_proof = |it: &Submission| matches!(it.body, SubmissionBody::Proofs { .. });
+        let is_refused = submissions.iter().any(is_proof) || request.path.contains("stream");
+        if is_refused { (503, Vec::new()) } else { request.forward() }
+    });
+    let options = "--slot-directory intact --genesis proxied.json --metrics-address 127.0.0.1:0";
+    let mut agent = network.start_agent(0, options);
+    agent.wait_for_output("period opened");
+    wait_until(|| (1..300).contains(&fetch_metric(&agent, "queued_disk_tasks")));
+    assert_challenge_is_answered(&network, 1);
+    assert_eq!(fetch_metric(&agent, "proved_slots"), 0);
 }
 
 /// Each response takes 0.4 s, so the backlog outlasts three periods.

@@ -13,6 +13,7 @@ use serde_json::json;
 use super::{CHALLENGE_COMMAND, fetch_metric};
 use crate::harness::wait_until;
 use crate::network::Network;
+use crate::rewriting_proxy::RewritingProxy;
 
 const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
 const STATUS_COMMAND: &str = "provider status --provider 0";
@@ -71,6 +72,25 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
     assert_eq!(fetch_metric(&agent, "chain_halted"), 1);
     (2..4).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
     wait_until(|| fetch_metric(&agent, "status_stale") == 1);
+}
+
+/// A provider deletes a file once `provider slots` omits it and this status shows no challenge.
+#[test]
+fn status_of_a_period_that_has_closed_is_stale() {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 36_000);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| {
+        let (code, body) = request.forward();
+        if code != 200 || !request.path.starts_with("/v1/status") || request.is_binary {
+            return (code, body);
+        }
+        let mut status: api::NodeStatus = serde_json::from_slice(&body).unwrap();
+        status.ledger.period += 1;
+        (code, serde_json::to_vec(&status).unwrap())
+    });
+    let status = network.directory.query_json(&format!("{STATUS_COMMAND} --genesis proxied.json"));
+    assert_eq!(status["stale_reason"], "period 1 is open, but has no certificate yet");
 }
 
 #[test]
