@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpStream;
 use std::process::Command;
+use std::time::Duration;
 
 use proofledger_client::Client;
 use proofledger_types::*;
@@ -353,28 +354,34 @@ fn hung_proofs_do_not_fill_the_send_window() {
     wait_until(|| fetch_metric(&agent, "proved_slots") == 150);
 }
 
-/// No proof reaches a validator, and the 600 proofs of 70 KB exceed the send window.
+/// No submission reaches a validator, and the 600 proofs of 70 KB exceed the send window.
 #[test]
 fn response_does_not_wait_behind_blocked_proofs() {
     let network = start_network_with(600, 1, ProofScheme::Merkle, |parameters| {
-        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 1200);
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 240);
         parameters.merkle_sample_count = 64;
     });
     index_files(&network);
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
-    proxy.set_rewrite(|request| {
-        let submissions = borsh::from_slice::<api::SubmitRequest>(&request.body)
-            .map(|it| it.submissions)
-            .unwrap_or_default();
-        let is_proof = |it: &Submission| matches!(it.body, SubmissionBody::Proofs { .. });
-        let is_refused = submissions.iter().any(is_proof) || request.path.contains("stream");
-        if is_refused { (503, Vec::new()) } else { request.forward() }
+    let (sender, responses) = std::sync::mpsc::channel();
+    proxy.set_rewrite(move |request| {
+        let Ok(api::SubmitRequest { submissions, .. }) = borsh::from_slice(&request.body) else {
+            let is_stream = request.path.contains("stream");
+            return if is_stream { (404, Vec::new()) } else { request.forward() };
+        };
+        if submissions.iter().any(|it| matches!(it.body, SubmissionBody::Response { .. })) {
+            let _ = sender.send(());
+        }
+        (503, Vec::new())
     });
     let options = "--slot-directory intact --genesis proxied.json --metrics-address 127.0.0.1:0";
     let mut agent = network.start_agent(0, options);
     agent.wait_for_output("period opened");
     wait_until(|| (1..300).contains(&fetch_metric(&agent, "queued_disk_tasks")));
-    assert_challenge_is_answered(&network, 1);
+    wait_until(|| {
+        network.directory.run_command(&format!("{} --slot 1 --no-wait", super::CHALLENGE_COMMAND));
+        responses.recv_timeout(Duration::from_secs(5)).is_ok()
+    });
     assert_eq!(fetch_metric(&agent, "proved_slots"), 0);
 }
 
