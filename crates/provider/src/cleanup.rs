@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_client::Client;
-use proofledger_types::{OwedSlot, Period, ProviderId, Round, SlotId};
+use proofledger_types::{OwedSlot, ProviderId, Round, SlotId};
 use tokio::sync::watch;
 
 use crate::catalog::{Catalog, CatalogCursor, FileRecord};
@@ -19,6 +19,7 @@ use crate::disk::{Demand, Job, Scheduler, WirePath, report_progress};
 use crate::get_slot_path;
 use crate::metrics::Metrics;
 use crate::needs::ProviderNeeds;
+use crate::observer::OpenPeriod;
 use crate::prover::Prover;
 use crate::state_file::STATE_DEMAND;
 use crate::trees::{SECRET_FILE_MODE, TreeName, TreeStore};
@@ -122,10 +123,10 @@ pub struct Cleanup<'a> {
 }
 
 impl Cleanup<'_> {
-    /// Runs once for each value of `periods`, which has the open period and its owed slots.
+    /// Runs once for each value of `periods`.
     pub async fn run_each_period(
         &self,
-        mut periods: watch::Receiver<(Period, Arc<[OwedSlot]>)>,
+        mut periods: watch::Receiver<Option<OpenPeriod>>,
         (client, provider): (&Client, ProviderId),
         prover: &Prover,
         metrics: &Metrics,
@@ -134,14 +135,14 @@ impl Cleanup<'_> {
             if periods.changed().await.is_err() {
                 return std::future::pending().await;
             }
-            let (period, owed_slots) = periods.borrow_and_update().clone();
+            let Some((_, owed_slots)) = periods.borrow_and_update().clone() else { continue };
             let fetch_kept_slots = async || {
                 let needs = ProviderNeeds::fetch(client, provider).await.ok()?;
                 // A pending offer can be accepted at any time.
                 let offered =
                     needs.offers.iter().map(|it| OwedSlot { slot: it.slot, content: it.content });
                 let slots = needs.list_needed_slots().into_iter().chain(offered).collect();
-                (needs.period >= period.max(periods.borrow().0)).then_some(slots)
+                (needs.period >= periods.borrow().as_ref()?.0).then_some(slots)
             };
             let is_needed = |key| prover.is_needed(key);
             let result = self.remove_obsolete_state(&owed_slots, fetch_kept_slots, is_needed).await;

@@ -46,7 +46,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::future::{join_all, maybe_done, try_join};
 use proofledger_client::{Client, SessionConfig};
-use proofledger_types::{ProviderId, PublicKey, Round, SigningKey};
+use proofledger_types::{OwedSlot, ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -78,6 +78,7 @@ pub use crate::upgrade_warning::describe_unsupported_version;
 /// A hung disk delays the start or the exit by at most this long.
 const START_TIMEOUT: Duration = Duration::from_millis(500);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const PREPARATION_DELAY: Duration = Duration::from_secs(2);
 const KEY_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// The advice for a thread or process that cannot start.
@@ -165,7 +166,20 @@ pub async fn run_agent(
     let session =
         client.start_session(SessionConfig::new(provider, key, prover.clone(), observer.clone()));
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
+    let prepare_slots = async {
+        let mut periods = observer.watch_periods();
+        // The session also learns its offers meanwhile, and the first proofs go first.
+        let _ = periods.wait_for(|period| period.is_some()).await;
+        tokio::time::sleep(PREPARATION_DELAY).await;
+        let mut slots = Vec::from_iter(periods.borrow().iter().flat_map(|(_, owed)| owed.to_vec()));
+        let accepted =
+            session.list_offers().into_iter().map(|it| it.offer).filter(|it| it.is_accepted);
+        slots.extend(accepted.map(|offer| OwedSlot { slot: offer.slot, content: offer.content }));
+        prover.prepare_slots(client.chain().latest_epoch(), slots).await;
+        std::future::pending().await
+    };
     let result = tokio::select! {
+        () = prepare_slots => Ok(()),
         () = shutdown => Ok(()),
         result = hold_lock => result,
         () = observer.wait_for_key_rejection() => Err(anyhow!(

@@ -22,6 +22,9 @@ use crate::slashes::format_slots;
 const RECENT_RECEIPT_COUNT: usize = 256;
 const RECENT_PERIOD_COUNT: usize = 64;
 
+/// A period, and the slots that are owed in it.
+pub type OpenPeriod = (Period, Arc<[OwedSlot]>);
+
 pub struct ReceiptQueues {
     pub plain: ReceiptQueue<Arc<Receipt>>,
     pub certified: ReceiptQueue<CertifiedSubmission>,
@@ -31,8 +34,8 @@ pub struct Observer {
     prover: Arc<Prover>,
     /// The last periods that the session opened, newest first, and the slots owed in the newest.
     periods: Mutex<(VecDeque<Period>, Arc<[OwedSlot]>)>,
-    /// The newest of them, with its owed slots.
-    opened_period: watch::Sender<(Period, Arc<[OwedSlot]>)>,
+    /// The newest of them.
+    opened_period: watch::Sender<Option<OpenPeriod>>,
     metrics: Metrics,
     receipt_queues: Mutex<Option<ReceiptQueues>>,
     recent_receipts: Mutex<VecDeque<Signature>>,
@@ -65,7 +68,7 @@ impl Observer {
         self.receipt_queues.lock().take();
     }
 
-    pub fn watch_periods(&self) -> watch::Receiver<(Period, Arc<[OwedSlot]>)> {
+    pub fn watch_periods(&self) -> watch::Receiver<Option<OpenPeriod>> {
         self.opened_period.subscribe()
     }
 
@@ -90,7 +93,7 @@ impl Observer {
         periods.truncate(RECENT_PERIOD_COUNT);
         *previous_slots = owed_slots.clone();
         self.prover.open_period(owed_slots.clone());
-        self.opened_period.send_replace((period, owed_slots));
+        self.opened_period.send_replace(Some((period, owed_slots)));
     }
 
     fn store_receipt(&self, receipt: Arc<Receipt>) {

@@ -4,6 +4,7 @@ mod dispatch;
 mod hashing;
 mod identify;
 mod missing;
+mod preparation;
 mod request;
 mod search;
 mod state_disk;

@@ -1,6 +1,7 @@
 use std::fs;
 use std::io::Cursor;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -411,6 +412,27 @@ async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
         fixture.contents[size_bytes / 2] ^= 1;
         fs::write(fixture.get_path("slots/7"), &fixture.contents).unwrap();
         assert!(fixture.build_evidence(0, true).await.unwrap_err().contains("the file has digest"));
+    }
+}
+
+/// A known issue. Only a hash of the whole file yields the nodes of an opening.
+#[test]
+fn proof_needs_no_full_hash_without_a_tree_and_a_summary() {
+    for has_summary_memory in [true, false] {
+        expect_failure("the proof waited for a full hash", || {
+            tokio::runtime::Runtime::new().unwrap().block_on(async {
+                let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+                if !has_summary_memory {
+                    // The summaries of 11,000 other files take it, and this file is proved once.
+                    fixture.prover.summary_permits.forget_permits(MAX_SUMMARY_BYTES);
+                    fixture.prove_period(1).await.unwrap();
+                }
+                fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
+                fixture.prove_period(2).await.unwrap();
+                let hashed_bytes = fixture.prover.metrics.hashed_bytes.get();
+                assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
+            });
+        });
     }
 }
 

@@ -1,3 +1,4 @@
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{ChallengeId, Signature, ValidatorId};
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -62,6 +63,16 @@ fn queue_is_limited_in_bytes_until_the_writer_takes_a_receipt() {
     assert_eq!((0..100).filter(|_| push_receipt()).count(), 63);
     drop(receiver.try_recv().unwrap());
     assert_eq!([push_receipt(), push_receipt()], [true, false]);
+}
+
+/// A known issue. The writer of this queue waits for a hung disk.
+#[test]
+fn no_receipt_is_lost_while_the_state_disk_hangs() {
+    expect_failure("a receipt is lost", || {
+        let (sender, _receiver) = mpsc::unbounded_channel();
+        let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
+        assert!((0..100).all(|_| queue.try_push(vec![0u8; 1 << 20])), "a receipt is lost");
+    });
 }
 
 proptest! {

@@ -2,6 +2,8 @@
 
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use proofledger_types::*;
@@ -11,6 +13,7 @@ use super::disks::{assert_challenge_is_answered, start_agent, start_network_of_f
 use super::fetch_metric;
 use crate::harness::{WorkingDirectory, assert_contains, wait_until};
 use crate::network::Network;
+use crate::rewriting_proxy::{Request, RewritingProxy};
 
 pub const LARGE_BYTES: usize = 400_000;
 const INDEX_COMMAND: &str = "provider index slots-0 intact --provider 0 --state-directory state-0";
@@ -206,6 +209,45 @@ fn accepted_offer_keeps_its_tree_and_is_scrubbed() {
     directory.assert_error(command, "1 slots have no intact file");
     directory
         .assert_output(&format!("{command} --slot-directory intact"), "2 of 2 slots are intact");
+}
+
+#[test]
+fn lost_trees_are_rebuilt_after_a_restart_before_any_request() {
+    let network = start_network(ProofScheme::Compact, &["proved"], LARGE_BYTES);
+    let (directory, contents) = (&network.directory, generate_file(1, LARGE_BYTES));
+    directory.write_file("slots-0/accepted", &contents);
+    directory.run_command(&format_offer(ProofScheme::Compact, &contents, 0));
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("accepted, and owed");
+    agent.wait_for_output("confirms every proof");
+    agent.stop_with_signal(Signal::TERM);
+    rename_file(directory, "state-0", "lost");
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "tree_summaries") == 2);
+}
+
+#[test]
+fn endless_list_of_owed_slots_is_refused_at_the_certified_count() {
+    let network = start_network(ProofScheme::Compact, &["file"], 1000);
+    let (proxy, page_count) = (RewritingProxy::start(&network, &[0]), Arc::new(AtomicU64::new(0)));
+    let counter = page_count.clone();
+    proxy.set_rewrite(move |request| {
+        let Some((prefix, _)) = request.path.split_once("cursor=") else {
+            return request.forward();
+        };
+        let path = format!("{prefix}cursor=0&limit=10");
+        let (_, body) = Request { path, is_binary: false, ..request.clone() }.forward();
+        let mut page: api::Page<api::SlotInfo> = serde_json::from_slice(&body).unwrap();
+        page.next_cursor = Some(counter.fetch_add(1, Relaxed) + 1);
+        (200, if request.is_binary { encode(&page) } else { serde_json::to_vec(&page).unwrap() })
+    });
+    let command =
+        "provider scrub --provider 0 --slot-directory slots-0 --genesis proxied.json --validator 0";
+    wait_until(|| {
+        network.directory.assert_output(command, "1 of 1 slots are intact");
+        page_count.load(Relaxed) > 0
+    });
+    assert!(page_count.load(Relaxed) <= 2, "{page_count:?} pages");
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# One lying validator could grow a daemon by 500 MiB through its cleanup
+
+**Found by** a model that tested the fix above and wrote none of it.
+
+**How it showed.** A validator answered the list of owed slots without end, while the cleanup had a tree to remove.
+
+**Cause.** The fix for [deleted trees](bug-tree-of-accepted-offer-deleted.md) had moved the commands' unbounded fetch of that list into the daemon.
+
+**Fix.** `ProviderNeeds` uses the session's fetch, which stops at the certified count and fails over on a wrong digest. More than 1/3 of stake now confirms the content of a slot that is only challenged.
+
+**Tests.** `endless_list_of_owed_slots_is_refused_at_the_certified_count`. The script passes, with and without its control.
+
+**Cost.** None.
