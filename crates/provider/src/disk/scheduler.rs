@@ -34,6 +34,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
 const RETRY_RESERVE: usize = 6;
+/// A job is repeated if its worker dies, unless that happens this often.
+const MAX_WORKER_DEATHS: usize = 4;
 /// For this long a timeout counts against its directory as a worker does.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(10);
 /// One more fork runs concurrently for this many queued jobs. When the CPU is short, each takes
@@ -105,6 +107,8 @@ struct State {
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
+    /// Whether the last attempt to add a worker has failed.
+    is_at_limit: bool,
     mounts: MountTable,
     mounts_read_at: Option<Instant>,
     probe_budgets: HashMap<i32, ProbeBudget>,
@@ -123,6 +127,11 @@ impl State {
             self.probe_budgets.retain(|id, _| mounts.0.values().any(|other| other == id));
             self.mounts = mounts;
         }
+    }
+
+    /// Returns the name of `path` in a queue.
+    fn build_key(&self, path: &Path) -> Arc<Path> {
+        Path::new(&format!("{}/{}", self.mounts.find_mount(path), path.display())).into()
     }
 
     fn refresh_mounts(&mut self) {
@@ -193,7 +202,8 @@ impl Scheduler {
             loop {
                 scheduler.shortage.notified().await;
                 let fork_count = {
-                    let state = scheduler.state.lock();
+                    let mut state = scheduler.state.lock();
+                    state.is_at_limit |= state.worker_count >= max_count;
                     let count = MAX_CONCURRENT_FORKS.min(1 + state.waiters.len() / JOBS_PER_FORK);
                     count.min(max_count.saturating_sub(state.worker_count))
                 };
@@ -215,6 +225,7 @@ impl Scheduler {
         let result = Worker::fork(launcher).await;
         self.update_state(|state| {
             state.worker_count += usize::from(result.is_ok());
+            state.is_at_limit = result.is_err();
             result.map(|worker| state.idle_workers.push(worker))
         })
     }
@@ -238,6 +249,10 @@ impl Scheduler {
                 if state.idle_workers.len() <= reserve + 4 * (share + 1).ilog2() as usize {
                     self.shortage.notify_one();
                     break;
+                }
+                if state.idle_workers.pop_if(|worker| !worker.is_alive()).is_some() {
+                    state.worker_count -= 1;
+                    continue;
                 }
                 let (key, sender) = state.waiters.remove(&rank.sequence).expect("it is queued");
                 queue.update_task(&key, rank, false, 1);
@@ -296,8 +311,7 @@ impl Scheduler {
         let Demand { deadline_round, min_timeout, .. } = demand;
         let (sender, receiver) = oneshot::channel();
         let (key, rank) = self.update_state(|state| {
-            let key = format!("{}/{}", state.mounts.find_mount(path), path.display());
-            let key = Arc::<Path>::from(key.as_ref());
+            let key = state.build_key(path);
             let duration = state.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration);
             let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
             state.next_sequence += 1;
@@ -337,11 +351,17 @@ impl Scheduler {
         mut demand: Demand,
         job: &J,
     ) -> (Result<J::Output>, Lease) {
+        let mut death_count = 0;
         loop {
             self.wait_for_exits(path, &mut demand).await;
             let mut lease = self.acquire_worker(path, demand).await;
             match lease.call(path, job).await {
                 Err(error) if error.kind() == ErrorKind::TimedOut => demand.record_timeout(),
+                Err(error)
+                    if error.kind() == ErrorKind::BrokenPipe && death_count < MAX_WORKER_DEATHS =>
+                {
+                    death_count += 1
+                }
                 result => return (result, lease),
             }
         }
@@ -362,6 +382,12 @@ impl Scheduler {
     /// Returns for how long the calls on `path` have timed out, if the last one did.
     pub fn get_hung_duration(&self, path: &Path) -> Option<Duration> {
         Some(self.state.lock().slow_paths.get(path)?.hung_since?.elapsed())
+    }
+
+    /// Returns whether `path` holds a worker that cannot exit, and a further one could not be replaced.
+    pub fn is_probe_too_costly(&self, path: &Path) -> bool {
+        let state = self.state.lock();
+        state.is_at_limit && state.find_killed_workers(path).is_some()
     }
 
     /// Forgets the paths that had no call since the previous time, and reads the mount table.
@@ -419,19 +445,32 @@ impl Lease {
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         if is_hung {
-            self.record_timeout();
+            self.record_timeout(path);
         }
         self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));
         result
     }
 
-    fn record_timeout(&self) {
-        let (scheduler, key, lane) = (self.scheduler.clone(), self.key.clone(), self.lane);
-        scheduler.state.lock().queues[lane].update_timeouts(&key, 1);
+    /// The worker then counts for `path`, which may be on another disk than that of the lease.
+    fn record_timeout(&mut self, path: &Path) {
+        let (scheduler, lane) = (self.scheduler.clone(), self.lane);
+        let key = scheduler.update_state(|state| {
+            let key = state.build_key(path);
+            state.queues[lane].update_task(&self.key, self.rank, false, -1);
+            state.queues[lane].update_task(&key, self.rank, false, 1);
+            state.queues[lane].update_timeouts(&key, 1);
+            key
+        });
+        self.key = key.clone();
         tokio::spawn(async move {
             tokio::time::sleep(TIMEOUT_MEMORY).await;
             scheduler.update_state(|state| state.queues[lane].update_timeouts(&key, -1));
         });
+    }
+
+    /// Returns whether the last call has lost the worker.
+    pub fn is_spent(&self) -> bool {
+        self.worker.as_ref().is_none_or(|worker| worker.call_path.is_some())
     }
 
     /// Frees the worker of a proof, but keeps further proofs from taking its place in the lane.

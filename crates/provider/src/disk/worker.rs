@@ -140,7 +140,12 @@ impl Worker {
         Ok(Self { socket, pid, call_path: None })
     }
 
-    /// Fails with `TimedOut` if the worker is silent for `limit`, and not merely waiting for a CPU.
+    pub fn is_alive(&self) -> bool {
+        send(self.socket.get_ref(), &[], SendFlags::NOSIGNAL) != Err(rustix::io::Errno::PIPE)
+    }
+
+    /// Fails with `BrokenPipe` if the worker has died, and with `TimedOut` if it is silent for `limit`,
+    /// and not merely waiting for a CPU.
     pub async fn run_job<J: Job>(
         &mut self,
         path: &Arc<Path>,
@@ -150,7 +155,8 @@ impl Worker {
     ) -> Result<J::Output> {
         self.call_path = Some(path.clone());
         let request = (std::any::type_name::<J>(), WirePath(path.clone()), encode(job));
-        self.socket.write_all(&encode(&request)).await?;
+        let describe_exit = |_| Error::new(ErrorKind::BrokenPipe, "the worker has exited");
+        self.socket.write_all(&encode(&request)).await.map_err(describe_exit)?;
         let mut frame = Vec::new();
         while frame.is_empty() {
             let started_at = Instant::now();
@@ -162,10 +168,10 @@ impl Worker {
                 }
             }
             let length = self.socket.read_u32_le().await;
-            frame = vec![0; length.or(Err(Error::other("the worker has exited")))? as usize];
+            frame = vec![0; length.map_err(describe_exit)? as usize];
             record_latency(started_at.elapsed());
         }
-        self.socket.read_exact(&mut frame).await?;
+        self.socket.read_exact(&mut frame).await.map_err(describe_exit)?;
         self.call_path = None;
         borsh::from_slice::<std::result::Result<_, String>>(&frame)?.map_err(Error::other)
     }
@@ -174,7 +180,7 @@ impl Worker {
     /// the request, delays that indefinitely.
     pub async fn kill(self) {
         // The process id of a worker that has exited may belong to another process by now.
-        if send(self.socket.get_ref(), &[], SendFlags::NOSIGNAL) != Err(rustix::io::Errno::PIPE) {
+        if self.is_alive() {
             let _ = process::kill_process(self.pid, Signal::KILL);
         }
         self.wait_for_exit().await;

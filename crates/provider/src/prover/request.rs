@@ -16,7 +16,7 @@ use super::Prover;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::is_skipped_name;
-use crate::disk::{Demand, Lease};
+use crate::disk::{Demand, Job, Lease};
 use crate::jobs::{FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource};
 use crate::summary::Summary;
 use crate::trees::MAX_SMALL_FILE_BYTES;
@@ -26,6 +26,8 @@ use crate::trees::MAX_SMALL_FILE_BYTES;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no file is known yet and a scan is in progress.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+/// The tree and the summary may each time out before they are skipped.
+const MAX_STATE_ATTEMPTS: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -90,6 +92,8 @@ impl Request {
 /// Why one file gave no evidence.
 enum Failure {
     TimedOut,
+    /// The state directory has cost the worker, which says nothing about the file.
+    WorkerLost,
     /// Only hashing this version of the file can give evidence, or show why it gives none.
     NeedsHash(FileVersion),
     /// The summary shows damage in this version of a large file. A hash only names the cause.
@@ -130,13 +134,15 @@ impl Prover {
                     continue;
                 }
             };
-            let is_hung = failures.iter().any(|(_, failure)| matches!(failure, Failure::TimedOut));
+            let is_hung = failures
+                .iter()
+                .any(|(_, failure)| matches!(failure, Failure::TimedOut | Failure::WorkerLost));
             self.record_missing(&request, is_hung);
             let (mut messages, mut hashed_paths, mut needs_search) =
                 (Vec::new(), Vec::new(), false);
             for (path, failure) in failures {
                 match failure {
-                    Failure::TimedOut => {}
+                    Failure::TimedOut | Failure::WorkerLost => {}
                     // Its hash would take the disk from the search for an intact copy.
                     Failure::Damaged(_) if !has_searched => needs_search = true,
                     Failure::NeedsHash(version) | Failure::Damaged(version) => {
@@ -232,14 +238,20 @@ impl Prover {
                 failures.push((path, Failure::TimedOut));
                 continue;
             }
-            let mut lease = self.scheduler.acquire_worker(&path, demand).await;
-            // Boxing keeps the many requests that wait for a worker small.
-            match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await {
-                Ok(evidence) => {
-                    self.record_success(request, &path);
-                    return Ok((evidence, lease));
+            for attempt in 1.. {
+                let mut lease = self.scheduler.acquire_worker(&path, demand).await;
+                // Boxing keeps the many requests that wait for a worker small.
+                match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await
+                {
+                    Ok(evidence) => {
+                        self.record_success(request, &path);
+                        return Ok((evidence, lease));
+                    }
+                    // A lane for retries may have no workers while a dead mount holds many.
+                    Err(Failure::WorkerLost) if attempt < MAX_STATE_ATTEMPTS => continue,
+                    Err(failure) => failures.push((path, failure)),
                 }
-                Err(failure) => failures.push((path, failure)),
+                break;
             }
         }
         Err(failures)
@@ -309,7 +321,7 @@ impl Prover {
         let mut summary = summary.or_else(|| self.get_summary(key));
         let job = FindTree { slot, statement, parameters: parameters.clone() };
         let needs_summary = summary.is_none() && request.is_large();
-        if let Some(Some(tree)) = self.call_state_disk(lease, &job, false).await
+        if let Some(tree) = self.query_state_disk(lease, &job, false).await?
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
             if needs_summary {
@@ -319,8 +331,7 @@ impl Prover {
         }
         let version = self.read_version(lease, request, path).await?;
         if needs_summary {
-            summary =
-                self.call_state_disk(lease, &LoadSummary(slot, statement), true).await.flatten();
+            summary = self.query_state_disk(lease, &LoadSummary(slot, statement), true).await?;
         }
         // A wrong read by an earlier release can have stored a summary with another commitment.
         let is_hashed = self.hashes.lock().has_hashed(path, version);
@@ -336,6 +347,16 @@ impl Prover {
             }
         }
         self.hash_and_sample(lease, request, path, version).await
+    }
+
+    async fn query_state_disk<T>(
+        &self,
+        lease: &mut Lease,
+        job: &impl Job<Output = Option<T>>,
+        is_essential: bool,
+    ) -> Result<Option<T>, Failure> {
+        let output = self.call_state_disk(lease, job, is_essential).await.flatten();
+        if lease.is_spent() { Err(Failure::WorkerLost) } else { Ok(output) }
     }
 
     /// Fails unless `path` is a file of the slot's size.

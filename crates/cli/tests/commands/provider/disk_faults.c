@@ -14,6 +14,7 @@
 // While "hang-trees" exists, opening a file below "trees-v1" blocks.
 // While "task-limit" exists, threads start slowly, and none starts after the first fork.
 // While "no-forks" exists, fork fails.
+// While "few-forks" exists, a process has at most MAX_CHILDREN children.
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -29,7 +30,7 @@
 #include <unistd.h>
 
 enum { MAX_DESCRIPTORS = 1 << 20, SLOW_READ_US = 50000, POLL_INTERVAL_US = 200000 };
-enum { WRONG_READ_OFFSET = 10000 };
+enum { WRONG_READ_OFFSET = 10000, MAX_CHILDREN = 7 };
 enum { OTHER_FILE, FAULTY_FILE, STATE_FILE };
 
 static _Atomic char descriptor_kinds[MAX_DESCRIPTORS];
@@ -121,7 +122,16 @@ ssize_t write(int descriptor, const void *buffer, size_t size) {
   return syscall(SYS_write, descriptor, buffer, size);
 }
 
+static int count_children(void) {
+  FILE *file = fopen("/proc/thread-self/children", "r");
+  int count = 0;
+  while (file && fscanf(file, "%*d") != EOF) count++;
+  if (file) fclose(file);
+  return count;
+}
+
 pid_t fork(void) {
+  if (is_active("few-forks") && count_children() >= MAX_CHILDREN) return errno = EAGAIN, -1;
   if (is_active("no-forks")) return errno = EAGAIN, -1;
   if (is_active("task-limit")) mkdir("task-limit-reached", 0777);
   return ((typeof(fork) *)dlsym(RTLD_NEXT, "fork"))();

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::net::TcpStream;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 use std::time::Duration;
 
 use proofledger_client::Client;
 use proofledger_types::*;
-use rustix::process::{Resource, Rlimit, Signal};
+use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process};
 
 use super::{fetch_metric, get_metrics_address};
 use crate::harness::{BINARY, Process, wait_until};
@@ -473,6 +474,40 @@ fn hung_state_disk_costs_no_slot() {
         assert!(list_missing_slots(&network, period).is_empty());
     }
     agent.wait_for_output("the state directory hangs");
+}
+
+/// A retry of a timed-out job needs seven idle workers, and only six can start.
+#[test]
+fn hung_state_disk_costs_no_proof_when_few_workers_can_start() {
+    let network = start_network_with(40, 1, ProofScheme::Merkle, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 160);
+    });
+    index_files(&network);
+    network.directory.write_file("hang-trees", "");
+    network.directory.write_file("few-forks", "");
+    start_agent(&network).wait_for_output("confirms every proof");
+}
+
+#[test]
+fn lock_is_taken_again_after_every_worker_has_died() {
+    let network = start_network(100, 1, ProofScheme::Merkle, 36_000);
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
+    let list_children = |pid| {
+        let processes = procfs::process::all_processes().unwrap().flatten();
+        let stats = processes.filter_map(|process| process.stat().ok());
+        Vec::from_iter(stats.filter(|stat| stat.ppid == pid && stat.state != 'Z').map(|it| it.pid))
+    };
+    let launcher_pid = list_children(agent.get_pid().as_raw_pid())[0];
+    let worker_pids = list_children(launcher_pid);
+    kill_process(Pid::from_raw(launcher_pid).unwrap(), Signal::HUP).unwrap();
+    let inode = network.directory.get_path("state-0/lock").metadata().unwrap().ino();
+    wait_until(|| {
+        let locks = procfs::locks().unwrap_or_default();
+        let mut holders = locks.iter().filter(|lock| lock.inode == inode).filter_map(|it| it.pid);
+        holders.any(|pid| !worker_pids.contains(&pid))
+    });
+    assert_eq!(fetch_metric(&agent, "state_errors_total"), 0);
 }
 
 /// One of the files is above 1 MiB.

@@ -147,6 +147,16 @@ async fn dead_launcher_is_replaced() {
     }
 }
 
+#[tokio::test]
+async fn dead_idle_workers_fail_no_job() {
+    let scheduler = start_scheduler();
+    let worker_id = start_jobs(&scheduler, SHORT, list_paths(0..200), None).join_all().await[0];
+    let launcher_id = procfs::process::Process::new(worker_id as i32).unwrap().stat().unwrap().ppid;
+    kill_process(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
+    wait_until(|| !scheduler.state.lock().idle_workers.iter().any(Worker::is_alive)).await;
+    assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+}
+
 /// Returns a scheduler that can start `worker_count` workers, and whose mounts are `mount_points`.
 fn start_limited_scheduler(worker_count: usize, mount_points: &[&str]) -> Arc<Scheduler> {
     let scheduler = start_scheduler();
