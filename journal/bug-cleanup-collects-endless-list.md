@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [deleted trees](bug-tree-of-accepted-offer-deleted.md) had moved the commands' unbounded fetch of that list into the daemon.
 
-**Fix.** `ProviderNeeds` uses the session's fetch, which stops at the certified count and fails over on a wrong digest. More than 1/3 of stake now confirms the content of a slot that is only challenged.
+**Fix.** `ProviderNeeds` uses the session's fetch, which stops at the certified count and fails over on a wrong digest.
 
-**Tests.** `endless_list_of_owed_slots_is_refused_at_the_certified_count`. The script passes, with and without its control.
+**Tests.** `endless_list_of_owed_slots_is_refused_at_the_certified_count`. Without the fix it fetched 3,282 pages.
 
 **Cost.** None.

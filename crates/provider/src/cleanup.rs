@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_client::Client;
+use proofledger_client::{Client, ProviderSession};
 use proofledger_types::{OwedSlot, ProviderId, Round, SlotId};
 use tokio::sync::watch;
 
@@ -127,7 +127,7 @@ impl Cleanup<'_> {
     pub async fn run_each_period(
         &self,
         mut periods: watch::Receiver<Option<OpenPeriod>>,
-        (client, provider): (&Client, ProviderId),
+        (client, provider, session): (&Client, ProviderId, &ProviderSession),
         prover: &Prover,
         metrics: &Metrics,
     ) -> Infallible {
@@ -137,12 +137,12 @@ impl Cleanup<'_> {
             }
             let Some((_, owed_slots)) = periods.borrow_and_update().clone() else { continue };
             let fetch_kept_slots = async || {
-                let needs = ProviderNeeds::fetch(client, provider).await.ok()?;
+                let min_round = session.get_progress()?.certified_round;
+                let needs = ProviderNeeds::fetch_since(client, provider, min_round).await.ok()?;
                 // A pending offer can be accepted at any time.
                 let offered =
                     needs.offers.iter().map(|it| OwedSlot { slot: it.slot, content: it.content });
-                let slots = needs.list_needed_slots().into_iter().chain(offered).collect();
-                (needs.period >= periods.borrow().as_ref()?.0).then_some(slots)
+                Some(needs.list_needed_slots().into_iter().chain(offered).collect())
             };
             let is_needed = |key| prover.is_needed(key);
             let result = self.remove_obsolete_state(&owed_slots, fetch_kept_slots, is_needed).await;

@@ -190,7 +190,7 @@ pub async fn run_agent(
             "provider {provider} has key {registered_key}, not {public_key}; \
              check that the key file belongs to provider {provider}"
         )),
-        never = cleanup.run_each_period(periods, (client, provider), &prover, &metrics) => {
+        never = cleanup.run_each_period(periods, (client, provider, &session), &prover, &metrics) => {
             match never {}
         }
         never = risk::monitor_session(&session, parameters, &metrics) => match never {},

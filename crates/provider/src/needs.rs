@@ -1,19 +1,22 @@
 //! The slots whose files a provider must keep, according to one certificate.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, anyhow, bail};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::{CertifiedOffers, SlotInfo};
-use proofledger_types::{Offer, OwedSlot, Period, ProviderId, ValidatorIndex};
+use proofledger_types::{Offer, OwedSlot, ProviderId, Round, ValidatorIndex};
 
 /// The list and the status differ for a few rounds after a period opens with other slots.
 const MAX_LIST_ATTEMPTS: usize = 8;
 const RETRY_DELAY_ROUNDS: u64 = 4;
+/// How much longer than two checkpoint intervals a certificate may take.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct ProviderNeeds {
-    /// The open period. The other lists are in ascending order of slot.
-    pub period: Period,
+    /// That of the certificate. The lists are in ascending order of slot.
+    commit_round: Round,
     pub owed_slots: Vec<OwedSlot>,
     pub offers: Vec<Offer>,
     /// The slots that are no longer owed, but have an open challenge.
@@ -41,8 +44,8 @@ impl ProviderNeeds {
                 for slot in slots {
                     challenged_slots.push(to_owed_slot(&client.get_slot(slot).await?));
                 }
-                let period = certified.checkpoint.period;
-                return Ok(Self { period, owed_slots, offers, challenged_slots });
+                let commit_round = certified.checkpoint.commit_round;
+                return Ok(Self { commit_round, owed_slots, offers, challenged_slots });
             }
             tokio::time::sleep(epoch.parameters().compute_min_duration(RETRY_DELAY_ROUNDS)).await;
             let validator = ValidatorIndex(rand::random_range(0..epoch.committee().size() as u16));
@@ -51,6 +54,33 @@ impl ProviderNeeds {
         bail!(
             "{MAX_LIST_ATTEMPTS} lists of the slots of provider {provider} did not match its certified status"
         )
+    }
+
+    /// Waits for a certificate that includes the commits up to `min_round`, because an older one can
+    /// lack an accepted offer. A lagging validator serves such certificates, so it asks each in turn.
+    pub async fn fetch_since(
+        client: &Client,
+        provider: ProviderId,
+        min_round: Round,
+    ) -> Result<Self> {
+        let epoch = client.chain().latest_epoch();
+        let parameters = epoch.parameters();
+        let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
+        let (size, started_at) = (epoch.committee().size() as u16, Instant::now());
+        let (mut client, mut index) = (client.clone(), rand::random_range(0..size));
+        loop {
+            let error = match Self::fetch(&client, provider).await {
+                Ok(needs) if needs.commit_round >= min_round => return Ok(needs),
+                Ok(_) => anyhow!("no certificate includes round {min_round}"),
+                Err(error) => error,
+            };
+            if started_at.elapsed() > CERTIFICATE_TIMEOUT + 2 * interval {
+                return Err(error);
+            }
+            tokio::time::sleep(interval / 2).await;
+            index = (index + 1) % size;
+            client = client.with_first_choice(ValidatorIndex(index));
+        }
     }
 
     /// Returns the slots that are slashed without their file: the owed, the accepted and the

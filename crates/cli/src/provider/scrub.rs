@@ -1,17 +1,20 @@
 //! `proofledger provider scrub`.
 
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use proofledger_provider::{FileSource, ProviderNeeds, ScrubReport, SlotFault, scrub_slots};
-use proofledger_types::ProviderId;
+use proofledger_client::Client;
+use proofledger_provider::{FileSource, ProviderNeeds, SlotFault, scrub_slots};
+use proofledger_types::{OwedSlot, ProviderId, Round};
 use serde_json::json;
 
-use super::account::Account;
 use crate::output::print_json;
 use crate::query::QueryOptions;
+
+const MAX_PASS_COUNT: usize = 8;
 
 /// Read the file of every owed, accepted or challenged slot in full, and check its commitment
 ///
@@ -40,19 +43,34 @@ pub struct ScrubArguments {
 
 impl ScrubArguments {
     pub async fn run(self) -> Result<()> {
-        let client = self.options.network.connect().await?.current_client;
-        // Its error names a provider that is not registered.
-        Account::fetch(&client, self.provider).await?;
-        let slots = ProviderNeeds::fetch(&client, self.provider).await?.list_needed_slots();
-        let source = FileSource {
-            directories: &self.slot_directories,
-            state_directory: self.state_directory.as_deref(),
-            timeout: Duration::from_secs(self.read_timeout_seconds),
-            build_launcher_command: super::build_launcher_command,
-        };
-        let ScrubReport { read_bytes, faults, failures } =
-            scrub_slots(source, client.chain().latest_epoch(), &slots).await?;
-        super::print_failures(&failures);
+        let (mut slots, mut faults, mut read_bytes) = (HashSet::new(), Vec::new(), 0);
+        let mut fetch_result = Ok(());
+        // The daemon may accept further offers while the files are read.
+        for pass in 0..MAX_PASS_COUNT {
+            let (client, mut new_slots) = match self.fetch_needed_slots().await {
+                Err(error) if pass > 0 => {
+                    fetch_result = Err(error.context("cannot check for newly accepted offers"));
+                    break;
+                }
+                result => result?,
+            };
+            new_slots.retain(|owed| slots.insert(owed.slot));
+            if pass > 0 && new_slots.is_empty() {
+                break;
+            }
+            let source = FileSource {
+                directories: &self.slot_directories,
+                state_directory: self.state_directory.as_deref(),
+                timeout: Duration::from_secs(self.read_timeout_seconds),
+                build_launcher_command: super::build_launcher_command,
+            };
+            let report = scrub_slots(source, client.chain().latest_epoch(), &new_slots).await?;
+            if pass == 0 {
+                super::print_failures(&report.failures);
+            }
+            faults.extend(report.faults);
+            read_bytes += report.read_bytes;
+        }
         let (slot_count, intact_count) = (slots.len(), slots.len() - faults.len());
         if self.options.json {
             print_json(&json!({
@@ -71,6 +89,22 @@ impl ScrubArguments {
             )?;
         }
         ensure!(faults.is_empty(), "{} slots have no intact file", faults.len());
-        Ok(())
+        fetch_result
+    }
+
+    async fn fetch_needed_slots(&self) -> Result<(Client, Vec<OwedSlot>)> {
+        let (connection, provider) = (self.options.network.connect().await?, self.provider);
+        let ledger = connection.fetch_status().await?.ledger;
+        let count = ledger.provider_count;
+        ensure!(
+            provider.0 < count,
+            "provider {provider} is not registered; the network has {count} providers"
+        );
+        // A halted chain certifies no further round.
+        let min_round =
+            if connection.stale_reason.is_some() { Round(0) } else { ledger.commit_round };
+        let needs =
+            ProviderNeeds::fetch_since(&connection.current_client, provider, min_round).await?;
+        Ok((connection.current_client, needs.list_needed_slots()))
     }
 }

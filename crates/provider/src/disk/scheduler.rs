@@ -35,7 +35,7 @@ const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
 const RETRY_RESERVE: usize = 6;
 /// A job is repeated if its worker dies, unless that happens this often.
-const MAX_WORKER_DEATHS: usize = 4;
+const MAX_WORKER_DEATHS: u32 = 4;
 /// For this long a timeout counts against its directory as a worker does.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(10);
 /// One more fork runs concurrently for this many queued jobs. When the CPU is short, each takes
@@ -360,7 +360,10 @@ impl Scheduler {
                 Err(error)
                     if error.kind() == ErrorKind::BrokenPipe && death_count < MAX_WORKER_DEATHS =>
                 {
-                    death_count += 1
+                    // The other workers may be dying too.
+                    drop(lease);
+                    death_count += 1;
+                    tokio::time::sleep(MIN_TIMEOUT * death_count).await;
                 }
                 result => return (result, lease),
             }

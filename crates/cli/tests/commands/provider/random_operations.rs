@@ -2,6 +2,7 @@
 //!
 //! `OPERATION_SEED` and `OPERATION_PERIODS` select another run.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::symlink;
 
@@ -11,12 +12,11 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::process::Signal;
 
-use super::disks::{
-    assert_challenge_is_answered, fetch_period, start_agent, start_network_of_files,
-};
+use super::disks::{fetch_period, start_agent, start_network_of_files};
 use super::fetch_metric;
 use super::hints::{
-    LARGE_BYTES, assert_index_is_true, format_offer, generate_file, write_archived_file,
+    LARGE_BYTES, assert_index_is_true, format_offer, generate_file, wait_for_responses,
+    write_archived_file,
 };
 use crate::harness::{Process, wait_until};
 use crate::network::Network;
@@ -163,13 +163,8 @@ fn check_random_operations(scheme: ProofScheme, default_seed: u64) {
 
     let mut scenario = Scenario { network, scheme, agent, rng, files };
     while fetch_period(&scenario.agent) < period_count {
-        let slots: Vec<_> = (0..3).filter_map(|_| scenario.apply_operation()).collect();
-        let network = &scenario.network;
-        std::thread::scope(|scope| {
-            for slot in slots {
-                scope.spawn(move || assert_challenge_is_answered(network, slot));
-            }
-        });
+        let slots: BTreeSet<_> = (0..3).filter_map(|_| scenario.apply_operation()).collect();
+        wait_for_responses(&scenario.network, &scenario.agent, &Vec::from_iter(slots));
     }
     scenario.check_commands();
     let Scenario { network, agent, .. } = &scenario;
