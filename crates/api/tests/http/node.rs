@@ -93,6 +93,11 @@ pub struct TestNode {
 impl TestNode {
     /// `settings` is the content of the `[api]` table.
     pub async fn start(settings: &str) -> Self {
+        Self::start_in_version(settings, LATEST_PROTOCOL_VERSION).await
+    }
+
+    /// Protocol version 3 lets one customer challenge all of a provider's slots at once.
+    pub async fn start_in_version(settings: &str, version: ProtocolVersion) -> Self {
         let parameters = Parameters {
             period_rounds: PERIOD_ROUNDS,
             response_window_rounds: 10,
@@ -100,8 +105,8 @@ impl TestNode {
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
         let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
-        let chain =
-            Arc::new(Chain::new(SEED.build_genesis(parameters, &[Stake(5)], &registry)).unwrap());
+        let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(5)], &registry) };
+        let chain = Arc::new(Chain::new(genesis).unwrap());
         let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));
         let ledger = executor.ledger().clone();
         let directory = tempfile::tempdir().unwrap();

@@ -48,7 +48,7 @@ async fn a_stream_sends_one_event_per_opening_in_order_of_the_seeds() {
 
 #[tokio::test]
 async fn a_stalled_consumer_loses_nothing_and_delays_no_other() {
-    let mut node = TestNode::start("").await;
+    let mut node = TestNode::start_in_version("", 3).await;
     let path = "/v1/challenges/stream?providers=0,1,2";
     let mut stalled = node.connect().await.send_get(path).await.into_events();
     let mut active = node.connect().await.send_get(path).await.into_events();
