@@ -14,4 +14,4 @@ The next deadline then waited another 256 rounds.
 
 **What remains.** The first close on such links still takes about a minute. In a trial with more seeds, seed 3 exceeded the checker's 60 s for that reason.
 
-**Cost.** Soon after a long unsettled phase, a shorter one slows the rounds too.
+**Cost.** Soon after a long unsettled phase, a shorter one slows the rounds too. That renews itself while the distance exceeds 32 once in every 128 rounds.

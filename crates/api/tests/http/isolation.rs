@@ -59,6 +59,14 @@ async fn incomplete_bodies_refuse_no_provider() {
         let stream = streams.push_mut(connect_stranger(&node, host).await);
         stream.write_all(request.as_bytes()).await.unwrap();
     }
+    // While no body has been read whole, the provider's request is the largest, and is rightly refused.
+    wait_until(async || {
+        procfs::net::tcp().unwrap().iter().all(|socket| {
+            (socket.local_address != node.address || socket.rx_queue == 0)
+                && (socket.remote_address != node.address || socket.tx_queue == 0)
+        })
+    })
+    .await;
     let connection = node.connect().await;
     wait_until(async || {
         connection.post_body(BINARY_CONTENT_TYPE, vec![0; 5]).await.read_body(200).await;
