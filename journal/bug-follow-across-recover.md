@@ -11,6 +11,6 @@ the command exits with `FORK`. One certificate would not do, because those of th
 **Test.** `slashes::follower_reports_that_printed_slashes_were_discarded`. The script that showed the bug now passes, with and without its
 control.
 
-**Cost.** A survey of all validators and one agreed certificate per second.
+**Cost.** One request per second, and a survey of all validators when that shows a new slash, or after 10 s.
 
 A job that was stopped during the `recover` and resumes with `--cursor` has no checkpoint to compare. It must export again from the start.

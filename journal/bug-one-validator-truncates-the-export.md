@@ -19,3 +19,6 @@ hangs. Unverified lists are downloaded from more than 1/3 of stake.
 
 Taking the best answer of the first quorum is not enough: one honest validator may be alone with a new certificate. Waiting for all would
 let a silent validator delay every command.
+
+Another model found two regressions in the first version. It polled every 40 ms, and `--follow` surveyed every second, so 75 followers filled links of 1 Mbit/s during
+a halt; polls now back off. And `market` gave up on a network whose rounds took seconds, because that looks like a stall; it now waits 40 s for the barrier.

@@ -18,8 +18,8 @@ use proofledger_types::{
 };
 use rand::seq::SliceRandom;
 
-pub use self::survey::POLL_INTERVAL;
 use self::survey::{ReadBarrier, Survey, fetch_status, select_error};
+pub use self::survey::{SurveyTimeouts, compute_poll_delay};
 use crate::network::NetworkOptions;
 use crate::output::format_duration;
 
@@ -48,7 +48,8 @@ pub struct Connection {
 impl NetworkOptions {
     /// Prints a warning if the connection is not current.
     pub async fn connect(&self) -> Result<Connection> {
-        let connection = Connection::open(&self.create_client()?, self.validator).await?;
+        let connection =
+            Connection::open(&self.create_client()?, self.validator, SurveyTimeouts::QUERY).await?;
         connection.stale_reason.iter().for_each(|reason| warn_stale(reason));
         Ok(connection)
     }
@@ -96,8 +97,12 @@ pub async fn fetch_own_status(
 
 impl Connection {
     /// Chooses `first_choice` if that is current, or else a current or the most advanced validator.
-    pub async fn open(client: &Client, first_choice: Option<ValidatorIndex>) -> Result<Self> {
-        let Survey { statuses, barrier, .. } = Survey::run(client).await?;
+    pub async fn open(
+        client: &Client,
+        first_choice: Option<ValidatorIndex>,
+        timeouts: SurveyTimeouts,
+    ) -> Result<Self> {
+        let Survey { statuses, barrier, .. } = Survey::run(client, timeouts).await?;
         let chain = client.chain();
         let mut validators = Vec::from_iter(chain.latest_epoch().committee().iter_validators());
         validators.shuffle(&mut rand::rng());

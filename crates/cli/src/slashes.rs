@@ -3,21 +3,26 @@
 mod certified;
 mod settlement;
 
+use std::future::ready;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
+use futures::{FutureExt, StreamExt, stream};
 use proofledger_client::Client;
-use proofledger_types::{Checkpoint, Period, ProviderId, Slash};
+use proofledger_types::{CertifiedCheckpoint, Checkpoint, Period, ProviderId, Slash};
+use rand::seq::SliceRandom;
 
 pub use self::certified::CertifiedSlashReader;
 pub use self::settlement::wait_for_slashes;
-use crate::connection::{Connection, warn_stale};
+use crate::connection::{Connection, SurveyTimeouts, warn_stale};
 use crate::customer::fetch_closing_checkpoint;
 use crate::listing::{ListOptions, ListWriter, report_next_cursor};
 use crate::network::NetworkOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Without a sign of new slashes, `--follow` asks all validators only this often.
+const SURVEY_INTERVAL: Duration = Duration::from_secs(10);
 /// Verifying this many slashes takes seconds.
 const LARGE_DOWNLOAD_SLASH_COUNT: u64 = 5_000_000;
 
@@ -160,7 +165,9 @@ impl SlashesArguments {
                 _ => {}
             }
             was_stale = stale_reason.is_some();
-            tokio::time::sleep(POLL_INTERVAL).await;
+            let is_expected = |head: &Checkpoint| was_stale || head.slash_count > position.cursor;
+            let _ =
+                tokio::time::timeout(SURVEY_INTERVAL, wait_for_head(&client, is_expected)).await;
         }
     }
 
@@ -171,7 +178,8 @@ impl SlashesArguments {
         position: &mut FollowPosition,
         writer: &mut ListWriter<'_>,
     ) -> Result<Option<String>> {
-        let connection = Connection::open(client, self.network.validator).await?;
+        let connection =
+            Connection::open(client, self.network.validator, SurveyTimeouts::QUERY).await?;
         let head = connection.fetch_head().await?;
         position.check_history(&connection, &head).await?;
         let mut reader =
@@ -184,6 +192,21 @@ impl SlashesArguments {
         }
         Ok(connection.stale_reason)
     }
+}
+
+/// Asks one ready validator per `POLL_INTERVAL`, in turn, until its newest checkpoint `is_expected`.
+async fn wait_for_head(client: &Client, is_expected: impl Fn(&Checkpoint) -> bool) {
+    let mut validators =
+        Vec::from_iter(client.chain().latest_epoch().committee().iter_validators());
+    validators.shuffle(&mut rand::rng());
+    let delay = |validator| tokio::time::sleep(POLL_INTERVAL).map(move |()| validator);
+    let answers = stream::iter(validators.into_iter().cycle()).then(delay).map(async |validator| {
+        client.with_validator(validator).refuse_stale_answers().get_latest_certificate().await
+    });
+    let is_found = |answer: Result<CertifiedCheckpoint, _>| {
+        ready(answer.is_ok_and(|certified| is_expected(&certified.checkpoint)))
+    };
+    answers.buffer_unordered(usize::MAX).any(is_found).await;
 }
 
 /// How far `--follow` has printed.

@@ -12,7 +12,7 @@ use proofledger_types::{StakeTally, ValidatorIndex};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Connection;
-use super::survey::{POLL_INTERVAL, fetch_status};
+use super::survey::{compute_poll_delay, fetch_status};
 
 /// Validators whose answers differ are asked again for this long.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -150,7 +150,7 @@ impl Connection {
             }
             // The answers of a halted network do not converge.
             if started_at.elapsed() < retry_timeout && self.stale_reason.is_none() {
-                let delay = POLL_INTERVAL.max(started_at.elapsed() / 4);
+                let delay = compute_poll_delay(&self.client, started_at);
                 attempts.push(ask_validator(validator, delay));
             }
         }
@@ -159,15 +159,18 @@ impl Connection {
     }
 
     async fn wait_for_barrier(&self, validator: ValidatorIndex) -> Result<()> {
-        let deadline = Instant::now() + AGREEMENT_TIMEOUT;
+        let started_at = Instant::now();
         while !self.lock_statuses().get(&validator).is_some_and(|last| self.barrier.is_passed(last))
         {
-            ensure!(Instant::now() < deadline, "validator {validator} is behind the others");
+            ensure!(
+                started_at.elapsed() < AGREEMENT_TIMEOUT,
+                "validator {validator} is behind the others"
+            );
             let status = fetch_status(&self.client, validator).await?;
             let is_passed = self.barrier.is_passed(&status);
             self.lock_statuses().insert(validator, status);
             if !is_passed {
-                sleep(POLL_INTERVAL).await;
+                sleep(compute_poll_delay(&self.client, started_at)).await;
             }
         }
         Ok(())

@@ -16,12 +16,42 @@ use proofledger_types::api::{NodePhase, NodeStatus};
 use proofledger_types::{Chain, CheckpointIndex, Committee, Round, ValidatorIndex};
 use tokio::time::{Instant, sleep, timeout_at};
 
-/// The limit for a survey, plus `TIMEOUT_ROUNDS`. It exceeds the limit of one request.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(11);
 const TIMEOUT_ROUNDS: u64 = 10;
-/// For how long a survey waits for a quorum to become ready.
-const READINESS_TIMEOUT: Duration = Duration::from_secs(2);
-pub const POLL_INTERVAL: Duration = Duration::from_millis(40);
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(40);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// For how long a survey tries to reach a read barrier.
+#[derive(Clone, Copy)]
+pub struct SurveyTimeouts {
+    /// While no quorum with current data directories answers.
+    without_quorum: Duration,
+    /// While a quorum answers, but reports that its rounds have stalled.
+    without_progress: Duration,
+    /// `TIMEOUT_ROUNDS` are added. It exceeds the limit of one request.
+    total: Duration,
+}
+
+impl SurveyTimeouts {
+    /// For a command that can continue with a warning.
+    pub const QUERY: Self = Self::from_seconds(2, 2, 11);
+    /// For a command that fails without a barrier. Rounds of several seconds look like a stall.
+    pub const SIGNATURE: Self = Self::from_seconds(6, 40, 40);
+
+    const fn from_seconds(without_quorum: u64, without_progress: u64, total: u64) -> Self {
+        Self {
+            without_quorum: Duration::from_secs(without_quorum),
+            without_progress: Duration::from_secs(without_progress),
+            total: Duration::from_secs(total),
+        }
+    }
+}
+
+/// Returns the delay before the next poll of one validator. It grows, so that waiting commands do
+/// not load a network that is in trouble.
+pub fn compute_poll_delay(client: &Client, started_at: Instant) -> Duration {
+    let round_interval = client.chain().latest_epoch().parameters().min_round_interval();
+    round_interval.max(MIN_POLL_INTERVAL).max(started_at.elapsed() / 2).min(MAX_POLL_INTERVAL)
+}
 
 /// What a validator must have reached for its answers to be current.
 #[derive(Clone, Copy, Default)]
@@ -51,15 +81,16 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub async fn run(client: &Client) -> Result<Self> {
+    pub async fn run(client: &Client, timeouts: SurveyTimeouts) -> Result<Self> {
         let (epoch, started_at) = (client.chain().latest_epoch(), Instant::now());
         let committee = epoch.committee();
         let deadline =
-            started_at + SURVEY_TIMEOUT + epoch.parameters().compute_min_duration(TIMEOUT_ROUNDS);
+            started_at + timeouts.total + epoch.parameters().compute_min_duration(TIMEOUT_ROUNDS);
         let mut answers = stream::select_all(committee.iter_validators().map(|validator| {
             Box::pin(stream::unfold(Duration::ZERO, move |delay| async move {
                 sleep(delay).await;
-                Some(((validator, fetch_status(client, validator).await), POLL_INTERVAL))
+                let answer = fetch_status(client, validator).await;
+                Some(((validator, answer), compute_poll_delay(client, started_at)))
             }))
         }));
         let mut survey = Self::default();
@@ -76,9 +107,13 @@ impl Survey {
             });
             let ready_stake =
                 survey.sum_stake(committee, |status| status.consensus.phase == NodePhase::Ready);
-            let is_halted = barrier.is_none() || !committee.exceeds_one_third(ready_stake);
-            let is_over = survey.statuses.is_empty() || started_at.elapsed() > READINESS_TIMEOUT;
-            if survey.barrier.is_some() || is_complete && is_halted && is_over {
+            let timeout = match barrier {
+                _ if survey.statuses.is_empty() => Duration::ZERO,
+                None => timeouts.without_quorum,
+                Some(_) if !committee.exceeds_one_third(ready_stake) => timeouts.without_progress,
+                Some(_) => Duration::MAX,
+            };
+            if survey.barrier.is_some() || is_complete && started_at.elapsed() >= timeout {
                 break;
             }
         }

@@ -15,12 +15,11 @@ use super::batch::format_position;
 use super::journal::{Journal, PlannedOperation, Run};
 use super::plan::plan_operations;
 use super::request::Request;
-use crate::connection::Connection;
+use crate::connection::{Connection, SurveyTimeouts};
 use crate::output::is_pipe_closed;
 
 /// This many operations fit one request, which a validator orders as a whole.
 const OPERATIONS_PER_BATCH: usize = 2048;
-const MAX_CONNECTION_ATTEMPTS: usize = 3;
 
 pub struct Session {
     /// It is current, so that nothing is signed for an old state.
@@ -71,12 +70,8 @@ impl Session {
         client: &Client,
         first_choice: Option<ValidatorIndex>,
     ) -> Result<Connection> {
-        let mut reason = String::new();
-        for _ in 0..MAX_CONNECTION_ATTEMPTS {
-            let mut connection = Connection::open(client, first_choice).await?;
-            let Some(stale_reason) = connection.stale_reason.take() else { return Ok(connection) };
-            reason = stale_reason;
-        }
+        let connection = Connection::open(client, first_choice, SurveyTimeouts::SIGNATURE).await?;
+        let Some(reason) = &connection.stale_reason else { return Ok(connection) };
         bail!(
             "validators with more than 2/3 of stake must be current, but {reason}; `proofledger \
              validators` shows which ones answer"

@@ -9,7 +9,7 @@ use proofledger_types::api::LedgerStatus;
 use proofledger_types::{Checkpoint, CheckpointIndex};
 use tokio::time::{Instant, sleep};
 
-use crate::connection::{Connection, POLL_INTERVAL};
+use crate::connection::{Connection, compute_poll_delay};
 
 /// The wait ends if no new certificate appears for this long, plus four checkpoint intervals.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,7 +29,7 @@ pub async fn wait_for_slashes(
     let newest = RefCell::new((Checkpoint::default(), Instant::now()));
     // No certificate shows that a checkpoint is settled, so more than 1/3 of stake must say so.
     let wait_for_validator = async |client: Client| {
-        let mut slash_count = None;
+        let (mut slash_count, started_at) = (None, Instant::now());
         loop {
             let LedgerStatus { settled_checkpoint_index, slash_count: executed_count, .. } =
                 client.get_status().await?.ledger;
@@ -44,7 +44,7 @@ pub async fn wait_for_slashes(
                 return Ok(());
             }
             ensure!(newest.borrow().1.elapsed() < timeout, "no further checkpoint is certified");
-            sleep(POLL_INTERVAL.max(interval / 4)).await;
+            sleep(compute_poll_delay(&client, started_at)).await;
         }
     };
     let result = connection.fetch_agreed(wait_for_validator).await;

@@ -63,6 +63,11 @@ impl NumberFormat {
         if is_plain_number(text) || !is_number(text) {
             return Ok(());
         }
+        // Spaces or apostrophes cast doubt on a comma, but do not show what it marks.
+        if !text.contains(['.', ',']) {
+            self.prefers_comma_groups = false;
+            return Ok(());
+        }
         let previous_count = self.notations.len();
         self.notations.retain(|notation| notation.parse_number(text).is_some());
         if self.notations.is_empty() {
@@ -90,7 +95,11 @@ impl NumberFormat {
         let is_preferred = self.prefers_comma_groups
             && text.contains(',')
             && self.notations.contains(&COMMA_GROUPS);
-        let notations = if is_preferred { &[COMMA_GROUPS] } else { &self.notations[..] };
+        let notations = match text.contains(['.', ',']) {
+            true if is_preferred => &[COMMA_GROUPS],
+            true => &self.notations[..],
+            false => &NOTATIONS,
+        };
         let mut values: Vec<_> =
             notations.iter().filter_map(|notation| notation.parse_number(text)).collect();
         values.dedup();

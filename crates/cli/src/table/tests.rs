@@ -136,7 +136,7 @@ fn data_rows_are_never_taken_for_titles_or_cells() {
 fn one_file_has_one_number_format() {
     for (rows, expected) in [
         ("0,\"5,000\"\n0,\"1.250,000\"", Ok(5)),
-        ("0,\"5,000\"\n0,\"1 250\"", Ok(5)),
+        ("0,\"5,000\"\n0,\"1 250\"", Err("may mark thousands or decimals")),
         ("0,\"5,000\"\n0,\"1250,000\"", Ok(5)),
         ("0,\"5,000\"\n0,\"1,250.00\"", Ok(5000)),
         ("0,5.000\n0,1.250.000", Ok(5000)),

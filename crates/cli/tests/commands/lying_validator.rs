@@ -190,4 +190,17 @@ fn export_during_a_halt_has_what_the_honest_validators_hold() {
     let output = network.directory.build_command(command).output().unwrap();
     assert_contains(&String::from_utf8(output.stdout).unwrap(), &expected);
     assert_contains(&String::from_utf8(output.stderr).unwrap(), "the answer may be stale");
+
+    // Many followers must not fill the links of a halted network.
+    let request_count = Arc::new(Mutex::new(0));
+    let counter = request_count.clone();
+    proxy.set_rewrite(move |request| {
+        *counter.lock().unwrap() += 1;
+        deny_everything(request)
+    });
+    let started_at = std::time::Instant::now();
+    let mut follower = network.directory.spawn_command("slashes --follow --genesis proxied.json");
+    follower.wait_for_output("the answer may be stale");
+    let (count, seconds) = (*request_count.lock().unwrap(), started_at.elapsed().as_secs());
+    assert!(count <= 20 + 2 * seconds, "{count} requests in {seconds} s");
 }

@@ -147,6 +147,26 @@ fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
     );
 }
 
+#[test]
+fn validator_without_its_data_does_not_complete_a_quorum_for_a_deposit() {
+    let mut network = Network::start(ProofScheme::Token);
+    for index in [2, 3].map(ValidatorIndex) {
+        network.devnet.get_validator(index).kill().unwrap();
+    }
+    // Without its data, validator 2 reports the market sequence, but orders nothing.
+    let validator = network.devnet.get_validator(ValidatorIndex(2));
+    validator.wipe_data().unwrap();
+    validator.start().unwrap();
+    wait_until(|| network.directory.try_command("status --validator 2").is_ok());
+    let command = "market add-collateral --provider 0 --amount 1000 --validator 0";
+    let error = network.directory.try_command(command).unwrap_err();
+    assert!(!error.contains("rejected"), "{error}");
+    assert_contains(&error, "nothing was applied");
+    network.devnet.get_validator(ValidatorIndex(3)).start().unwrap();
+    network.wait_for_readiness(3, "200 OK");
+    assert_eq!(network.directory.query_json(command)["first_sequence"], 0);
+}
+
 /// Follows "Moving to compact" in docs/market.md, while both providers' daemons run.
 #[test]
 fn file_moves_to_a_compact_slot_without_a_slash() {
