@@ -385,6 +385,12 @@ impl Consensus {
         blocks
     }
 
+    /// Returns the highest round of a block that is accepted, or that `author` itself has sent. Any
+    /// other signed block can be from a history that `recover` abandoned.
+    pub fn get_reached_round(&self, author: ValidatorIndex) -> Round {
+        self.view.get_peer(author).sent_round.max(self.view.dag.get_accepted_round(author))
+    }
+
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
         self.view.dag.get_accepted_round(author)
     }

@@ -45,6 +45,11 @@ impl Intake {
 
     pub fn process_queue(&mut self, now: Duration, view: &mut View) {
         for received in self.queue.take_verified(&view.epoch) {
+            let block = &received.envelope.block;
+            if received.source == block.author() {
+                let sent_round = &mut view.peers[received.source.to_usize()].sent_round;
+                *sent_round = block.round().max(*sent_round);
+            }
             if !view.has_abandoned_blocks || received.envelope.block.author() != view.own_index {
                 view.record_signed_block(&received.envelope.block);
             }

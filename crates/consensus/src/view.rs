@@ -25,6 +25,8 @@ pub(crate) struct Peer {
     pub is_connected: bool,
     /// The highest block with a valid signature, accepted or not.
     pub latest_block: Option<VerifiedBlock>,
+    /// The highest round of an own block that the peer itself has sent.
+    pub sent_round: Round,
 }
 
 pub(crate) struct View {

@@ -105,7 +105,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let marker_file = get_marker_file(config, &chain);
     let context = WorkerContext {
         marker_file,
-        storage,
+        storage: storage.clone(),
         archive: archive.clone(),
         feeds,
         sequencer: handle.clone(),
@@ -124,7 +124,13 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         sent_bytes,
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
-    runtime.block_on(serve_api(config, api, supervisor))?;
+    let result = runtime.block_on(serve_api(config, api, supervisor));
+    // After a fork in the history, the next start must continue from the snapshot that revealed it.
+    let deadline = Instant::now() + EXIT_SYNC_TIMEOUT;
+    while storage.has_unsaved_snapshot() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    result?;
     if !archive.sync_commands(EXIT_SYNC_TIMEOUT) {
         warn!(timeout = ?EXIT_SYNC_TIMEOUT, "exiting before the history has been synced");
     }

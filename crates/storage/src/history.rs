@@ -98,7 +98,7 @@ impl History {
         self.bounds.lock().queued_checkpoint = Some(checkpoint);
     }
 
-    fn get_snapshot_index(&self) -> CheckpointIndex {
+    pub(crate) fn get_snapshot_index(&self) -> CheckpointIndex {
         let bounds = self.bounds.lock();
         bounds.snapshot_checkpoint.as_ref().map_or(CheckpointIndex(0), |snapshot| snapshot.index)
     }

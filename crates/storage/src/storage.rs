@@ -126,6 +126,13 @@ impl Storage {
         &self.history
     }
 
+    /// Returns whether the history knows of a snapshot that is not yet saved.
+    pub fn has_unsaved_snapshot(&self) -> bool {
+        let saved = self.snapshots.get_latest_checkpoint();
+        self.history.get_snapshot_index()
+            > saved.map_or(CheckpointIndex(0), |saved| saved.checkpoint.index)
+    }
+
     /// Returns the bytes written to the log and to snapshots since the directory was opened.
     pub fn get_written_bytes(&self) -> u64 {
         self.directory.get_written_bytes()

@@ -310,6 +310,7 @@ impl CatchUp {
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         self.snapshot.set_claimed_index(self.network.snapshot_commit_index, prefers_snapshot);
+        self.snapshot.check_claims(now, link.round_trip, self.network.last_commit_index);
         let mut blobs = Vec::from_iter(
             self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
         );

@@ -3,10 +3,14 @@
 //! After `recover`, a backup or a survivor can hold certified records that the chain has abandoned.
 
 use proofledger_types::{Certificate, CheckpointIndex};
+use redb::{Database, ReadTransaction, ReadableDatabase, TableDefinition, TableHandle};
 
 use super::schema::*;
 use super::{HistoryWriter, Result};
 use crate::HistoryError;
+
+/// An empty table whose presence shows that [`check_links`] has passed.
+const LINKS_CHECKED: TableDefinition<(), ()> = TableDefinition::new("links_checked");
 
 impl Header {
     /// Across a gap only the counters can be compared. That keeps the keys of their rows apart.
@@ -97,18 +101,48 @@ impl HistoryWriter<'_> {
     }
 }
 
-/// Checks that the stored checkpoints can be of one hash chain.
-pub(super) fn check_links(transaction: &redb::ReadTransaction) -> Result<()> {
+/// Checks that the stored checkpoints can be of one hash chain. The error names the newest that is not.
+pub(super) fn check_links(transaction: &ReadTransaction) -> Result<()> {
     if transaction.list_tables()?.next().is_none() {
         return Ok(());
     }
-    let mut previous: Option<Header> = None;
-    for row in HEADERS.open(transaction)?.iter_rows(..)? {
-        let header = row?.1;
-        if let Some(previous) = previous.filter(|previous| !previous.can_precede(&header)) {
-            return Err(HistoryError::Fork(previous.checkpoint.index));
+    let mut next: Option<Header> = None;
+    for row in HEADERS.open(transaction)?.iter_rows(..)?.rev() {
+        let (index, header) = row?;
+        if next.is_some_and(|next| !header.can_precede(&next)) {
+            return Err(HistoryError::Fork(index));
         }
-        previous = Some(header);
+        next = Some(header);
     }
     Ok(())
+}
+
+/// Runs [`check_links`] once for each database, because earlier releases checked no insert.
+pub(super) fn check_inherited_links(database: &Database) -> Result<()> {
+    let transaction = database.begin_read()?;
+    let tables = Vec::from_iter(transaction.list_tables()?);
+    // A new database gets all its tables in one later transaction.
+    if !tables.is_empty() && tables.iter().all(|table| table.name() != LINKS_CHECKED.name()) {
+        check_links(&transaction)?;
+        let mut transaction = database.begin_write()?;
+        transaction.set_quick_repair(true);
+        transaction.open_table(LINKS_CHECKED)?;
+        transaction.commit()?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+impl super::History {
+    /// Leaves what an earlier release could: `checkpoint` among the records of another history.
+    pub(crate) fn overwrite_checkpoint(&self, checkpoint: proofledger_types::Checkpoint) {
+        let writer = self.begin_write().unwrap();
+        let (index, mut headers) =
+            (checkpoint.index, HEADERS.open_mut(&writer.transaction).unwrap());
+        let header = Header { checkpoint, ..headers.get_value(index).unwrap() };
+        headers.insert_row(index, &header).unwrap();
+        drop(headers);
+        writer.transaction.delete_table(LINKS_CHECKED).unwrap();
+        writer.commit_durably().unwrap();
+    }
 }

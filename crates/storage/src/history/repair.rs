@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use proofledger_types::CheckpointIndex;
 use redb::{Database, ReadableDatabase};
 use rustix::io::Errno;
 use tracing::{error, info};
@@ -14,7 +15,7 @@ use super::checksummed_file::{
     ChecksummedFile, distrust_checksums, get_checksum_path, get_suspect_path, is_damage,
     write_checksums,
 };
-use super::hash_chain::check_links;
+use super::hash_chain::{check_inherited_links, check_links};
 use super::salvage::salvage_records;
 use super::schema::check_tables;
 use super::{History, Result};
@@ -36,10 +37,17 @@ pub fn open_database(path: &Path) -> Result<Database> {
         Err(cause) if cause.is_damage() => {
             let kept_path = quarantine_database(path, &cause)?;
             let history = History::from_database(create_database(path)?, path).create_tables()?;
-            if !matches!(cause, HistoryError::Fork(_)) {
-                let record_count = salvage_records(&kept_path, &get_suspect_path(path), &history)?;
-                info!(record_count, "copied the intact records of the damaged history");
-            }
+            let first_index = match cause {
+                // Every page has passed the check, which may have rewritten some.
+                HistoryError::Fork(index) => {
+                    write_checksums(&kept_path, File::create(get_suspect_path(path))?)?;
+                    index + 1
+                }
+                _ => CheckpointIndex(1),
+            };
+            let record_count =
+                salvage_records(&kept_path, &get_suspect_path(path), first_index, &history)?;
+            info!(record_count, "copied the intact records of the damaged history");
             Ok(history.database.close()?)
         }
         result => result,
@@ -62,7 +70,9 @@ fn create_database(path: &Path) -> Result<Database> {
 
 fn open_checksummed(path: &Path) -> Result<Database> {
     let file = ChecksummedFile::open(path)?;
-    Ok(Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file)?)
+    let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(file)?;
+    check_inherited_links(&database)?;
+    Ok(database)
 }
 
 fn has_usable_checksums(path: &Path) -> io::Result<bool> {

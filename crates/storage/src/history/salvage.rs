@@ -116,16 +116,24 @@ fn read_salvaged(damaged: &History, index: CheckpointIndex) -> Result<Option<Sal
     Ok(salvaged.record.verify_contents().is_ok().then_some(salvaged))
 }
 
-/// Copies each record of the database at `path` whose pages match `checksum_path` to `target`.
-/// Returns their number. Only an error of `target` is an error.
-pub fn salvage_records(path: &Path, checksum_path: &Path, target: &History) -> Result<u64> {
+/// Copies each record of the database at `path` from `first_index` on whose pages match
+/// `checksum_path` to `target`. Returns their number. Only an error of `target` is an error.
+pub fn salvage_records(
+    path: &Path,
+    checksum_path: &Path,
+    first_index: CheckpointIndex,
+    target: &History,
+) -> Result<u64> {
     let read_runs = |damaged: History| -> Result<Vec<_>> {
         RUNS.open(&damaged.database.begin_read()?)?.iter_rows(..)?.collect()
     };
     let runs = open_damaged(path, checksum_path).and_then(read_runs).unwrap_or_default();
     let (mut writer, mut byte_count, mut record_count) = (target.begin_write()?, 0, 0);
     let mut damaged = None;
-    for index in runs.into_iter().flat_map(|(first, last)| CheckpointIndex::iter(first..=last)) {
+    for index in runs
+        .into_iter()
+        .flat_map(|(first, last)| CheckpointIndex::iter(first.max(first_index)..=last))
+    {
         // redb refuses every read after a failed one, so the file is then opened again.
         let Ok(source) = damaged.take().map_or_else(|| open_damaged(path, checksum_path), Ok)
         else {

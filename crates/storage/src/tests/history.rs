@@ -463,6 +463,20 @@ fn history_that_contradicts_a_snapshot_is_not_served_and_is_renamed() {
 }
 
 #[test]
+fn fork_that_an_earlier_release_stored_is_removed_at_the_start() {
+    let (directory, storage) = create_storage(&RECORDS[..10]);
+    let snapshot = build_snapshot(RECORDS[9].checkpoint.clone(), 10);
+    storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+    storage.history().overwrite_checkpoint(build_abandoned_records(6).remove(5).checkpoint);
+    drop(storage);
+    let storage = directory.open_storage().unwrap().0;
+    let [gap] = storage.read_history_gaps().unwrap()[..] else { panic!("expected one gap") };
+    assert_eq!((gap.first_index.0, gap.last_index.0), (1, 6));
+    archive_records(&storage, RECORDS[..6].iter().rev());
+    assert_history(&storage, &RECORDS[..10]);
+}
+
+#[test]
 fn closing_checkpoint_gets_the_certificate_of_its_handover() {
     let (directory, _) = create_storage(&RECORDS[..3]);
     let certified = build_snapshot(RECORDS[2].checkpoint.clone(), 10).certified.clone();

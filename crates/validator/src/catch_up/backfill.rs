@@ -82,7 +82,16 @@ impl Backfill {
     pub fn add_gap(&mut self, gap: HistoryGap, closed_challenge_end: ChallengeId) {
         self.first_retained_challenge =
             closed_challenge_end.0.saturating_sub(RETAINED_CHALLENGE_COUNT);
-        self.gaps.push(gap);
+        // No record joins two adjacent gaps, so only the newer digest can be trusted.
+        match self.gaps.iter().position(|other| other.last_index + 1 >= gap.first_index) {
+            Some(position) => {
+                let first_index = self.gaps[position].first_index.min(gap.first_index);
+                self.gaps[position] = HistoryGap { first_index, ..gap };
+                (self.headers, self.certified_index) = (Vec::new(), None);
+                self.cancel_search();
+            }
+            None => self.gaps.push(gap),
+        }
     }
 
     /// Returns the number of records that are not yet durable.
@@ -318,4 +327,18 @@ impl Backfill {
             self.certified_index = None;
         }
     }
+}
+
+#[test]
+fn adjacent_gaps_are_fetched_from_the_digest_of_the_newer_snapshot() {
+    let build_gap = |first, last| HistoryGap {
+        first_index: CheckpointIndex(first),
+        last_index: CheckpointIndex(last),
+        last_digest: proofledger_types::Digest([last as u8; 32]),
+    };
+    let mut backfill = Backfill::new(Limits::default());
+    for gap in [build_gap(1, 40), build_gap(41, 80), build_gap(82, 100)] {
+        backfill.add_gap(gap, ChallengeId(0));
+    }
+    assert_eq!(backfill.gaps, [build_gap(1, 80), build_gap(82, 100)]);
 }

@@ -108,9 +108,9 @@ impl EpochCore {
 
     /// Returns whether more than 1/3 of stake has signed a block at or above `round`.
     pub fn has_network_reached(&self, round: Round) -> bool {
-        self.epoch.committee().exceeds_one_third(self.sum_stake(|validator| {
-            self.consensus.get_latest_block(validator).is_some_and(|block| block.round() >= round)
-        }))
+        self.epoch.committee().exceeds_one_third(
+            self.sum_stake(|validator| self.consensus.get_reached_round(validator) >= round),
+        )
     }
 
     /// Returns whether a connected validator has proposed no block of `round` or later.

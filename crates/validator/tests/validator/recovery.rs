@@ -148,6 +148,22 @@ fn receipt_survives_successive_rollbacks_that_no_block_reveals() {
 }
 
 #[test]
+fn backup_that_lacks_only_a_promise_is_found_stale() {
+    let mut cluster = start_cluster(4);
+    cluster.run_bare_quorum();
+    let backup = cluster.take_backup(1);
+    cluster.stop_author_after_receipt();
+    cluster.start_validator(3);
+    cluster.restart_with_disk(1, backup);
+    cluster.run_step();
+    let is_trusted = cluster.run_with_timeout(10, |cluster| {
+        cluster.packets.retain(|packet| !matches!(packet.message, PeerMessage::Consensus(_)));
+        cluster.get_wait(1).is_none()
+    });
+    expect_failure("is trusted", || assert!(!is_trusted, "the backup is trusted"));
+}
+
+#[test]
 fn validators_with_empty_disks_do_not_restart_the_chain() {
     let mut cluster = start_cluster(4);
     cluster.stop_validator(3);
@@ -262,7 +278,7 @@ fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
 
 #[test]
 fn outdated_recovery_names_the_survivor_with_the_newest_state() {
-    // With a survivor's snapshot, the outdated validators would reach the newest state by themselves.
+    // With the survivors' snapshot, the outdated validators would reach the newest state by themselves.
     let parameters = Parameters { snapshot_interval_checkpoints: 120, ..Parameters::default() };
     let mut cluster = start_cluster_with_parameters(7, parameters);
     cluster.stop_validator(3);
@@ -445,11 +461,41 @@ fn snapshot_of_an_abandoned_history_that_the_chain_has_passed_is_refused() {
 }
 
 #[test]
-fn snapshot_of_an_abandoned_history_that_the_chain_has_not_passed_is_refused() {
+fn snapshot_of_an_abandoned_history_that_the_chain_has_not_reached_is_refused() {
     let parameters = Parameters { snapshot_interval_checkpoints: 5, ..Parameters::default() };
-    let is_installed =
-        start_cluster_with_parameters(4, parameters).offer_abandoned_snapshot(Round(120));
+    assert!(!start_cluster_with_parameters(4, parameters).offer_abandoned_snapshot(Round(120)));
+}
+
+#[test]
+fn snapshot_of_an_abandoned_history_at_the_current_height_is_refused() {
+    let is_installed = start_cluster(4).offer_abandoned_snapshot(Round(260));
     expect_failure("is installed", || {
         assert!(!is_installed, "the abandoned snapshot is installed")
+    });
+}
+
+#[test]
+fn backup_of_a_longer_abandoned_history_does_not_disturb_the_other_validators() {
+    let mut cluster = start_cluster(4);
+    let backup = cluster.abandon_history().0;
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 50);
+    cluster.restart_with_disk(0, backup);
+    // A stall makes a validator ask for a snapshot.
+    cluster.run_with_timeout(6, |cluster| {
+        cluster.packets.retain(|packet| {
+            packet.from == 0
+                || packet.to == 0
+                || !matches!(packet.message, PeerMessage::Consensus(_))
+        });
+        false
+    });
+    cluster.run_until(|cluster| (1..4).all(|index| cluster.is_ready(index)));
+    cluster.run_until(|cluster| {
+        for index in 1..4 {
+            assert_ne!(cluster.get_phase(index), NodePhase::CatchingUp);
+            let storage = &cluster.get_validator(index).storage;
+            assert_eq!(storage.read_snapshot_checkpoint().unwrap(), None);
+        }
+        cluster.get_consensus(3).own_round() >= 150
     });
 }
