@@ -8,6 +8,6 @@
 
 **Fix.** The boundary follows from the latest challenge. The list fails with `history_incomplete` at a challenge without a slot, and the error names the next cursor that works.
 
-**Test.** `list_of_challenges_fails_where_their_slots_are_absent`. `challenges_are_listed_by_slot_and_customer_in_both_orders` had asserted the omission, and now starts at the first recorded challenge. The original scenario now passes, like its control.
+**Test.** `list_of_challenges_fails_where_their_slots_are_absent`. `challenges_are_listed_by_slot_and_customer_in_both_orders` had asserted the omission, and now runs on a history whose version 1 closes no challenge. The original scenario now passes, like its control.
 
 **Cost.** On a chain with challenges of version 1, an ascending list needs that cursor until they expire.

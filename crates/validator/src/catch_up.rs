@@ -211,9 +211,12 @@ impl CatchUp {
             CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
             CatchUpResponse::Fragments(_) => return,
         };
-        let Some(bytes) = self.downloader.handle_chunk(now, peer, blob, offset, chunk) else {
-            return;
-        };
+        let is_refusal = chunk.is_none();
+        let bytes = self.downloader.handle_chunk(now, peer, blob, offset, chunk);
+        if is_refusal || bytes.is_some() {
+            self.backfill.record_answer(peer, blob);
+        }
+        let Some(bytes) = bytes else { return };
         let outcome = match blob {
             BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
             BlobId::SnapshotCheckpoint => {
@@ -381,7 +384,7 @@ impl CatchUp {
             && self.downloader.iter_responsive_peers().all(|peer| peers.contains(&peer))
             && !self.downloader.is_downloading(blob)
         {
-            let validators = peers.iter().copied().chain([self.own_index]);
+            let validators = self.backfill.answered_peers().iter().copied().chain([self.own_index]);
             let stake = StakeTally::from_validators(committee, validators).stake();
             self.backfill.finish_search(committee.is_quorum(stake));
         }

@@ -319,11 +319,14 @@ fn archive_customers(storage: &Storage, records: &[CheckpointRecord]) {
 
 #[test]
 fn challenges_are_listed_by_slot_and_customer_in_both_orders() {
-    let (_directory, storage) = create_storage(&RECORDS);
-    archive_customers(&storage, &RECORDS);
+    // The records of protocol version 1 close no challenge, because they have no slots.
+    let mut records = Market { challenges_per_checkpoint: 0, ..MARKET }.build_records(3);
+    MARKET.extend_records(&mut records, 14);
+    let (_directory, storage) = create_storage(&records);
+    archive_customers(&storage, &records);
     let history = storage.history();
     let mut all = Vec::new();
-    for CheckpointRecord { checkpoint, details, missing, .. } in RECORDS.iter() {
+    for CheckpointRecord { checkpoint, details, missing, .. } in &records {
         for (&slot, id) in
             details.challenged_slots.iter().zip(checkpoint.closed_challenge_start.0..)
         {
@@ -349,16 +352,10 @@ fn challenges_are_listed_by_slot_and_customer_in_both_orders() {
                 && (customer.is_none() || customer == entry.customer)
         });
         let filter = ChallengeFilter { slot, customer };
-        let first = all[0].challenge.0;
-        let ascending =
-            collect_pages_from(first, |cursor| history.list_challenges(filter, cursor, limit));
+        let ascending = collect_pages(|cursor| history.list_challenges(filter, cursor, limit));
         assert_eq!(ascending, (expected.clone(), None));
         expected.reverse();
-        // The page after the last recorded challenge is an error, which another test covers.
-        let get_page = |cursor| {
-            let page = history.list_challenges_descending(filter, cursor, limit)?;
-            Ok(Page { next_cursor: page.next_cursor.filter(|&cursor| cursor >= first), ..page })
-        };
+        let get_page = |cursor| history.list_challenges_descending(filter, cursor, limit);
         assert_eq!(collect_pages_from(u64::MAX, get_page), (expected, None));
     }
 }

@@ -55,6 +55,8 @@ pub(super) struct Backfill {
     batch_size: u64,
     /// The peers that have been asked for the planned blob.
     asked_peers: BTreeSet<ValidatorIndex>,
+    /// Those of them whose answer, or refusal, has arrived.
+    answered_peers: BTreeSet<ValidatorIndex>,
     fallback: Option<Fallback>,
     /// Honest peers have deleted the slots of earlier challenges.
     first_retained_challenge: u64,
@@ -71,6 +73,7 @@ impl Backfill {
             certified_index: None,
             batch_size: limits.backfill_checkpoints as u64,
             asked_peers: BTreeSet::new(),
+            answered_peers: BTreeSet::new(),
             fallback: None,
             first_retained_challenge: 0,
             commands: Vec::new(),
@@ -150,15 +153,32 @@ impl Backfill {
         self.asked_peers.insert(peer);
     }
 
+    pub fn answered_peers(&self) -> &BTreeSet<ValidatorIndex> {
+        &self.answered_peers
+    }
+
+    /// Notes that `peer` has sent or refused `blob`.
+    pub fn record_answer(&mut self, peer: ValidatorIndex, blob: BlobId) {
+        if self.asked_peers.contains(&peer) && self.plan_blob().is_some_and(|plan| plan.0 == blob) {
+            self.answered_peers.insert(peer);
+        }
+    }
+
+    fn forget_peers(&mut self) {
+        (self.asked_peers, self.answered_peers) = Default::default();
+    }
+
     /// Ends a search in which no peer gave a complete answer. The best answer is used only if
-    /// `has_asked_quorum`. Without any, a shorter range is next, and after the shortest another gap.
-    pub fn finish_search(&mut self, has_asked_quorum: bool) {
+    /// `has_quorum_answered`, and otherwise the silent peers are asked again. Without any,
+    /// a shorter range is next, and after the shortest another gap.
+    pub fn finish_search(&mut self, has_quorum_answered: bool) {
         if self.fallback.is_some() {
-            return if has_asked_quorum {
-                self.accept_fallback()
+            return match has_quorum_answered {
+                true => self.accept_fallback(),
+                false => self.asked_peers.clone_from(&self.answered_peers),
             };
         }
-        self.asked_peers.clear();
+        self.forget_peers();
         if !self.headers.is_empty() {
             (self.headers, self.certified_index) = (Vec::new(), None);
         }
@@ -172,7 +192,7 @@ impl Backfill {
     }
 
     fn accept_fallback(&mut self) {
-        self.asked_peers.clear();
+        self.forget_peers();
         match self.fallback.take() {
             Some(Fallback::Headers { headers, .. }) => {
                 let certified = headers.iter().find(|header| header.certificate.is_some());
@@ -188,7 +208,7 @@ impl Backfill {
 
     /// Forgets the search, whose peers belong to an earlier committee.
     pub fn cancel_search(&mut self) {
-        self.asked_peers.clear();
+        self.forget_peers();
         self.fallback = None;
     }
 

@@ -156,6 +156,31 @@ fn backfill_asks_other_peers_for_omitted_challenges() {
 }
 
 #[test]
+fn omission_does_not_stand_because_honest_peers_time_out() {
+    let mut cluster = start_cluster_with_closed_challenge();
+    cluster.restart_with_empty_disk(3);
+    let silent_until = cluster.now + std::time::Duration::from_secs(10);
+    cluster.run_until(|cluster| {
+        let is_silent = cluster.now < silent_until;
+        cluster.packets.retain_mut(|Packet { from, message, .. }| match message {
+            PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
+                blob: BlobId::Records { .. },
+                ..
+            }) => {
+                if *from == 0 {
+                    omit_challenged_slots(message);
+                }
+                *from == 0 || !is_silent
+            }
+            _ => true,
+        });
+        cluster.get_readiness(3) == (NodePhase::Ready, 0)
+    });
+    let history = cluster.get_validator(3).storage.history();
+    assert_eq!(history.list_challenges(Default::default(), 0, 10).unwrap().items.len(), 1);
+}
+
+#[test]
 fn records_count_as_missing_until_they_survive_a_crash() {
     let mut cluster = start_cluster(1);
     cluster.run_until_checkpoint(0, 45);
