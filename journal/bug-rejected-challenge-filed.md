@@ -15,4 +15,7 @@ or `overloaded` instead, which every released client retries, and checks each su
 The simulator's property `finality` and the audit's check `challenges` require that no finally rejected challenge is filed. The simulator counted limited challenges by
 the API's reason, and now counts them in its reference ledger. The finder's two scripts for the first two ways pass.
 
-**Cost.** In a period's last `challenge_lifetime_rounds`, a customer without quota waits for the next period instead of getting an error at once. The API no longer tells a limit from overload.
+**A regression of the first fix.** With periods shorter than a challenge's lifetime, `proofledger challenge` took up to 59 s to reject an unknown slot. The SDK now lets its first
+attempt expire with the period (`challenge_expires_with_its_period_unless_that_has_been_too_early`).
+
+**Cost.** In a period's last 20 rounds, a customer without quota waits for the next period instead of getting an error at once. The API no longer tells a limit from overload.

@@ -10,6 +10,9 @@ use crate::submit_outcomes::Trust;
 use crate::submit_queue::Group;
 use crate::{Client, ClientError, ItemOutcome};
 
+/// The least lifetime to which a challenge is shortened so that it expires with a period.
+const MIN_LIFETIME_ROUNDS: u64 = 20;
+
 /// What the next market operation depends on. Each count is also the next unused identifier.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MarketStatus {
@@ -39,8 +42,12 @@ impl Client {
         let mut min_round = Round(0);
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;
+            // Only a challenge that expires with its period gets a final rejection for its slot or quota
+            // at once. After that has been too short, it gets its whole lifetime.
+            let max_expiry_round = if min_round == 0 { self.find_period_end() } else { Round::MAX };
+            let expiry_round = max_expiry_round.min(round + lifetime);
             let (result, expiry_round) =
-                self.deliver_challenge(customer, key, slot, round + lifetime).await;
+                self.deliver_challenge(customer, key, slot, expiry_round).await;
             // Without a result, a rejection is the client's own, and no validator has the challenge.
             let is_sent = result.is_ok();
             match result.and_then(require_acceptance) {
@@ -65,6 +72,17 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// Returns a lower bound on the first period deadline that is [`MIN_LIFETIME_ROUNDS`] ahead.
+    fn find_period_end(&self) -> Round {
+        let view = self.shared.view.load();
+        let estimate = view.clock.estimate_rounds(view.clock.head);
+        let round = estimate.get_round(&view.timing, self.shared.get_time());
+        let missing_rounds =
+            round.saturating_add(MIN_LIFETIME_ROUNDS).saturating_sub(view.period_deadline);
+        let period_rounds = view.config().parameters.period_rounds;
+        view.period_deadline.saturating_add(missing_rounds.next_multiple_of(period_rounds))
     }
 
     /// Returns a certified round, which no validator can inflate.

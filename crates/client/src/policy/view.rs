@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Stake,
+    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Round, Stake,
     UnsupportedVersion, ValidatorIndex,
 };
 use rand::{Rng, RngExt};
@@ -62,6 +62,8 @@ pub struct NetworkView {
     pub session_count: u32,
     /// According to the newest certified checkpoint.
     pub unsupported_version: Option<UnsupportedVersion>,
+    /// The deadline of the period that is open at that checkpoint.
+    pub period_deadline: Round,
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     /// The lowest round-trip time to each validator that has answered, in ascending order.
@@ -92,6 +94,7 @@ impl NetworkView {
             clock: ChainClock::new(timing),
             session_count: 0,
             unsupported_version: None,
+            period_deadline: Round(0),
             last_status_at: Duration::ZERO,
             pings: Arc::default(),
             initial_latency: INITIAL_LATENCY,
@@ -116,6 +119,7 @@ impl NetworkView {
         self.last_status_at = now;
         if CheckpointPosition::from(checkpoint) > self.clock.head {
             self.unsupported_version = checkpoint.find_unsupported_version();
+            self.period_deadline = checkpoint.get_deadline_round(&self.config().parameters);
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
     }

@@ -346,3 +346,35 @@ async fn market_operation_that_a_later_period_could_allow_is_cancelled_before_it
         assert_eq!((actual, is_cancelled.load(Relaxed)), (expected, true));
     }
 }
+
+#[tokio::test]
+async fn challenge_expires_with_its_period_unless_that_has_been_too_early() {
+    let parameters = Parameters { challenge_lifetime_rounds: 3000, ..Parameters::default() };
+    let deadline_round = parameters.get_deadline_round(0);
+    let is_expired = Arc::new(AtomicBool::new(false));
+    let network = Network::start_with_parameters(parameters, None, move |request| {
+        match request.submissions.first() {
+            Some(submission)
+                if submission.body.get_challenge(0).unwrap().expiry_round == deadline_round =>
+            {
+                is_expired.store(true, Relaxed);
+                request.reject_items(Rejection::TooLate)
+            }
+            Some(_) => request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) }),
+            None => {
+                let index = CheckpointIndex(1 + u64::from(is_expired.load(Relaxed)));
+                let commit_round = deadline_round - 2990 + index.0;
+                let checkpoint = Checkpoint { index, commit_round, ..Default::default() };
+                encode_response(&request.certify_checkpoint(checkpoint))
+            }
+        }
+    })
+    .await;
+    let client = network.create_client(ClientConfig::default());
+    client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await.unwrap();
+    let requests = network.list_requests("/v1/submissions");
+    let get_expiry =
+        |request: &Request| request.submissions[0].body.get_challenge(0).unwrap().expiry_round;
+    let actual = [&requests[0], &requests[requests.len() - 1]].map(get_expiry);
+    assert_eq!(actual, [deadline_round, deadline_round + 12]);
+}

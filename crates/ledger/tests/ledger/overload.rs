@@ -138,14 +138,15 @@ fn saturation_before_the_announcement_adds_nothing() {
     assert_eq!(harness.list_missed_challenges(), [(0, Round(50))]);
 }
 
-/// Returns `saturated_rounds` in version 3 after validators report saturation in round 41 only, and the commit of
+/// Returns `saturated_rounds` after validators report saturation in round 41 only, and the commit of
 /// each of the next 150 rounds has the bodies that `build_bodies` returns for its index.
 fn count_saturated_rounds(
+    version: ProtocolVersion,
     is_delayed: bool,
     build_bodies: impl Fn(&Harness, u32) -> Option<SubmissionBody>,
 ) -> u64 {
     let parameters = Parameters { response_window_rounds: 200, ..build_parameters() };
-    let mut harness = start_period_with_parameters(3, 200, parameters);
+    let mut harness = start_period_with_parameters(version, 200, parameters);
     let challenges = Vec::from_iter((0..150).map(|slot| build_challenge(slot, 0, Round(40))));
     assert_eq!(harness.file_challenges(Round(12), &challenges), 150);
     harness.certify_each_round(Round(40));
@@ -162,9 +163,9 @@ fn count_saturated_rounds(
 fn delayed_evidence_extends_saturation_by_at_most_96_rounds() {
     let build_response = |harness: &Harness, index: u32| Some(harness.build_response(index.into()));
     let build_proof = |harness: &Harness, index| Some(harness.build_proofs(&[index]));
-    assert_eq!(count_saturated_rounds(true, build_response), 1 + 96);
-    assert_eq!(count_saturated_rounds(true, build_proof), 1 + 96);
-    assert_eq!(count_saturated_rounds(false, build_response), 1);
+    assert_eq!(count_saturated_rounds(3, true, build_response), 1 + 96);
+    assert_eq!(count_saturated_rounds(3, true, build_proof), 1 + 96);
+    assert_eq!(count_saturated_rounds(3, false, build_response), 1);
 }
 
 #[test]
@@ -173,7 +174,7 @@ fn extended_saturation_ends_10_rounds_after_the_last_new_evidence() {
         // From index 21 on, each response is a duplicate.
         Some(harness.build_response(index.min(20).into()))
     };
-    assert_eq!(count_saturated_rounds(true, build_response), 20 + 10);
+    assert_eq!(count_saturated_rounds(3, true, build_response), 20 + 10);
 }
 
 /// Returns `saturated_rounds` after validators report saturation in round 12 only, and `get_count`
@@ -255,4 +256,49 @@ fn saturation_limits_new_openings_except_for_customers_with_few() {
     assert_eq!(harness.file_challenges(Round(16), &build_challenges(0, 9..10, 1)), 1, "it joins");
     harness.streams.is_saturated = false;
     assert_eq!(harness.file_challenges(Round(17), &build_challenges(0, 32..100, 0)), 68);
+}
+
+#[test]
+fn delayed_responses_extend_saturation_while_they_meet_the_drain_rate() {
+    let build_response = |harness: &Harness, index: u32| Some(harness.build_response(index.into()));
+    assert_eq!(count_saturated_rounds(4, true, build_response), 20);
+    let build_duplicate = |harness: &Harness, _| Some(harness.build_response(0));
+    assert_eq!(count_saturated_rounds(4, true, build_duplicate), 5);
+}
+
+/// Customers keep the provider at its limit. It gives no response during a saturation, and otherwise
+/// only the stated rate, which is too low to extend that saturation for long.
+#[test]
+fn provider_that_answers_at_the_rate_of_its_limit_misses_nothing_after_a_saturation() {
+    let parameters = Parameters { response_window_rounds: 100, ..build_parameters() };
+    let mut registry = SEED.build_registry(1, 1, [ProviderId(0); 1000]);
+    registry.providers[0].collateral = Amount(1 << 40);
+    registry.customers[0].challenge_quota = 1 << 20;
+    let mut harness =
+        Harness::start_version(4, Parameters { period_rounds: 1000, ..parameters }, registry);
+    harness.announce_first_period();
+    let limit = harness.chain.latest_epoch().config().compute_opening_limit(1000);
+    harness.streams.is_delayed = true;
+    for round in Round::iter(12..500) {
+        harness.streams.is_saturated = (30..130).contains(&round.0);
+        let response_count = if harness.streams.is_saturated { 0 } else { limit.div_ceil(100) };
+        let ledger = harness.read_ledger();
+        let owed = ledger.iter_seeded_challenges(ProviderId(0), 0).take(response_count);
+        let challenges = Vec::from_iter(owed.map(|info| info.terms.challenge.0));
+        drop(ledger);
+        let mut bodies =
+            Vec::from_iter(challenges.into_iter().map(|id| harness.build_response(id)));
+        let (customer, slots) = (CustomerId(0), (0..1000).map(SlotId).collect());
+        let flood =
+            SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round: round };
+        bodies.extend((round % 12 == 0).then_some(flood));
+        let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
+        harness.commit_payloads(round, &[harness.build_payload(Some(certificate), &bodies)]);
+    }
+    let status = harness.get_status();
+    assert!(
+        status.closed_challenge_count >= 2 * limit as u64 && status.saturated_rounds < 150,
+        "{status:?}"
+    );
+    assert_eq!(harness.list_missed_challenges(), []);
 }
