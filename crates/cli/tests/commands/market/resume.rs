@@ -88,7 +88,8 @@ fn files_that_are_interrupted_at_random_apply_exactly_once() {
         let paused = (2..2 + paused_count).map(ValidatorIndex);
         paused.clone().for_each(|index| network.devnet.get_validator(index).pause().unwrap());
         std::thread::sleep(Duration::from_millis(rng.random_range(0..200)));
-        process.stop_with_signal(if rng.random() { Signal::INT } else { Signal::KILL });
+        // SIGTERM acts like Ctrl-C here, and a background job does not inherit it as ignored.
+        process.stop_with_signal(if rng.random() { Signal::TERM } else { Signal::KILL });
         paused.for_each(|index| network.devnet.get_validator(index).resume().unwrap());
         assert!(!process.read_output().contains("error"), "{}", process.read_output());
     }
