@@ -11,6 +11,6 @@ did not prove them, and was slashed.
 An owner that accepted its own slot again after a release leaves no trace in the state, so it gets `undecided`. Recording the acceptances would have needed a new
 snapshot field, and so would not have helped earlier versions.
 
-**Tests.** `acceptance_that_counts_in_the_closing_commit_is_not_too_late`, and the audit's check `acceptances`. Both of the finder's scripts now show no rejected slot that is owed.
+**Tests.** `acceptance_that_counts_in_the_closing_commit_is_not_too_late`, and the audit's check `acceptances`. Both of the finder's scripts now show no rejected slot that is owed, with and without their controls.
 
 **Cost.** None in format or speed. As for a proof, the result is available only until the following period closes.

@@ -19,8 +19,10 @@ so snapshots need no new field. In version 3, admission refuses a submission wit
 | Seed a busy provider's openings later | Challenges close in order, so all later ones would wait |
 
 **Tests.** `crates/ledger/tests/ledger/provider_limit.rs` and `version_3_admits_no_challenges_beside_one_beyond_the_limit_of_its_provider`. Three in ten random schedules lower
-the limit, and the reference ledger has its own version of the rule. The finder's script now files 112,821 challenges in about 330 s, and no slot is slashed.
+the limit, and the reference ledger has its own version of the rule. The finder's script now files 112,821 challenges and no slot is slashed; its control files all 1,000,000.
+A daemon with 1,000 slots, whose reads took 10 ms each and ran one at a time, was not slashed by two customers that kept it at its limit for 75 s (one run). A slow uplink was not tried.
+By calculation, the busiest provider of the `possession` workloads stays at 77% of its limit, and only `overload.toml` exceeds one. Those large workloads were not run.
 
 **Cost.** Challenges beyond the limit are refused: a customer that files 160 a second against 1,000 slots gets about 40 a second through. Once a provider's limit is full,
 another customer has only its reserved share, which can be one opening per response window. At least 128 customers together can use up the reserve.
-A provider whose disk cannot serve the stated rate is still not protected.
+A limited challenge delays the others of its SDK batch, and in version 3 they are shed with it. A provider whose disk cannot serve the stated rate is still not protected.

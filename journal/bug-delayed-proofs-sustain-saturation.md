@@ -19,7 +19,7 @@ round is paid by proofs anyway, and starved validators drain proofs slowly ([ove
 
 **Tests.** `low_rate_of_delayed_proofs_sustains_no_saturation` and `backlog_whose_rate_doubles_extends_saturation_by_96_rounds`. The first check fails in version 3,
 as `known_issue_low_rate_of_delayed_proofs_sustains_saturation_in_version_3`. The simulator's overload scenarios pass unchanged. In the script, 235 of 667 rounds are now
-saturated, and the late response gets `too_late`.
+saturated, and the late response gets `too_late`. In its control, no round is saturated. In both, the new limit on a provider's openings refuses most of the customer's 160 challenges a second.
 
 **Cost.** Snapshot format 4 adds ten counters. A backlog of responses that drains at less than 1,000 a second stops moving challenge deadlines after at most 50 rounds.
 

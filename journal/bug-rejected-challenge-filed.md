@@ -13,7 +13,7 @@ or `overloaded` instead, which every released client retries, and checks each su
 
 **Tests.** `challenge_is_rejected_for_its_period_only_if_it_expires_in_that_period` and `challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed`.
 The simulator's property `finality` and the audit's check `challenges` require that no finally rejected challenge is filed. The simulator counted limited challenges by
-the API's reason, and now counts them in its reference ledger. The finder's two scripts for the first two ways pass.
+the API's reason, and now counts them in its reference ledger. The finder's two scripts for the first two ways pass, and so do their controls.
 
 **A regression of the first fix.** With periods shorter than a challenge's lifetime, `proofledger challenge` took up to 59 s to reject an unknown slot. The SDK now lets its first
 attempt expire with the period (`challenge_expires_with_its_period_unless_that_has_been_too_early`).

@@ -11,7 +11,7 @@
 operation of an inactive kind for an unknown result, because validators check the kind before the sequence. It now reports the rejection.
 
 **Tests.** `market_operation_that_a_later_period_could_allow_is_cancelled_before_its_rejection` and `operation_of_a_later_version_is_cancelled_and_blocks_no_other_command`.
-The finder's four scripts for market operations pass.
+The finder's four scripts for market operations pass, and so do their controls.
 
 **Cost.** One more commit per such rejection.
 
