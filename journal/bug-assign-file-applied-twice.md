@@ -17,3 +17,5 @@ while it cannot show that the network is current.
 
 The certified offers and `owed_digest` would need one download, but they omit pending moves and releases, and the new slots of protocol
 version 1.
+
+One script waits for the validator that lags by 3 s to be `ready`, which [it no longer is](bug-lagging-validator-is-ready.md). It passes without that wait, and with a lag of 1.4 s.
