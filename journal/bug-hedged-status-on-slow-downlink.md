@@ -12,9 +12,10 @@ Cancelling wastes what is already in flight, but a small status always passes.
 
 The same tester then showed that 1 Mbit/s with 7 validators still cost 7,000 slots. The stream alone needs 29 s of that link for what a status says in 7 s. Its delay made validators look silent, and each change of its source replayed it.
 A session now closes its stream after 256 events that it cannot use, until the next status, and does not take a validator that is delivering for silent.
+That alone still lost 7,616 slots: after 11 s all copies of a wide query ran, and validators whose answer was arriving were asked again. Now each 11 s admit one more copy, and the check pauses once more than 1/3 of stake has begun a large answer.
 
-**Tests.** `burst_closes_the_stream_until_the_next_status`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
+**Tests.** `burst_closes_the_stream_until_the_next_status`, `large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
 
 **Script.** 0 of 8,000 slashed.
 
-**Cost.** A validator that sends junk can delay a status above 32 KiB, which is about 300 open challenges or 250,000 slots, by 3/4 of a poll interval.
+**Cost.** Each validator that is asked first and sends junk can delay a status above 32 KiB, which is about 300 open challenges or 250,000 slots, by 3/4 of a poll interval.

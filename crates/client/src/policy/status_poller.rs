@@ -5,15 +5,15 @@
 //! 1/3 of stake at a time. The pause between its queries doubles.
 //!
 //! Copies of a large status would fill a slow link, but a faulty validator can pretend to send one. So
-//! at first the queries go on, and the host cancels a copy that proves large while an earlier one is
-//! arriving. Only a later wide query, whose copies all run, defers the next one.
+//! the queries go on, and the host cancels a copy that proves large while earlier ones are arriving.
+//! One more may arrive with each *transfer interval* of the check.
 
 use std::time::Duration;
 
 use proofledger_types::{Committee, ProviderStatus, ValidatorIndex};
 
 use super::chain_clock::CheckpointPosition;
-use super::{Context, Route, Targets};
+use super::{Context, NetworkView, Route, Targets};
 
 /// Per query and session of the client, which thus makes at most about 50,000 queries a second.
 const QUERY_PAUSE: Duration = Duration::from_micros(20);
@@ -31,16 +31,12 @@ pub(super) struct StatusPoller {
     position: Option<CheckpointPosition>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
-    /// Those of them that have not answered.
+    /// The validators whose answer is still needed, in the order of the queries.
     awaited: Vec<ValidatorIndex>,
     /// The queries of the running check.
     query_count: u32,
-    /// A copy was cancelled, so a query is due at `exclusive_until`.
-    has_cancelled_copy: bool,
-    /// Until this time, only one large answer of the running check is received.
-    exclusive_until: Duration,
-    /// Until this time, an answer that may be arriving defers the next query.
-    deferrable_until: Duration,
+    /// The validators whose large answer was cancelled in the running check.
+    cancelled: Vec<ValidatorIndex>,
     /// Only the regular check can start before this time, because the last status was large.
     throttled_until: Duration,
     asked_at: Duration,
@@ -51,6 +47,10 @@ pub(super) struct StatusPoller {
     rotation: usize,
     /// No query is sent before this time.
     next_query_at: Duration,
+}
+
+fn get_transfer_interval(view: &NetworkView) -> Duration {
+    view.timing.poll_interval * 3 / 4
 }
 
 impl StatusPoller {
@@ -65,8 +65,10 @@ impl StatusPoller {
         let Context { now, view } = context;
         let input_time = view.get_input_time(now);
         let due_at = self.get_due_time(context, route, needed_since);
-        if self.has_cancelled_copy && self.asked_at < self.exclusive_until {
-            self.next_query_at = self.next_query_at.min(self.exclusive_until);
+        if !self.cancelled.is_empty() {
+            // The validator whose answer is arriving may be faulty.
+            let admitted_at = self.get_interval_end(context, self.asked_at);
+            self.next_query_at = self.next_query_at.min(admitted_at);
         }
         if input_time >= self.next_query_at && input_time < due_at {
             self.end_check();
@@ -77,9 +79,8 @@ impl StatusPoller {
         if now < self.paused_until {
             return (Targets::new(), self.paused_until);
         }
-        let is_busy = |&validator: &_| view.download_rates.is_busy(input_time, validator);
-        if now < self.deferrable_until && self.awaited.iter().any(is_busy) {
-            return (Targets::new(), self.deferrable_until.min(now + view.timing.query_interval));
+        if self.is_large_answer_confirmed(context) {
+            return (Targets::new(), now + view.timing.query_interval);
         }
         // A censor would delay the checkpoint that exposes its receipt, so once a confirmation is
         // late, each check starts at another validator.
@@ -91,26 +92,47 @@ impl StatusPoller {
     }
 
     fn end_check(&mut self) {
-        (self.asked, self.awaited, self.query_count, self.has_cancelled_copy) = Default::default();
+        (self.asked, self.cancelled, self.query_count) = Default::default();
+    }
+
+    /// Returns the number of large answers that may be arriving together at `time`.
+    fn count_admitted(&self, Context { view, .. }: Context, time: Duration) -> u32 {
+        let elapsed = time.saturating_sub(self.check_started_at);
+        1 + (elapsed.as_nanos() / get_transfer_interval(view).as_nanos()) as u32
+    }
+
+    /// Returns the end of the transfer interval that contains `time`.
+    fn get_interval_end(&self, context: Context, time: Duration) -> Duration {
+        self.check_started_at
+            + get_transfer_interval(context.view) * self.count_admitted(context, time)
+    }
+
+    fn iter_busy(&self, Context { now, view }: Context) -> impl Iterator<Item = ValidatorIndex> {
+        self.awaited.iter().copied().filter(move |&other| view.download_rates.is_busy(now, other))
+    }
+
+    /// Returns whether an honest validator has begun a large answer, and no further one is admitted.
+    fn is_large_answer_confirmed(&self, context: Context) -> bool {
+        let busy = self.iter_busy(context).filter(|other| !self.cancelled.contains(other));
+        !self.cancelled.is_empty()
+            && self.iter_busy(context).count() >= self.count_admitted(context, context.now) as usize
+            && context.view.exceeds_one_third(busy.chain(self.cancelled.iter().copied()))
     }
 
     /// Returns whether the large answer that `validator` is sending is worth its share of the link.
-    pub fn needs_large_answer(
-        &self,
-        Context { now, view }: Context,
-        validator: ValidatorIndex,
-    ) -> bool {
-        let Some(index) = self.awaited.iter().position(|&other| other == validator) else {
-            return false;
-        };
-        let is_busy = |&earlier: &_| view.download_rates.is_busy(now, earlier);
-        now >= self.exclusive_until || !self.awaited[..index].iter().any(is_busy)
+    pub fn needs_large_answer(&self, context: Context, validator: ValidatorIndex) -> bool {
+        let earlier = self.awaited.iter().take_while(|&&other| other != validator);
+        let busy =
+            earlier.filter(|&&other| context.view.download_rates.is_busy(context.now, other));
+        self.awaited.contains(&validator)
+            && busy.count() < self.count_admitted(context, context.now) as usize
     }
 
     /// Records that the host has cancelled the request to `validator`.
     pub fn record_cancellation(&mut self, validator: ValidatorIndex) {
-        if self.awaited.extract_if(.., |other| *other == validator).count() > 0 {
-            self.has_cancelled_copy = true;
+        let was_awaited = self.awaited.extract_if(.., |other| *other == validator).count() > 0;
+        if was_awaited && !self.cancelled.contains(&validator) {
+            self.cancelled.push(validator);
         }
     }
 
@@ -160,19 +182,20 @@ impl StatusPoller {
     fn start_query(&mut self, context: Context, route: &Route) -> Targets {
         let Context { now, view } = context;
         let interval = view.timing.poll_interval;
-        if self.asked.is_empty() {
+        if self.query_count == 0 {
             self.check_started_at = now;
         }
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
         let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
-        if self.asked.is_empty() {
-            (self.exclusive_until, self.deferrable_until) = (now + interval * 3 / 4, now);
-        } else if is_wide && now >= self.exclusive_until {
-            self.deferrable_until = now + interval * 3 / 4;
-        }
-        if self.asked.len() == view.committee().size() {
+        // Every cancelled copy has wasted what was in flight.
+        let is_wide =
+            is_wide && (self.cancelled.is_empty() || self.count_admitted(context, now) > 2);
+        let is_excluded = |other| {
+            self.asked.contains(&other) || self.iter_busy(context).any(|busy| busy == other)
+        };
+        if view.committee().iter_validators().all(is_excluded) {
             self.asked.clear();
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);
@@ -183,7 +206,9 @@ impl StatusPoller {
             .iter_candidates(view)
             .skip(self.rotation)
             .chain(route.iter_candidates(view).take(self.rotation));
-        let candidates = order.filter(|other| !self.asked.contains(other));
+        let arriving = Targets::from_iter(self.iter_busy(context));
+        let candidates =
+            order.filter(|other| !self.asked.contains(other) && !arriving.contains(other));
         let limit = if is_wide { usize::MAX } else { 1 };
         let targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
         let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
@@ -222,7 +247,13 @@ impl StatusPoller {
             route.add_suspect(context, validator);
         }
         let is_fresh = self.get_refresh_time(context, route).is_some_and(|time| input_time < time);
-        if is_fresh && answer.is_some() && !is_stale {
+        // A large status can take so long that it is due again on arrival.
+        let is_recent = |position| {
+            view.clock.get_date(position) + view.timing.checkpoint_interval >= self.check_started_at
+        };
+        if !is_stale && answer.is_some_and(|position| is_fresh || is_newest && is_recent(position))
+        {
+            self.awaited = Vec::new();
             self.end_check();
         }
         // Without any status nothing can be proved, and a failure takes little of a validator's link.

@@ -182,3 +182,32 @@ fn burst_closes_the_stream_until_the_next_status() {
     serve_open_challenges(&mut script, Vec::new());
     assert_eq!(script.stream_sources, [source; 2]);
 }
+
+/// Every validator sends a large status that never completes.
+#[test]
+fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
+    let mut script = Script::new(3, 0, 1);
+    while script.status_sources.is_empty() {
+        script.advance_time(ROUND_INTERVAL);
+    }
+    let (mut arriving, mut request_count) = (Vec::new(), 0);
+    let end = script.now + script.view.timing.poll_interval * 5 / 4;
+    while script.now < end {
+        for source in std::mem::take(&mut script.status_sources) {
+            request_count += 1;
+            script.view.download_rates.record_bytes(script.now, source, 64 << 10);
+            script.update_session(|session, context| {
+                match session.needs_large_status(context, source) {
+                    true => arriving.push(source),
+                    false => session.handle_cancelled_status(source),
+                }
+            });
+        }
+        for &source in &arriving {
+            script.view.download_rates.record_bytes(script.now, source, 16 << 10);
+        }
+        script.advance_time(ROUND_INTERVAL);
+    }
+    assert_eq!(arriving.len(), 2);
+    assert!(request_count <= VALIDATOR_COUNT / 3 + 2, "{request_count} requests");
+}
