@@ -14,6 +14,11 @@ The same tester then showed that 1 Mbit/s with 7 validators still cost 7,000 slo
 A session now closes its stream after 256 events that it cannot use, until the next status, and does not take a validator that is delivering for silent.
 That alone still lost 7,616 slots: after 11 s all copies of a wide query ran, and validators whose answer was arriving were asked again. Now each 11 s admit one more copy, and the check pauses once more than 1/3 of stake has begun a large answer.
 
+The sockets then showed the largest cost: each cancelled transfer left 300 to 400 KB in the validator's kernel, 16 s of that link in all. API sockets now have `TCP_NOTSENT_LOWAT`, like those of peers. A smaller or adaptive HTTP/2 window
+in the client was rejected: the first slows long answers from distant validators, and with the second one unread stream blocks its whole connection.
+
+**At 1 Mbit/s the bug is not fully fixed.** Two of three runs lost nothing, and one 4,187 slots. A stream that is slow enough never causes unused events, so it keeps half of the link while the status arrives. The daemon's account check also fetches the large status again.
+
 **Tests.** `burst_closes_the_stream_until_the_next_status`, `large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
 
 **Script.** 0 of 8,000 slashed.

@@ -50,6 +50,10 @@ const MAX_HTTP2_STREAMS: u32 = 8192;
 /// Windows take no memory, because each poll of a connection empties the library's buffers.
 const HTTP2_STREAM_WINDOW_BYTES: u32 = 1 << 20;
 const HTTP2_CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
+/// Bytes that the kernel has accepted can be neither overtaken nor cancelled. On a client's slow link,
+/// more would delay its other answers, even after it has dropped the request.
+#[cfg(target_os = "linux")]
+const MAX_KERNEL_UNSENT_BYTES: u32 = 16 << 10;
 
 /// Serves `api` over HTTP/1.1 and HTTP/2 until `shutdown` completes, then ends the event streams
 /// and waits briefly for other requests.
@@ -200,6 +204,8 @@ impl Server {
     ) -> Result<(), BoxError> {
         if let Some(stream) = socket.lock_stream().as_deref() {
             stream.set_nodelay(true)?;
+            #[cfg(target_os = "linux")]
+            socket2::SockRef::from(stream).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
             // The kernel reads the value as a signed integer.
             #[cfg(target_os = "linux")]
             rustix::net::sockopt::set_tcp_user_timeout(
