@@ -10,6 +10,7 @@ use proofledger_client::Client;
 use proofledger_types::*;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process};
 
+use super::hints::wait_for_responses;
 use super::{fetch_metric, get_metrics_address};
 use crate::harness::{BINARY, Process, wait_until};
 use crate::network::Network;
@@ -485,7 +486,10 @@ fn hung_state_disk_costs_no_proof_when_few_workers_can_start() {
     index_files(&network);
     network.directory.write_file("hang-trees", "");
     network.directory.write_file("few-forks", "");
-    start_agent(&network).wait_for_output("confirms every proof");
+    let mut agent = start_agent(&network);
+    agent.wait_for_output("confirms every proof");
+    // Some of these responses test whether the outage has ended.
+    (0..8).for_each(|_| wait_for_responses(&network, &agent, &[1]));
 }
 
 #[test]
