@@ -327,6 +327,7 @@ async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {
             scheduler.simulate_timeout(&intact);
         }
         let _worker = scheduler.simulate_timeout(&dead);
+        scheduler.delay_probes(&dead);
         scheduler.simulate_timeout(&intact);
         let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(0)).await;
         assert_eq!(result, Ok(Ok(())));

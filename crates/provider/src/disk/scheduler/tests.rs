@@ -21,6 +21,14 @@ impl Outage {
 }
 
 impl Scheduler {
+    /// Delays the next probe of the mount of `path`, as a long outage does.
+    pub fn delay_probes(&self, path: &Path) {
+        let (mut state, next_probe_at) =
+            (self.state.lock(), Instant::now() + Duration::from_secs(3600));
+        let mount_id = state.mounts.find_mount(path);
+        state.probe_budgets.insert(mount_id, ProbeBudget { next_probe_at, credit_count: 0 });
+    }
+
     /// Records that a call on `path` has timed out. Its worker exits when the result is dropped.
     pub fn simulate_timeout(&self, path: &Arc<Path>) -> impl Sized + use<> {
         let mut state = self.state.lock();
@@ -154,6 +162,8 @@ async fn dead_idle_workers_fail_no_job() {
     let launcher_id = procfs::process::Process::new(worker_id as i32).unwrap().stat().unwrap().ppid;
     kill_process(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
     wait_until(|| !scheduler.state.lock().idle_workers.iter().any(Worker::is_alive)).await;
+    let path = Arc::from(Path::new("/srv/0"));
+    scheduler.acquire_worker(&path, SHORT).await.call(&path, &UseProcessor(0)).await.unwrap();
     assert_jobs_finish(&scheduler, "/srv", SHORT).await;
 }
 

@@ -1,0 +1,22 @@
+# Three provider tests fail when the CPU is short (open)
+
+**Found by** the project's own [records](test-reliability.md#tests-that-still-need-enough-cpu): each had failed once on a busy machine.
+
+**How it showed.** Four copies of all three ran at once on 4 cores, which is 48 validators with rounds of 50 ms, beside a compiler.
+
+| Test | Failures in 4 runs |
+| --- | --- |
+| `slow_directory_costs_no_other_slot_and_keeps_proving` | 3 |
+| `exactly_the_deleted_and_the_overwritten_file_are_slashed_and_explained` | 0 |
+| `provider_commands_show_a_debt_and_a_pending_deposit` | 0 |
+
+With five or six tests on those cores, all three passed in both runs.
+
+**Cause.** The first is a test of throughput: it needs 1,500 proofs in each period of 4 s. In the two failures that were examined, no worker was stalled, and
+the intact directory got four to five times as many proofs as the slow one (565 and 145, 1,083 and 228). So the sharing worked, and the CPU did not suffice. The other
+two race their own commands against periods that advance in real time. That was not reproduced.
+
+**Fix.** None, and the tests are unchanged. The [drained worker pool](bug-hung-files-drain-the-workers.md) was the one fault of the daemon that a short CPU had exposed.
+
+**Rejected.** With an endless period, the first test could assert only the order of the proofs. That needs no CPU, but it would no longer check several periods, their
+challenges and the cancellation of closed ones. An expected failure would hide a real loss of isolation. A network whose rounds the test advances would fix all three.
