@@ -3,6 +3,8 @@
 One file per design decision: the problem, the options with their numbers, and what failed. Current figures are in
 [docs/performance.md](../docs/performance.md).
 
+Each `bug-*.md` file records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
+
 The tag `baseline` is commit **9582913**. It signs receipts at commit, sends explicit parents and has no reputation.
 [baseline.md](baseline.md) compares it with protocol version 1, whose figures are [kept](version-1-figures.md).
 
