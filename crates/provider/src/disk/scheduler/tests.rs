@@ -1,7 +1,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
 
@@ -160,8 +160,14 @@ async fn dead_idle_workers_fail_no_job() {
     let scheduler = start_scheduler();
     let worker_id = start_jobs(&scheduler, SHORT, list_paths(0..200), None).join_all().await[0];
     let launcher_id = procfs::process::Process::new(worker_id as i32).unwrap().stat().unwrap().ppid;
-    kill_process(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
-    wait_until(|| !scheduler.state.lock().idle_workers.iter().any(Worker::is_alive)).await;
+    // The launcher leads the group of its workers. A fork in progress can start another launcher.
+    kill_process_group(Pid::from_raw(launcher_id).unwrap(), Signal::KILL).unwrap();
+    wait_until(|| {
+        let mut stats =
+            procfs::process::all_processes().unwrap().flatten().flat_map(|it| it.stat());
+        !stats.any(|stat| stat.pgrp == launcher_id && stat.state != 'Z')
+    })
+    .await;
     let path = Arc::from(Path::new("/srv/0"));
     scheduler.acquire_worker(&path, SHORT).await.call(&path, &UseProcessor(0)).await.unwrap();
     assert_jobs_finish(&scheduler, "/srv", SHORT).await;
