@@ -78,6 +78,12 @@ impl ChecksummedFile {
         Ok(Self { path: path.to_owned(), pages, checksums })
     }
 
+    /// Returns the length that the database had before any truncation, as its checksums show it.
+    pub fn measure_original_bytes(&self) -> io::Result<u64> {
+        let page_count = self.checksums.metadata()?.len() / CHECKSUM_BYTES;
+        Ok(self.pages.metadata()?.len().max(page_count * PAGE_BYTES as u64))
+    }
+
     /// Reads one page of a damaged file. A failed check can have rewritten the header, which has
     /// redb's own checksums.
     pub fn read_original_page(&self, offset: u64, page: &mut [u8]) -> io::Result<()> {

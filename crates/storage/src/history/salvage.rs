@@ -93,7 +93,8 @@ struct SalvagedRecord {
 
 fn open_damaged(path: &Path, checksum_path: &Path) -> Result<History> {
     let file = ChecksummedFile::open_pair(path, checksum_path)?;
-    let byte_count = path.metadata()?.len().into();
+    // redb panics if the file ends before an allocated page, so truncated pages become read errors.
+    let byte_count = file.measure_original_bytes()?.into();
     let backend = ReadOnlyFile { file, byte_count, pages: Mutex::default() };
     let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?;
     let history = History::from_database(database, path);

@@ -177,6 +177,23 @@ fn every_truncated_database_is_kept() {
 }
 
 #[test]
+fn truncation_at_any_page_is_repaired() {
+    let (crashed, expected) = create_directory();
+    let closed = crashed.copy_files();
+    drop(closed.open_storage().unwrap());
+    for original in [crashed, closed] {
+        let byte_count = original.path().join(HISTORY_FILE).metadata().unwrap().len();
+        let step_bytes = (byte_count as usize / 40).next_multiple_of(PAGE_BYTES);
+        for length in (PAGE_BYTES as u64..byte_count).step_by(step_bytes) {
+            let directory = original.copy_files();
+            let file = fs::File::options().write(true).open(directory.path().join(HISTORY_FILE));
+            file.unwrap().set_len(length).unwrap();
+            repair_history(&directory, &expected);
+        }
+    }
+}
+
+#[test]
 fn missing_or_damaged_checksums_cost_no_history() {
     let (directory, expected) = create_directory();
     let path = &directory.list_files("checksums")[0];
