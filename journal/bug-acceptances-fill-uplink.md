@@ -8,4 +8,6 @@
 
 **Test.** `batch_is_what_the_uplink_delivers_in_about_two_seconds`.
 
+**Script.** 0 of 500 pending, after 2.0 MB. The control passes.
+
 **Cost.** On a fast link, the first megabyte takes four commits instead of one.

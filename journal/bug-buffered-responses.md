@@ -9,6 +9,6 @@ because refusing the answer that grows next would let a liar keep the budget and
 
 **Tests.** `each_kind_of_answer_has_a_limit_that_fits_it`, `full_budget_evicts_from_the_validator_that_holds_the_most`.
 
-**Script.** Resident memory went from 26 to 28 MiB in 90 s.
+**Script.** Resident memory went from 26 to 28 MiB in 90 s. The control passes.
 
 **Cost.** One more copy of each body.

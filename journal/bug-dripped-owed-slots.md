@@ -10,6 +10,6 @@ Retries start only beside a first attempt or an arriving answer, and a validator
 
 **Tests.** `endless_list_is_replaced_even_by_validators_that_failed_at_first`, and the seeded `arbitrary_answers_of_one_validator_cause_no_miss_and_no_endless_call`.
 
-**Script.** 0 of 500 missing in three periods.
+**Script.** 0 of 500 missing in three periods. The control passes.
 
 **Cost.** A link below 4 KiB/s cannot fetch a long answer.

@@ -10,6 +10,6 @@
 
 **Tests.** `endless_list_is_replaced_even_by_validators_that_failed_at_first`, `endless_lists_of_all_validators_end_in_an_error`. The same kind in streams: `stream_that_floods_comments_is_replaced`.
 
-**Script.** The command ends with exit code 0.
+**Script.** The command ends with exit code 0. The control passes.
 
 **Cost.** If a validator fails in the middle of a list, the next one starts from the first page. A dripping validator costs about 2 s.

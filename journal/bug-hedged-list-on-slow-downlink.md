@@ -18,6 +18,6 @@ The list of offers had the same fault as that of owed slots, and the same fix: 2
 
 **Test.** `answer_that_is_arriving_gets_few_copies_and_no_timeout`.
 
-**Script.** 0 of 10,000 missing.
+**Script.** 0 of 10,000 missing. The control passes.
 
 **Cost.** A validator that drips its answer delays a query by about 2 s instead of 0.7 s. A copy is faulty with a probability below 1/3, and each such copy costs 1.5 times the last delay.

@@ -17,10 +17,12 @@ That alone still lost 7,616 slots: after 11 s all copies of a wide query ran, an
 The sockets then showed the largest cost: each cancelled transfer left 300 to 400 KB in the validator's kernel, 16 s of that link in all. API sockets now have `TCP_NOTSENT_LOWAT`, like those of peers. A smaller or adaptive HTTP/2 window
 in the client was rejected: the first slows long answers from distant validators, and with the second one unread stream blocks its whole connection.
 
-**At 1 Mbit/s the bug is not fully fixed.** Two of three runs lost nothing, and one 4,187 slots. A stream that is slow enough never causes unused events, so it keeps half of the link while the status arrives. The daemon's account check also fetches the large status again.
+One run of three still lost 4,187 slots. A stream that is slow enough causes no unused events, so it kept half of the link; events now also count while a status is late. And the daemon's account check fetched each large status
+again; above 1,000 open challenges it now does so once per half response window. Four runs of four then lost nothing, with 5.4 MB received.
 
-**Tests.** `burst_closes_the_stream_until_the_next_status`, `large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
+**Tests.** `stream_yields_the_link_to_a_late_status`, `large_status_is_fetched_again_once_per_interval`, `burst_closes_the_stream_until_the_next_status`, `large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval`, `large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query`.
 
-**Script.** 0 of 8,000 slashed.
+**Script.** 0 of 8,000 slashed, with 5.1 MB instead of 28.6. The socket option has no test of its own. The control passes.
 
 **Cost.** Each validator that is asked first and sends junk can delay a status above 32 KiB, which is about 300 open challenges or 250,000 slots, by 3/4 of a poll interval.
+With over 1,000 open challenges, the daemon's warnings can be 30 s late.

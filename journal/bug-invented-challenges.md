@@ -17,7 +17,7 @@ them, and the liar would return.
 
 **Tests.** `invented_challenges_cause_few_builds_and_wait_for_a_certified_one`, `certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_its_work`.
 
-**Script.** 0 of 10 missed; all were answered 11 to 12 s after the flood began.
+**Script.** 0 of 10 missed; all were answered 11 to 12 s after the flood began. The control passes.
 
 **Cost.** One session answers at most 256 challenges per receipt latency before they are certified. Within two windows of a period's deadline, queued proofs go before streamed responses.
 

@@ -11,4 +11,6 @@ used after 1 s or a failure. The daemon's pool is capped at those three threads.
 
 **Tests.** `many_names_share_three_threads_and_outlast_a_failing_name_server`, `slow_names_leave_threads_for_the_others`.
 
+**Script.** No proof missing with 10 validators and 16 tasks. The control passes.
+
 **Cost.** At a start, three names that have never been looked up and hang delay the others by the system's lookup timeout.

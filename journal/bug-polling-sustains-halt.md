@@ -17,7 +17,7 @@ for at most a checkpoint interval (`session_without_a_status_keeps_asking_valida
 
 **Tests.** `idle_session_sends_few_requests_during_a_halt`, `status_queries_back_off_during_a_halt`, `budget_admits_a_burst_and_then_only_refunds`.
 
-**Scripts.** Shared uplink: 298 rounds in 30 s, and traffic was at its steady level within 20 s. API uplink only: 0 slashes; 273 of 300 kbit/s for 10 s after the partition, then 161 and 148.
+**Scripts.** Shared uplink: 298 rounds in 30 s, and traffic was at its steady level within 20 s. API uplink only: 0 slashes; 273 of 300 kbit/s for 10 s after the partition, then 161 and 148. The controls pass.
 
 **Cost.** After a long outage a running session can take 7.5 s to refresh its status. Its evidence does not wait for that.
 

@@ -9,6 +9,6 @@ The queries are not stopped altogether, because a list of 500,000 slots can take
 
 **Test.** `challenges_wait_for_the_owed_slots_instead_of_one_query_each`.
 
-**Script.** 0 of 8,000 slashed, with 48 requests for slots.
+**Script.** 0 of 8,000 slashed, with 48 requests for slots. The control passes.
 
 **Cost.** A silent validator delays an agreed query by one hedge delay.

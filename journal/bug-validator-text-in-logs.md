@@ -11,4 +11,6 @@ and so does `mark_failing`, which also takes the errors of event streams. It is 
 
 **Test.** `text_of_a_validator_is_short_and_escaped_in_errors_and_failures`.
 
+**Script.** Under 0.1 MiB of log in 120 s. The control passes.
+
 **Cost.** An API error's message is cut at 1 KiB instead of 8 KiB.

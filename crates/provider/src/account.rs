@@ -24,6 +24,8 @@ use crate::state_file::StateFile;
 pub const ACCOUNT_FILE_NAME: &str = "account-v1.json";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DEPOSIT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A status with more open challenges has over 100 KB.
+const MAX_SMALL_CHALLENGE_COUNT: u32 = 1000;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What has been reported. If the file is lost, old slashes are reported again.
@@ -77,11 +79,16 @@ impl<'a> AccountMonitor<'a> {
             self.client.chain().latest_epoch().committee().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
-        let mut failed_round = None;
+        let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());
         let (mut checked_at, mut backoff) = (Instant::now(), RetryBackoff::new(CHECK_INTERVAL));
         loop {
             wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
+            let parameters = self.client.chain().latest_epoch().parameters();
+            let interval = parameters.compute_min_duration(parameters.response_window_rounds / 2);
+            if !pacer.admit_check(Instant::now(), progress.open_challenge_count, interval) {
+                continue;
+            }
             // A pending deposit does not show in the status.
             let is_short = self.metrics.collateral_low.get()
                 + self.metrics.offers_without_collateral.get()
@@ -237,6 +244,22 @@ impl<'a> AccountMonitor<'a> {
     }
 }
 
+/// A check fetches the session's status again. A large one would take the link from its responses.
+#[derive(Default)]
+struct LargeStatusPacer {
+    due_at: Option<Instant>,
+}
+
+impl LargeStatusPacer {
+    /// While the status is large, returns true only after each `interval`.
+    fn admit_check(&mut self, now: Instant, open_challenge_count: u32, interval: Duration) -> bool {
+        let is_due = open_challenge_count <= MAX_SMALL_CHALLENGE_COUNT
+            || now >= *self.due_at.get_or_insert(now + interval);
+        self.due_at.take_if(|_| is_due);
+        is_due
+    }
+}
+
 /// At zero collateral, a slash changes nothing in the status.
 fn needs_check(checked: &SessionProgress, current: &SessionProgress) -> bool {
     current.certified_round != checked.certified_round
@@ -244,4 +267,14 @@ fn needs_check(checked: &SessionProgress, current: &SessionProgress) -> bool {
             || (current.period, current.collateral) != (checked.period, checked.collateral)
             || current.collateral == 0
             || current.open_challenge_count + checked.open_challenge_count > 0)
+}
+
+#[test]
+fn large_status_is_fetched_again_once_per_interval() {
+    let (mut pacer, start, interval) =
+        (LargeStatusPacer::default(), Instant::now(), Duration::from_secs(30));
+    let admitted = [(0, 10), (1, 8000), (30, 8000), (31, 8000), (32, 8000), (33, 10)].map(
+        |(seconds, count)| pacer.admit_check(start + Duration::from_secs(seconds), count, interval),
+    );
+    assert_eq!(admitted, [true, false, false, true, false, true]);
 }

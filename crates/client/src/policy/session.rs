@@ -25,7 +25,7 @@ use super::{Attempt, CheckpointPosition, Context, Job, Route, SessionEvent, Sess
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
-/// After this many events that started no response, the stream is closed until the next status, which
+/// After this many events of little use, the stream is closed until the next status, which
 /// gives the same challenges in a quarter of the bytes.
 const MAX_UNUSED_EVENTS: usize = 256;
 /// No further proof is built while the unconfirmed submissions have this size.
@@ -110,7 +110,8 @@ pub struct Session {
     /// The proofs that the host is building.
     building_count: usize,
     uncertified_count: usize,
-    /// The streamed events since the last status that were ignored, or wait for a permit.
+    /// The streamed events since the last status that were ignored, wait for a permit, or shared the
+    /// link with a late status.
     unused_event_count: usize,
     /// When the session closed its stream for that reason.
     stream_paused_at: Option<Duration>,
@@ -261,7 +262,7 @@ impl Session {
             let round = round.saturating_add(view.config().parameters.response_window_rounds);
             is_used = self.start_response(context, terms, Some(round)).has_permit;
         }
-        self.unused_event_count += usize::from(!is_used);
+        self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
         // In version 1 a response window can run without a status.
         if self.unused_event_count > MAX_UNUSED_EVENTS && context.view.config().version > 1 {
             (self.subscription, self.stream_paused_at) = (None, Some(context.now));

@@ -119,6 +119,12 @@ impl StatusPoller {
             && context.view.exceeds_one_third(busy.chain(self.cancelled.iter().copied()))
     }
 
+    /// Returns whether the running check has taken longer than a hedge delay.
+    pub fn is_status_late(&self, Context { now, view }: Context) -> bool {
+        self.query_count > 0
+            && view.get_input_time(now) > self.check_started_at + view.get_hedge_delay()
+    }
+
     /// Returns whether the large answer that `validator` is sending is worth its share of the link.
     pub fn needs_large_answer(&self, context: Context, validator: ValidatorIndex) -> bool {
         let earlier = self.awaited.iter().take_while(|&&other| other != validator);

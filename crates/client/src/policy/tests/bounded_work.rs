@@ -211,3 +211,13 @@ fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
     assert_eq!(arriving.len(), 2);
     assert!(request_count <= VALIDATOR_COUNT / 3 + 2, "{request_count} requests");
 }
+
+#[test]
+fn stream_yields_the_link_to_a_late_status() {
+    let mut script = Script::new(3, 0, 1);
+    while script.status_sources.len() < 2 {
+        script.advance_time(ROUND_INTERVAL);
+    }
+    stream_invented_challenges(&mut script, 257);
+    assert!(!script.session.is_subscribed(script.stream_sources[0]));
+}
