@@ -4,13 +4,16 @@
 
 **Cause.** Each connection attempt ran `getaddrinfo` on a blocking thread of its own, and kept it past its timeout. The daemon never ends such threads, because it may be unable to start them again.
 
-**Fix.** `resolver.rs` runs three lookups at a time, and one per name. A faulty validator controls how long its own name takes, so names that were slow share one thread, waiting lookups are shuffled, and a name's last addresses are
-used after 1 s or a failure. The daemon's pool is capped at those three threads.
+**Fix.** `resolver.rs` runs one lookup per name at a time. A faulty validator controls how long its own name takes, so names that were slow share one thread, waiting lookups are shuffled, and a name's last addresses are
+used after 1 s or a failure. The daemon's pool is capped at three threads.
+
+**A first version was wrong.** It had the limit of three in the SDK. A model that wrote none of the fix silenced 4 names of 13, and every market command failed, because a new process does not know which names are slow.
+Only the daemon has a task limit to protect.
 
 **Rejected.** `hickory-resolver` needs no threads, but adds 50 crates, ignores `nsswitch.conf`, and asks the name server for the IPv6 address of a name that `/etc/hosts` has only for IPv4.
 
-**Tests.** `many_names_share_three_threads_and_outlast_a_failing_name_server`, `slow_names_leave_threads_for_the_others`.
+**Tests.** `each_name_has_one_lookup_at_a_time_and_outlasts_a_failing_name_server`, `slow_names_leave_a_limited_pool_to_the_others`, `first_lookups_that_hang_delay_no_other_name`. Only the script shows the daemon's cap.
 
 **Script.** No proof missing with 10 validators and 16 tasks. The control passes.
 
-**Cost.** At a start, three names that have never been looked up and hang delay the others by the system's lookup timeout.
+**Cost.** At a daemon's start, each three names that hang can delay the others by the system's lookup timeout.

@@ -1,4 +1,4 @@
-//! Resolves the validators' host names on a fixed number of threads.
+//! Resolves the validators' host names on the runtime's blocking threads, which a host can limit.
 //!
 //! A lookup cannot be interrupted, and a faulty validator can make that of its own name slow. So each
 //! name has one lookup at a time, slow names share one thread, and the last addresses stay in use.
@@ -17,10 +17,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};
 use tower_service::Service;
 
-const MAX_LOOKUPS: usize = 3;
 /// A name is slow if its last lookup took longer. A connection waits as long for new addresses.
 const MAX_FAST_DURATION: Duration = Duration::from_secs(1);
-/// Lookups that must wait queue in a random order, so that no validator can choose to be first.
+/// Lookups queue for a limited pool in a random order, so that no validator can choose to be first.
 const MAX_SHUFFLE_DELAY: Duration = Duration::from_millis(10);
 
 type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
@@ -35,7 +34,6 @@ struct Host {
 
 struct State {
     hosts: Mutex<HashMap<String, Host>>,
-    permits: Semaphore,
     slow_permit: Semaphore,
     look_up: Box<LookupFunction>,
 }
@@ -51,15 +49,15 @@ impl Default for Resolver {
 
 impl Resolver {
     fn new(look_up: Box<LookupFunction>) -> Self {
-        let [permits, slow_permit] = [MAX_LOOKUPS, 1].map(Semaphore::new);
-        Self(Arc::new(State { hosts: Mutex::default(), permits, slow_permit, look_up }))
+        let slow_permit = Semaphore::new(1);
+        Self(Arc::new(State { hosts: Mutex::default(), slow_permit, look_up }))
     }
 
     async fn resolve_name(self, name: String) -> LookupResult {
         let (lookup, previous) = {
             let mut hosts = self.0.hosts.lock();
             let Host { addresses, is_slow, lookup } = hosts.entry(name.clone()).or_default();
-            // It is a task, so that it keeps its permit when the connection attempt times out.
+            // It is a task, so that it stays the only one when the connection attempt times out.
             let start_lookup = || {
                 let task = tokio::spawn(self.clone().run_lookup(name, *is_slow));
                 task.map(|result| result.map_err(io::Error::from)?).boxed().shared()
@@ -72,16 +70,18 @@ impl Resolver {
 
     async fn run_lookup(self, name: String, is_slow: bool) -> LookupResult {
         let _slow_permit = if is_slow { self.0.slow_permit.acquire().await.ok() } else { None };
-        if self.0.hosts.lock().len() > MAX_LOOKUPS {
-            sleep(MAX_SHUFFLE_DELAY.mul_f64(rand::random())).await;
-        }
-        let _permit = self.0.permits.acquire().await;
-        let (state, thread_name, started_at) = (self.0.clone(), name.clone(), Instant::now());
-        let result = tokio::task::spawn_blocking(move || (state.look_up)(&thread_name)).await;
-        let result = result.map_err(io::Error::from).flatten().map_err(Arc::new);
+        sleep(MAX_SHUFFLE_DELAY.mul_f64(rand::random())).await;
+        let (state, thread_name) = (self.0.clone(), name.clone());
+        let time_lookup = move || {
+            let started_at = Instant::now();
+            ((state.look_up)(&thread_name), started_at.elapsed())
+        };
+        let timed = tokio::task::spawn_blocking(time_lookup).await;
+        let (result, duration) = timed.unwrap_or_else(|error| (Err(error.into()), Duration::ZERO));
+        let result = result.map_err(Arc::new);
         let mut hosts = self.0.hosts.lock();
         let host = hosts.entry(name).or_default();
-        (host.is_slow, host.lookup) = (started_at.elapsed() > MAX_FAST_DURATION, None);
+        (host.is_slow, host.lookup) = (duration > MAX_FAST_DURATION, None);
         host.addresses = result.clone().ok().or(host.addresses.take());
         result
     }
@@ -107,6 +107,7 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
     use futures::future::join_all;
+    use proofledger_expected_failure::allow_failure;
 
     use super::*;
 
@@ -114,27 +115,29 @@ mod tests {
         SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 0);
 
     #[tokio::test]
-    async fn many_names_share_three_threads_and_outlast_a_failing_name_server() {
-        let counts = Arc::new([0; 2].map(AtomicUsize::new));
-        let thread_counts = counts.clone();
+    async fn each_name_has_one_lookup_at_a_time_and_outlasts_a_failing_name_server() {
+        let lookup_count = Arc::new(AtomicUsize::new(0));
+        let thread_count = lookup_count.clone();
         let resolver = Resolver::new(Box::new(move |_| {
-            let [running_count, total_count] = &*thread_counts;
-            let is_within_limit = running_count.fetch_add(1, SeqCst) < MAX_LOOKUPS;
-            std::thread::sleep(Duration::from_millis(20));
-            running_count.fetch_sub(1, SeqCst);
-            let is_answered = total_count.fetch_add(1, SeqCst) < 20 && is_within_limit;
+            let is_answered = thread_count.fetch_add(1, SeqCst) < 10;
             is_answered.then_some(vec![ADDRESS]).ok_or(io::ErrorKind::TimedOut.into())
         }));
         for _ in 0..2 {
-            let names = (0..40).map(|index| format!("validator-{}", index / 2));
+            let names = (0..20).map(|index| format!("validator-{}", index / 2));
             let results = join_all(names.map(|name| resolver.clone().resolve_name(name))).await;
             assert!(results.into_iter().all(|result| result.unwrap() == [ADDRESS]));
         }
-        assert!(counts[1].load(SeqCst) <= 40);
+        assert!(lookup_count.load(SeqCst) <= 20);
     }
 
-    #[tokio::test]
-    async fn slow_names_leave_threads_for_the_others() {
+    /// Resolves a name while the lookups of ten others hang.
+    fn resolve_beside_hung_names(
+        max_thread_count: usize,
+        are_known_as_slow: bool,
+        timeout_seconds: u64,
+    ) {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        let runtime = builder.enable_all().max_blocking_threads(max_thread_count).build().unwrap();
         let (sender, receiver) = std::sync::mpsc::channel::<()>();
         let receiver = Mutex::new(receiver);
         let resolver = Resolver::new(Box::new(move |name| {
@@ -144,12 +147,30 @@ mod tests {
             Ok(vec![ADDRESS])
         }));
         for name in (0..10).map(|index| index.to_string()) {
-            resolver.0.hosts.lock().entry(name.clone()).or_default().is_slow = true;
-            tokio::spawn(resolver.clone().resolve_name(name));
+            resolver.0.hosts.lock().entry(name.clone()).or_default().is_slow = are_known_as_slow;
+            runtime.spawn(resolver.clone().resolve_name(name));
         }
-        sleep(10 * MAX_SHUFFLE_DELAY).await;
-        let result = timeout(Duration::from_secs(60), resolver.resolve_name("fast".into())).await;
+        let result = runtime.block_on(async {
+            sleep(10 * MAX_SHUFFLE_DELAY).await;
+            timeout(Duration::from_secs(timeout_seconds), resolver.resolve_name("fast".into()))
+                .await
+        });
         drop(sender);
-        assert_eq!(result.unwrap().unwrap(), [ADDRESS]);
+        assert_eq!(result.expect("the lookup waits for others").unwrap(), [ADDRESS]);
+    }
+
+    #[test]
+    fn slow_names_leave_a_limited_pool_to_the_others() {
+        resolve_beside_hung_names(3, true, 60);
+    }
+
+    #[test]
+    fn first_lookups_that_hang_delay_no_other_name() {
+        resolve_beside_hung_names(512, false, 60);
+    }
+
+    #[test]
+    fn first_lookups_that_hang_leave_a_limited_pool_to_the_others() {
+        allow_failure("the lookup waits for others", || resolve_beside_hung_names(3, false, 1));
     }
 }
