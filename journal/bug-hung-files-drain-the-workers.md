@@ -8,7 +8,7 @@
 
 **Fix.** A timeout counts against its directory for 10 s, up to 56 workers, so that a directory with hung and intact files keeps a few. Up to eight forks run at once. While only hung files are missing, the pause between scans is five times as long. The three changes were not measured apart.
 
-**Tests.** `directory_with_timeouts_leaves_the_new_workers_to_the_others_and_keeps_a_few`. The script missed [1889, 0, 2176] and [3068, 1137, 0] intact slots per period before, and none in two runs after.
+**Tests.** `directory_with_timeouts_leaves_the_new_workers_to_the_others_and_keeps_a_few`. The script missed [1889, 0, 2176] and [3068, 1137, 0] intact slots per period before, and none in three runs after. Its control passes.
 
 The test with 30,000 files passed with periods of 15 s on 4 cores of a busy machine, which were 13% idle. **On 3 cores that it shared with a compiler, it failed** in its third period, with 2,195 intact slots missed.
 

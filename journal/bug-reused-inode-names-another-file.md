@@ -10,7 +10,7 @@
 
 Catalogs may already hold false records. New records have `is_hashed`. An old one is trusted for an acceptance or by `index` only if no earlier path had its inode, size and mtime, which the old bug needed. `index` also compares each known file with a short read: all of a small file, or the fingerprint of a large one.
 
-**Tests.** `moved_files_with_equal_inodes_sizes_and_times_are_proved_and_indexed`, `record_with_the_commitment_of_another_file_misleads_neither_index_nor_the_daemon`, and the seeded `random_file_operations_cost_no_*_slot`. A preloaded library gives every file one inode number. Both scripts pass, with and without their controls.
+**Tests.** `moved_files_with_equal_inodes_sizes_and_times_are_proved_and_indexed`, `record_with_the_commitment_of_another_file_misleads_neither_index_nor_the_daemon`, and the seeded `random_file_operations_cost_no_*_slot`. A preloaded library gives every file one inode number. Without the fix, the seeded test fails under `merkle`, and its default seed passes under `compact`. Five longer runs with three other seeds, of 489 operations in all, pass with it. Both scripts pass, with and without their controls.
 
 **Cost.** While an owed file is lost, the other files of its size are read too, one at a time. A renamed small file is hashed again. `index` reads a renamed large file once more, and every small file on each run. Earlier releases ignore the new field.
 
