@@ -36,3 +36,10 @@ Another model then broke the first version in five ways, all in how a command wa
 It also found two errors that `discarded_or_cancelled_deposit_is_applied_by_its_retry` covers. The retry of a deposit that `recover` had discarded reported
 success; now the validators must confirm the run's last operation, while they retain it. And a row whose cancellation had been interrupted was reported as
 rejected; now it is signed again.
+
+**Two more finds**, by a further model that read these fixes:
+
+- After a `recover` had discarded operations before an interrupted batch, every market command failed and advised deleting the journal, after which a named deposit paid twice. A batch *above* the market's
+  sequence was taken for one that is too old. Dropping it would leave it valid, so the command now uses up the numbers before it and cancels it
+  (`batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable`). That costs one deposit of 0 per discarded operation.
+- An unfinished file with a name, edited and run without the name, was deposited again. It is now refused by its path or rows (`edited_file_of_an_unfinished_named_command_needs_that_name`).

@@ -3,12 +3,14 @@
 //! A signed operation stays valid until its sequence number is used, whatever validators have
 //! answered. So one counts as not applied only after a deposit of 0 has used that number.
 
+use std::ops::Range;
+
 use anyhow::{Result, anyhow, bail, ensure};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{MarketOperation, SubmissionBody};
 
-use super::journal::PlannedOperation;
-use super::session::Session;
+use super::journal::{PlannedOperation, Run};
+use super::session::{OPERATIONS_PER_BATCH, Session};
 
 const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
 
@@ -98,6 +100,29 @@ impl Session {
             self.journal.get_newest_run().count_applied_rows(),
             if is_faulty { "correct or delete that row, and " } else { "" }
         )
+    }
+
+    /// Uses up `sequences`, whose operations `recover` has discarded. The journal's batch follows
+    /// them, and can be cancelled only afterwards.
+    pub async fn skip_discarded_sequences(&mut self, sequences: Range<u64>) -> Result<()> {
+        let runs = self.journal.state.runs.iter_mut();
+        for run in runs.filter(|run| run.first_sequence >= Some(sequences.start)) {
+            *run = Run::new(run.source.clone());
+        }
+        self.journal.write_state()?;
+        let first = self.journal.state.batch[0].clone();
+        for start in sequences.clone().step_by(OPERATIONS_PER_BATCH) {
+            let batch =
+                Vec::from_iter((start..sequences.end).take(OPERATIONS_PER_BATCH).map(|sequence| {
+                    PlannedOperation { sequence, row_number: None, ..first.clone() }
+                }));
+            let results =
+                self.submit_operations(&batch, Some(&MarketOperation::CANCELLATION)).await?;
+            if let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) {
+                return Err(report_unknown_result(&batch[index], reason));
+            }
+        }
+        Ok(())
     }
 
     /// Makes each operation of the journal's batch that is not applied inapplicable for good.

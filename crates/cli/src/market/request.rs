@@ -139,6 +139,7 @@ impl Request {
                     "an unfinished command without --idempotency-key has applied rows of this file; \
                      run that one again first"
                 );
+                self.check_named_runs(runs)?;
                 Run::new(self.source.clone())
             }
         };
@@ -148,6 +149,25 @@ impl Request {
         );
         run.source = Source { idempotency_key: run.source.idempotency_key, ..self.source.clone() };
         journal.push_run(run);
+        Ok(())
+    }
+
+    /// Fails if this is a deposit file without a name, which an unfinished command with one was applying.
+    fn check_named_runs(&self, runs: &[Run]) -> Result<()> {
+        let own = &self.source;
+        if own.kind != OperationKind::Deposit || own.path.is_none() || own.idempotency_key.is_some()
+        {
+            return Ok(());
+        }
+        for Run { source: other, .. } in runs.iter().filter(|run| !run.is_reported) {
+            if let Some(name) = &other.idempotency_key {
+                ensure!(
+                    own.path != other.path && own.rows_digest != other.rows_digest,
+                    "an unfinished command with --idempotency-key {name:?} has applied rows of this \
+                     file; repeat that option, or give a new name to deposit every row"
+                );
+            }
+        }
         Ok(())
     }
 

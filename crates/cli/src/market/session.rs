@@ -19,7 +19,7 @@ use crate::connection::{Connection, SurveyTimeouts};
 use crate::output::is_pipe_closed;
 
 /// This many operations fit one request, which a validator orders as a whole.
-const OPERATIONS_PER_BATCH: usize = 2048;
+pub(super) const OPERATIONS_PER_BATCH: usize = 2048;
 
 pub struct Session {
     /// It is current, so that nothing is signed for an old state.
@@ -172,15 +172,19 @@ impl Session {
     async fn settle_batch(&mut self, request: &Request) -> Result<()> {
         let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(()) };
         let next_sequence = self.fetch_state().await?.status.market_sequence;
+        let follows_gap = first.sequence > next_sequence;
+        if follows_gap {
+            self.skip_discarded_sequences(next_sequence..first.sequence).await?;
+        }
         ensure!(
-            self.is_retained(&first, next_sequence),
+            follows_gap || self.is_retained(&first, next_sequence),
             "an interrupted command has signed operations from {}, whose results validators no \
              longer know, because their market sequence is {next_sequence}; compare the balances \
              with {}, and delete that file",
             format_position(&first),
             self.journal.path.display()
         );
-        if request.owns_batch(&self.journal) {
+        if !follows_gap && request.owns_batch(&self.journal) {
             report_batch(&self.journal.state.batch);
             return self.apply_batch(true).await;
         }

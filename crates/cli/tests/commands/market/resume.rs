@@ -295,3 +295,47 @@ fn assign_reads_the_compact_column_and_ignores_a_validator_that_hides_offers() {
     directory.assert_output(command, "Applied 0 operations");
     assert_eq!(directory.query_json("slot 6")["content"]["commitment"], compact.to_string());
 }
+
+/// Kills `command` once it has signed operations, which no validator receives.
+fn interrupt_after_signing(network: &Network, command: &str) {
+    let proxy = RewritingProxy::start(network, &[0, 1, 2, 3]);
+    let withheld = withhold_submissions(&proxy);
+    let mut process = network.directory.spawn_command(&format!("{command} --genesis proxied.json"));
+    wait_until(|| !withheld.lock().unwrap().is_empty());
+    process.stop_with_signal(Signal::KILL);
+}
+
+fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Value)) {
+    let name = format!("market.key.journal/{}.json", network.devnet.chain().id());
+    let mut state = serde_json::from_slice(&network.directory.read_file(&name)).unwrap();
+    edit_state(&mut state);
+    network.directory.write_file(&name, state.to_string());
+}
+
+/// The batch is above the market's sequence, as after a `recover` that has discarded three operations.
+#[test]
+fn batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable() {
+    let network = start_network(ProofScheme::Token);
+    let named_command = "market add-collateral --provider 1 --amount 5 --idempotency-key first";
+    network.directory.run_command(named_command);
+    network.directory.write_file("deposits.csv", "provider,amount\n0,7\n");
+    interrupt_after_signing(&network, DEPOSIT_COMMAND);
+    edit_journal(&network, |state| state["batch"][0]["sequence"] = 4.into());
+    network.directory.run_command(DEPOSIT_COMMAND);
+    network.directory.run_command(named_command);
+    assert_eq!([0, 1].map(|provider| get_deposit(&network, provider)), [7, 5]);
+    assert_eq!(network.directory.query_json("status")["ledger"]["market_sequence"], 6);
+}
+
+#[test]
+fn edited_file_of_an_unfinished_named_command_needs_that_name() {
+    let network = start_network(ProofScheme::Token);
+    let named_command = format!("{DEPOSIT_COMMAND} --idempotency-key first");
+    network.directory.write_file("deposits.csv", "provider,amount\n0,7\n");
+    network.directory.run_command(&named_command);
+    edit_journal(&network, |state| state["runs"][0]["is_reported"] = false.into());
+    network.directory.write_file("deposits.csv", "provider,amount\n0,7\n0,10\n");
+    network.directory.assert_error(DEPOSIT_COMMAND, "--idempotency-key \"first\"");
+    network.directory.run_command(&named_command);
+    assert_eq!(get_deposit(&network, 0), 17);
+}
