@@ -499,3 +499,16 @@ fn backup_of_a_longer_abandoned_history_does_not_disturb_the_other_validators() 
         cluster.get_consensus(3).own_round() >= 150
     });
 }
+
+#[test]
+fn chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history() {
+    let mut cluster = start_cluster(4);
+    let backup = cluster.abandon_history().0;
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 50);
+    cluster.restart_with_disk(0, backup);
+    cluster.get_validator(0).allows_fork = true;
+    let has_passed = cluster.run_with_timeout(60, |cluster| {
+        cluster.get_consensus(3).commit_state().leader_round() > 310
+    });
+    expect_failure("has halted", || assert!(has_passed, "the recovered chain has halted"));
+}
