@@ -10,6 +10,6 @@ The number of running proofs is not limited, because hung files would hold all t
 
 **Test.** `many_proofs_neither_delay_a_response_nor_poll_for_their_cancellation`.
 
-**Script.** 0 slashes for 464 challenges, and 74,553 proofs in 98 s, where there were under 10 a second.
+**Script.** 0 slashes for 464 challenges, and 74,553 proofs in 98 s, where there were under 10 a second. The control passes.
 
 **Cost.** With n requests open, one that becomes unnecessary within a period can stay for n milliseconds.
