@@ -11,6 +11,19 @@ use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::{Request, Response, RewritingProxy, omit_items};
 
+/// Every field of an account except `period`, which advances during the test.
+const ACCOUNT_FIELDS: [&str; 9] = [
+    "/provider",
+    "/public_key",
+    "/collateral",
+    "/debt",
+    "/pending_deposit",
+    "/owed_count",
+    "/proved_count",
+    "/offer_count",
+    "/open_challenge_count",
+];
+
 /// Each command with the JSON pointers of the fields that stay constant. `""` is all of it.
 const QUERIES: [(&str, &[&str]); 16] = [
     ("slashes", &[""]),
@@ -24,7 +37,7 @@ const QUERIES: [(&str, &[&str]); 16] = [
     ("missing --challenges", &[""]),
     ("challenges", &[""]),
     ("market offers", &[""]),
-    ("provider list", &[""]),
+    ("provider list", &ACCOUNT_FIELDS),
     ("provider status --provider 1", &["/slash_count", "/evicted_slots", "/offers", "/collateral"]),
     ("slot 3", &["/provider", "/content"]),
     ("quota --customer 0", &["/challenge_quota"]),
@@ -38,7 +51,11 @@ fn run_queries(network: &Network, options: &str) -> Vec<Vec<Value>> {
         let first_choice = if query == "status" { "" } else { "--validator 0" };
         let command = format!("{query} --json {first_choice} {options}");
         let output = network.directory.build_command(&command).output().unwrap();
-        assert!(output.status.success() && output.stderr.is_empty(), "`{command}` gave {output:?}");
+        // A history gains its second row when period 1 closes, which can happen at any query.
+        let has_more_rows = query.starts_with("history")
+            && output.stderr == b"More rows follow: continue with --cursor 1\n";
+        let is_quiet = output.stderr.is_empty() || has_more_rows;
+        assert!(output.status.success() && is_quiet, "`{command}` gave {output:?}");
         let documents = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
         let select_fields = |document: Value| {
             pointers
