@@ -101,6 +101,9 @@ impl Call<'_> {
         // The client's own requests in flight cause this refusal, so it ends when they complete.
         let is_client_limit =
             matches!(&answer, Err(ClientError::Api { code, .. }) if code == "client_limit");
+        // A commit has judged a partly filed batch. The rest met a limit, which may have ended since.
+        let is_partly_filed = self.is_challenge
+            && answer.as_ref().is_ok_and(|answer| answer.results.iter().copied().any(is_accepted));
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
                 context.view.chain.latest_epoch().committee(),
@@ -130,6 +133,8 @@ impl Call<'_> {
                     true => 0,
                     false => self.remaining_overloads.saturating_sub(1),
                 };
+        } else if is_partly_filed && is_undecided(result) {
+            self.remaining_overloads = self.remaining_overloads.saturating_sub(1);
         }
         let is_audited = self.trust == Trust::OneThirdOfStake
             && is_final(result)

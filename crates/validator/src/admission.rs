@@ -288,19 +288,19 @@ fn reject(reason: Rejection) -> ItemCheck {
     ItemCheck::Decided(ItemResult::Rejected { reason })
 }
 
-/// Replaces a rejection that is not final by one that clients retry. `is_admitted` says whether this
-/// validator sends `body` for the sake of any item.
+/// Replaces a rejection that is not final by one that clients retry. `is_pending` says whether this
+/// validator is about to send `body`, so that a commit judges the item again.
 fn withhold_rejection(
     check: ItemCheck,
     body: &SubmissionBody,
     period_deadline: Round,
-    is_admitted: bool,
+    is_pending: bool,
 ) -> ItemCheck {
     match check {
         ItemCheck::Decided(ItemResult::Rejected { reason })
             if may_take_effect(body, reason, period_deadline) =>
         {
-            let is_shed = reason == Rejection::LimitExceeded && !is_admitted;
+            let is_shed = reason == Rejection::LimitExceeded && !is_pending;
             reject(if is_shed { Rejection::Overloaded } else { Rejection::Undecided })
         }
         _ => check,

@@ -107,6 +107,31 @@ async fn shed_challenge_is_not_retried_to_confirm_a_rejection() {
 }
 
 #[tokio::test]
+async fn partly_filed_batch_is_not_retried_until_the_timeout() {
+    let filed = ItemResult::Filed { challenge: ChallengeId(7) };
+    let undecided = ItemResult::Rejected { reason: Rejection::Undecided };
+    let (network, _) = Network::start(move |request| match request.uri.path() {
+        "/v1/submissions" => {
+            let counts = request.submissions.iter().map(|entry| entry.body.count_items());
+            let to_results =
+                |count| (0..count).map(|index| if index == 0 { filed } else { undecided });
+            let results = counts.flat_map(to_results).collect();
+            encode_response(&SubmitResponse { results, receipt: None })
+        }
+        _ => answer_certificate(request),
+    })
+    .await;
+    let (retry_timeout, key) = (Duration::from_secs(600), derive_client_key());
+    let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
+    let filings = (0..16).map(|slot| client.file_challenge(CustomerId(0), &key, SlotId(slot)));
+    let results = tokio::time::timeout(retry_timeout / 10, futures::future::join_all(filings));
+    let results = results.await.expect("the batch is given up");
+    assert!(results.iter().any(Result::is_ok), "{results:?}");
+    let unknown_result = results.into_iter().find(Result::is_err).expect("challenges are batched");
+    assert_unknown_result(unknown_result, Rejection::Undecided);
+}
+
+#[tokio::test]
 async fn shed_challenge_is_retried_to_confirm_its_identifier() {
     const REFUSAL_COUNT: usize = 6;
     let request_count = AtomicUsize::new(0);

@@ -134,7 +134,7 @@ fn resolve_item(
         BatchOutcome::Uncertified => {
             let recheck = |ledger: &Ledger| {
                 let check = ledger.recheck_item(body, item_index);
-                withhold_rejection(check, body, ledger.get_period_deadline(), true)
+                withhold_rejection(check, body, ledger.get_period_deadline(), false)
             };
             match ledger.map(recheck) {
                 Some(ItemCheck::Decided(result)) => result,

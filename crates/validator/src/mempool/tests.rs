@@ -342,8 +342,7 @@ fn challenge_is_rejected_for_its_period_only_if_it_expires_in_that_period() {
 
 #[test]
 fn challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed() {
-    let [overloaded, undecided] = [api::Rejection::Overloaded, api::Rejection::Undecided]
-        .map(|reason| ItemResult::Rejected { reason });
+    let overloaded = ItemResult::Rejected { reason: api::Rejection::Overloaded };
     let filed = |id| ItemResult::Filed { challenge: ChallengeId(id) };
     let mut author = Author::new(4, Limits::default());
     for first_slot in [0, 3000] {
@@ -353,7 +352,7 @@ fn challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_fil
         (author.epoch.config().compute_opening_limit(1 << 15) as u64, 1 << 15);
     assert_eq!(author.file_challenges((&[9000], 200), |_| {}), [overloaded]);
     let results = author.file_challenges((&[9000, other_slot], 201), |_| {});
-    assert_eq!(results, [undecided, filed(count)]);
+    assert_eq!(results, [overloaded, filed(count)]);
     let close_openings = |author: &mut Author| author.certify_to(Round(150));
     let results = author.file_challenges((&[9000, other_slot], 202), close_openings);
     assert_eq!(results, [filed(count + 1), filed(count + 2)]);

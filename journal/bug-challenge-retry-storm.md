@@ -1,0 +1,28 @@
+# Challenges beyond a limit were retried until the timeout
+
+**Found by** the `overload` workload in CI, in one of four runs. It is a regression of the rule that a
+challenge beyond a limit gets no final rejection.
+
+**Symptom.** The generator lagged by 15 s, its providers answered late, and 9,042 honest obligations were
+slashed. The runs that passed hid the defect. On five cores each, 52d8e0b finished within 75 s with 1.49
+sends per submission. The changed code did not finish in 75 s, and needed 5 to 6.
+
+**Cause.** A validator answered `undecided` for a limited challenge whose batch it had sent for another
+challenge. The SDK gives up after three `overloaded`, but retries `undecided` for `retry_timeout`. The
+limit per provider makes partly filed batches common, so each was resent for 30 s.
+
+**Fix.** After the commit, a limited challenge gets `overloaded`, which is not final either. A limit can
+end between the commit and the answer, which still gives `undecided`. So the SDK also counts a partly
+filed answer toward its three refusals. Four concurrent runs on five cores each then passed, with 1.37 to
+1.83 sends. The two changes were not measured separately.
+
+**Tests.** `challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed`, which had
+asserted `undecided`, and `partly_filed_batch_is_not_retried_until_the_timeout`. Both were written after the
+fix. The failure that came first was the workload's.
+
+**Cost.** A challenge that a later retry would have filed now ends as `UnknownResult`. So can one for an
+unknown slot or an exhausted quota in the last 20 rounds of a period, if it shares a batch with a filed one.
+
+**Not done.** Counting every `undecided` would turn all of those late rejections into unknown results.
+
+**Wrong guess.** The pause of a session's stream under load was a second suspect, and needed no change.
