@@ -11,10 +11,14 @@ sends per submission. The changed code did not finish in 75 s, and needed 5 to 6
 challenge. The SDK gives up after three `overloaded`, but retries `undecided` for `retry_timeout`. The
 limit per provider makes partly filed batches common, so each was resent for 30 s.
 
-**Fix.** After the commit, a limited challenge gets `overloaded`, which is not final either. A limit can
-end between the commit and the answer, which still gives `undecided`. So the SDK also counts a partly
-filed answer toward its three refusals. Four concurrent runs on five cores each then passed, with 1.37 to
-1.83 sends. The two changes were not measured separately.
+**First attempt.** After the commit, a limited challenge got `overloaded`, which is not final either, and
+the SDK counted a partly filed answer toward its three refusals. Four runs on five cores each passed, with
+1.37 to 1.83 sends. The next CI run failed as before, with 6.14: other failures still caused resends.
+
+**Fix.** In addition, a challenge that a commit refused gets `overloaded` even if the limit has ended since,
+and the SDK resends no challenge, whatever failed, while more than 1/3 of stake sheds challenges. Eight
+concurrent runs on four cores each then passed, with 1.17 to 1.42 sends. The changes were not measured
+separately, and only the workload covers these last two.
 
 **Tests.** `challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed`, which had
 asserted `undecided`, and `partly_filed_batch_is_not_retried_until_the_timeout`. Both were written after the

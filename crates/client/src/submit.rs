@@ -49,7 +49,12 @@ struct Call<'a> {
 }
 
 impl Call<'_> {
-    fn start_fanout(&mut self, Context { now, view }: Context) -> Targets {
+    fn start_fanout(&mut self, context: Context) -> Targets {
+        let Context { now, view } = context;
+        // Whatever made the last send fail, a copy would add to the overload.
+        if self.is_challenge && self.delivery.count_validators() > 0 && self.is_refusing(context) {
+            self.remaining_overloads = 0;
+        }
         self.timed_out = self.delivery.iter_in_flight().collect();
         let (limit, result) = match self.doubted_result {
             Some(result) => (usize::MAX, result),
@@ -84,6 +89,11 @@ impl Call<'_> {
     fn record_overload(&self, context: Context, validator: ValidatorIndex) -> bool {
         let shared = &self.client.shared;
         shared.get_link(validator).checks.lock().refusing_until = context.now + REFUSAL_LIFETIME;
+        self.is_refusing(context)
+    }
+
+    fn is_refusing(&self, context: Context) -> bool {
+        let shared = &self.client.shared;
         let is_refusing =
             |&other: &_| context.now < shared.get_link(other).checks.lock().refusing_until;
         context
@@ -141,8 +151,11 @@ impl Call<'_> {
             && self.audit_result(context, validator, result);
         let is_complete = self.outcomes.is_settled()
             || (is_audited && matches!(result, ItemResult::Filed { .. }));
-        let is_abandoned = self.is_shed() && self.delivery.iter_in_flight().next().is_none();
-        is_complete || is_abandoned || self.client.is_pinned
+        is_complete || self.is_abandoned() || self.client.is_pinned
+    }
+
+    fn is_abandoned(&self) -> bool {
+        self.is_shed() && self.delivery.iter_in_flight().next().is_none()
     }
 
     /// A shed call sends no further copy. It awaits those in flight, even at a failing validator,
@@ -291,6 +304,9 @@ impl Client {
                         validator,
                         Outgoing::Call(sender.clone(), group.clone()),
                     );
+                }
+                if call.is_abandoned() {
+                    return call.into_result();
                 }
             }
             let delay = call.due_at.min(deadline).saturating_sub(shared.get_time());
