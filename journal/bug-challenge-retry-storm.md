@@ -15,10 +15,13 @@ limit per provider makes partly filed batches common, so each was resent for 30 
 the SDK counted a partly filed answer toward its three refusals. Four runs on five cores each passed, with
 1.37 to 1.83 sends. The next CI run failed as before, with 6.14: other failures still caused resends.
 
-**Fix.** In addition, a challenge that a commit refused gets `overloaded` even if the limit has ended since,
-and the SDK resends no challenge, whatever failed, while more than 1/3 of stake sheds challenges. Eight
-concurrent runs on four cores each then passed, with 1.17 to 1.42 sends. The changes were not measured
-separately, and only the workload covers these last two.
+**Second attempt.** Every undecided challenge got `overloaded`, and no call resent a challenge while the
+network shed. Eight runs on four cores each passed, with 1.17 to 1.42 sends. But a challenge whose wait has
+timed out may still be committed, and two validator tests rightly failed. On a busy machine, two runs of the
+workload slashed no honest provider, but 25 and 1,314 refusals took over 30 s. That cause is unknown.
+
+**Fix.** The first attempt, and `file_challenge` resends nothing, whatever failed, while more than 1/3 of
+stake sheds challenges. Only the workload covers this last rule.
 
 **Tests.** `challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed`, which had
 asserted `undecided`, and `partly_filed_batch_is_not_retried_until_the_timeout`. Both were written after the

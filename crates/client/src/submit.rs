@@ -51,8 +51,9 @@ struct Call<'a> {
 impl Call<'_> {
     fn start_fanout(&mut self, context: Context) -> Targets {
         let Context { now, view } = context;
-        // Whatever made the last send fail, a copy would add to the overload.
-        if self.is_challenge && self.delivery.count_validators() > 0 && self.is_refusing(context) {
+        // Whatever made the last send fail, a copy would add to the overload. `submit` needs a result.
+        let is_filing = self.is_challenge && self.trust == Trust::OneThirdOfStake;
+        if is_filing && self.delivery.count_validators() > 0 && self.is_refusing(context) {
             self.remaining_overloads = 0;
         }
         self.timed_out = self.delivery.iter_in_flight().collect();

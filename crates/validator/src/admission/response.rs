@@ -138,10 +138,6 @@ fn resolve_item(
             };
             match ledger.map(recheck) {
                 Some(ItemCheck::Decided(result)) => result,
-                // The commit refused it for a limit that has ended since.
-                Some(ItemCheck::Admissible { .. }) if body.get_customer().is_some() => {
-                    ItemResult::Rejected { reason: Rejection::Overloaded }
-                }
                 _ => ItemResult::Rejected { reason: Rejection::Undecided },
             }
         }
