@@ -18,7 +18,7 @@ the SDK counted a partly filed answer toward its three refusals. Four runs on fi
 **Second attempt.** Every undecided challenge got `overloaded`, and no call resent a challenge while the
 network shed. Eight runs on four cores each passed, with 1.17 to 1.42 sends. But a challenge whose wait has
 timed out may still be committed, and two validator tests rightly failed. On a busy machine, two runs of the
-workload slashed no honest provider, but 25 and 1,314 refusals took over 30 s. That cause is unknown.
+workload slashed no honest provider, but 25 and 1,314 refusals took over 30 s (see below).
 
 **Fix.** The first attempt, and `file_challenge` resends nothing, whatever failed, while more than 1/3 of
 stake sheds challenges. Only the workload covers this last rule.
@@ -29,6 +29,10 @@ fix. The failure that came first was the workload's.
 
 **Cost.** A challenge that a later retry would have filed now ends as `UnknownResult`. So can one for an
 unknown slot or an exhausted quota in the last 20 rounds of a period, if it shares a batch with a filed one.
+
+**The slow refusals.** The workload gives its four validators one core. With two runs on that core and a machine load of 86 on 32 cores, a log of every call that took over 12 s showed
+that filed challenges were as slow as refused ones: 7,895 were filed after 12 to 17 s, and 1,959 ended unknown after 12 to 20 s. Both runs passed, with 1.15 and 1.30 sends each. So the time is probably spent
+waiting for starved validators, not in a retry rule, and on a still busier machine the tail reaches the timeout, which the test rightly counts as no answer. The 30 s case itself did not recur.
 
 **Not done.** Counting every `undecided` would turn all of those late rejections into unknown results.
 

@@ -37,7 +37,8 @@ const EXIT_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
     let runtime = build_runtime(config)?;
-    // The handler precedes the restore, which can take minutes, because SIGHUP would end it.
+    // The signal handlers precede the restore, which can take minutes.
+    let supervisor = Supervisor::new()?;
     let mut hangups = runtime.block_on(async { signal(SignalKind::hangup()) })?;
     // Each provider may hold a connection.
     let maximum = getrlimit(Resource::Nofile).maximum;
@@ -61,7 +62,6 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let mut transport = bind_transport(config, &identity, own_index)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
-    let supervisor = Supervisor::new();
     if control_stdin {
         transport.set_links(&read_control(&*extension)?.unwrap_or_default());
         let (extension, handle) = (extension.clone(), handle.clone());
@@ -101,6 +101,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         move || run_watchdog(&handle.heartbeats, &feeds)
     })?;
 
+    supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
     let context = WorkerContext {

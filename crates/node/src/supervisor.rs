@@ -1,6 +1,8 @@
-//! Ends the node when any of its threads ends.
+//! Ends the node when any of its threads ends, and at SIGINT or SIGTERM.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, anyhow};
 use tokio::signal::unix::{SignalKind, signal};
@@ -10,12 +12,37 @@ use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 pub(crate) struct Supervisor {
     result_sender: UnboundedSender<anyhow::Result<()>>,
     results: UnboundedReceiver<anyhow::Result<()>>,
+    is_started: Arc<AtomicBool>,
 }
 
 impl Supervisor {
-    pub fn new() -> Self {
+    /// Handles SIGINT and SIGTERM from now on. Until [`Self::mark_started`] they exit the process at
+    /// once, because a restore can take minutes, and the next start repeats what it has not synced.
+    pub fn new() -> anyhow::Result<Self> {
         let (result_sender, results) = unbounded_channel();
-        Self { result_sender, results }
+        let is_started = Arc::new(AtomicBool::new(false));
+        let supervisor = Self { result_sender, results, is_started: is_started.clone() };
+        // The API's runtime may have no thread but the one that restores.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let mut interrupt = runtime.block_on(async { signal(SignalKind::interrupt()) })?;
+        let mut terminate = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+        supervisor.spawn_thread("signals", move || {
+            runtime.block_on(async {
+                tokio::select! {
+                    _ = interrupt.recv() => {}
+                    _ = terminate.recv() => {}
+                }
+            });
+            if !is_started.load(Ordering::SeqCst) {
+                std::process::exit(0);
+            }
+            Ok(())
+        })?;
+        Ok(supervisor)
+    }
+
+    pub fn mark_started(&self) {
+        self.is_started.store(true, Ordering::SeqCst);
     }
 
     /// The result of `work` is reported before its queues close, so the first result is the cause.
@@ -36,11 +63,6 @@ impl Supervisor {
 
     /// Waits for SIGINT, SIGTERM or the end of a thread.
     pub async fn wait_for_exit(&mut self) -> anyhow::Result<()> {
-        let mut terminate = signal(SignalKind::terminate())?;
-        tokio::select! {
-            Some(result) = self.results.recv() => result,
-            result = tokio::signal::ctrl_c() => Ok(result?),
-            _ = terminate.recv() => Ok(()),
-        }
+        self.results.recv().await.expect("the supervisor holds a sender")
     }
 }

@@ -1,4 +1,4 @@
-//! A node whose disk hangs, whose settings are wrong or that gets SIGHUP.
+//! A node whose disk hangs, whose settings are wrong or that gets a signal.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -110,6 +110,22 @@ fn sighup_requests_a_certificate_reload() {
     node.send_signal(Signal::HUP);
     node.wait_for_output("there is no TLS certificate to reload");
     assert_eq!(node.stop_with_signal(Signal::TERM).code(), Some(0));
+}
+
+#[test]
+fn signal_during_the_restore_stops_the_node_with_exit_code_0() {
+    let mut network = Network::start(ProofScheme::Token);
+    let arguments = network.detach_validator();
+    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    let path = data_directory.ancestors().nth(2).unwrap().join("registry.bin");
+    std::fs::remove_file(&path).unwrap();
+    mkfifoat(CWD, &path, Mode::RWXU).unwrap();
+    for signal in [Signal::TERM, Signal::INT] {
+        let mut node = network.directory.spawn_command(&arguments);
+        // Opening completes once the node reads its registry, which then never arrives.
+        let _writer = std::fs::File::create(&path).unwrap();
+        assert_eq!(node.stop_with_signal(signal).code(), Some(0), "{signal:?}");
+    }
 }
 
 #[test]
