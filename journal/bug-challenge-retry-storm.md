@@ -21,7 +21,7 @@ timed out may still be committed, and two validator tests rightly failed. On a b
 workload slashed no honest provider, but 25 and 1,314 refusals took over 30 s (see below).
 
 **Fix.** The first attempt, and `file_challenge` resends nothing, whatever failed, while more than 1/3 of
-stake sheds challenges. Only the workload covers this last rule.
+stake sheds challenges. `undecided_challenge_is_not_resent_while_the_network_sheds_others` covers this last rule, and fails without it.
 
 **Tests.** `challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed`, which had
 asserted `undecided`, and `partly_filed_batch_is_not_retried_until_the_timeout`. Both were written after the

@@ -1,5 +1,7 @@
 //! Challenges and market operations.
 
+use std::time::SystemTime;
+
 use proofledger_types::api::{Account, ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
     ChallengeId, Committee, CustomerId, MarketOperation, Round, SigningKey, SlotId, SubmissionBody,
@@ -46,6 +48,7 @@ impl Client {
             // at once. After that has been too short, it gets its whole lifetime.
             let max_expiry_round = if min_round == 0 { self.find_period_end() } else { Round::MAX };
             let expiry_round = max_expiry_round.min(round + lifetime);
+            let signed_at = SystemTime::now();
             let (result, expiry_round) =
                 self.deliver_challenge(customer, key, slot, expiry_round).await;
             // Without a result, a rejection is the client's own, and no validator has the challenge.
@@ -53,6 +56,15 @@ impl Client {
             match result.and_then(require_acceptance) {
                 Ok(ItemResult::Filed { challenge }) => return Ok(challenge),
                 Ok(other) => unreachable!("{other:?} passed as the result of a challenge"),
+                Err(error @ ClientError::Rejected(Rejection::TooLate))
+                    if self.may_be_forgotten(signed_at) =>
+                {
+                    let instruction = format!(
+                        "the challenge may have been filed before it expired. \
+                         `proofledger quota --customer {customer}` shows whether it has used the quota"
+                    );
+                    return Err(to_unknown_result(error, instruction));
+                }
                 Err(ClientError::Rejected(Rejection::TooLate)) if Instant::now() < deadline => {
                     min_round = round + 1;
                 }
@@ -72,6 +84,14 @@ impl Client {
                 }
             }
         }
+    }
+
+    /// Returns whether the ledger may have filed and pruned a challenge since `signed_at`, so that
+    /// `too_late` does not show that it was never filed. `Instant` would not count a suspension.
+    fn may_be_forgotten(&self, signed_at: SystemTime) -> bool {
+        let retention_rounds = self.chain().latest_epoch().config().challenge_retention_rounds;
+        let retention = self.shared.timing.get_min_duration(retention_rounds);
+        !signed_at.elapsed().is_ok_and(|elapsed| elapsed < retention)
     }
 
     /// Returns a lower bound on the first period deadline that is [`MIN_LIFETIME_ROUNDS`] ahead.

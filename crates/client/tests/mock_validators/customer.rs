@@ -1,6 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use proofledger_client::{Client, ClientConfig, ClientError};
 use proofledger_types::api::*;
@@ -92,6 +92,67 @@ async fn challenge_is_sent_once_while_the_network_is_overloaded() {
         }
     }
     panic!("each of 20 challenges was resent after `overloaded`");
+}
+
+#[tokio::test]
+async fn undecided_challenge_is_not_resent_while_the_network_sheds_others() {
+    let (network, _) = Network::start(|request| match request.submissions.first() {
+        Some(_) => {
+            let to_result = |submission: &Submission| ItemResult::Rejected {
+                reason: match submission.body.get_customer() {
+                    Some(CustomerId(0)) => Rejection::Overloaded,
+                    _ => Rejection::Undecided,
+                },
+            };
+            let results = request.submissions.iter().map(to_result).collect();
+            encode_response(&SubmitResponse { results, receipt: None })
+        }
+        None => answer_certificate(request),
+    })
+    .await;
+    let (retry_timeout, key) = (Duration::from_secs(600), derive_client_key());
+    let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
+    let shed_challenges = async {
+        loop {
+            _ = client.file_challenge(CustomerId(0), &key, SlotId(0)).await;
+        }
+    };
+    let filing = client.file_challenge(CustomerId(1), &key, SlotId(0));
+    let result = tokio::select! {
+        result = tokio::time::timeout(retry_timeout / 10, filing) => result,
+        () = shed_challenges => unreachable!(),
+    };
+    assert_unknown_result(result.expect("the challenge is given up"), Rejection::Undecided);
+}
+
+#[tokio::test]
+async fn challenge_that_the_ledger_may_have_forgotten_is_not_signed_again() {
+    // The ledger retains a challenge for 200 rounds of 10 ms.
+    const OUTAGE: Duration = Duration::from_millis(2100);
+    let first_send = std::sync::OnceLock::new();
+    let (network, client) = Network::start(move |request| match request.submissions.first() {
+        Some(submission) => {
+            let (first, sent_at) = first_send.get_or_init(|| (submission.clone(), Instant::now()));
+            match sent_at.elapsed() {
+                _ if submission != first => {
+                    request.answer_items(ItemResult::Filed { challenge: ChallengeId(8) })
+                }
+                elapsed if elapsed < OUTAGE => request.reject_items(Rejection::Undecided),
+                _ => request.reject_items(Rejection::TooLate),
+            }
+        }
+        None => {
+            let index = CheckpointIndex(1 + u64::from(first_send.get().is_some()));
+            let commit_round = Round(50 * index.0);
+            let checkpoint = Checkpoint { index, commit_round, ..Default::default() };
+            encode_response(&request.certify_checkpoint(checkpoint))
+        }
+    })
+    .await;
+    let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
+    assert_unknown_result(result, Rejection::TooLate);
+    let requests = network.list_requests("/v1/submissions");
+    assert!(requests.iter().all(|request| request.submissions == requests[0].submissions));
 }
 
 #[tokio::test]
