@@ -44,8 +44,8 @@ COMMON_CASES = [
         ),
         (
             "local-upgrade",
-            ["handovers", "partial_slashes", "verdicts_not_missing"],
-            {1, 2},
+            ["handovers", "partial_slashes", "shared_misses", "verdicts_not_missing"],
+            {1, 2, 3},
         ),
     ],
 )
