@@ -21,6 +21,5 @@ for at most a checkpoint interval (`session_without_a_status_keeps_asking_valida
 
 **Cost.** After a long outage a running session can take 7.5 s to refresh its status. Its evidence does not wait for that.
 
-**Remains.** A synchronization still asks every validator, because a third of stake can be liars and one isolated honest validator. And a validator whose uplink is full for another reason still moves no deadline.
-The obvious signals are unsafe: a stranger who does not read his answers can raise any mean or median of the connections' delays, and so stop all challenges, while one client on a fast path hides the minimum.
-No such signal was built. The expected failure is `validator_whose_answers_queue_on_its_uplink_reports_saturation`.
+**Remains.** A synchronization still asks every validator, because a third of stake can be liars and one isolated honest validator.
+An uplink that is full for another reason has [its own fix](bug-full-uplink-moves-no-deadline.md).

@@ -4,6 +4,7 @@
 //! every body frame leaves the HTTP library for reserved memory, or is dropped. What the library and
 //! the kernel still hold is then charged. So no buffer can grow while a handler waits.
 
+mod delivery_probe;
 mod frame_tracker;
 mod receive_buffer;
 mod request;
@@ -26,6 +27,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use self::delivery_probe::DeliveryProbe;
 pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
 use self::receive_buffer::ReceiveBuffer;
@@ -136,6 +138,7 @@ impl ConnectionContext {
         let (mut handshake_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
         let (mut kernel, mut was_awaiting_input) = (KernelMemory::default(), true);
         let mut receive_buffer = ReceiveBuffer::new(socket);
+        let (mut probe, mut probe_timer) = (DeliveryProbe::default(), pin!(sleep(Duration::ZERO)));
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
             let client = self.resources.get_client();
@@ -163,6 +166,19 @@ impl ConnectionContext {
                 let (input_bytes, body_bytes) =
                     (activity.input_byte_count, self.requests.lock().body_bytes);
                 receive_buffer.update_size(socket, &self.resources, input_bytes, body_bytes);
+            }
+            if let Some(is_late) = probe.take_sample(now, || socket.measure_send_progress()) {
+                self.resources.record_delivery(is_late);
+            }
+            let output_bytes = activity.byte_count - activity.input_byte_count;
+            probe.record_output(output_bytes, self.resources.is_provider(), now);
+            if let Some(deadline) = probe.get_deadline() {
+                if probe_timer.deadline() != deadline {
+                    probe_timer.as_mut().reset(deadline);
+                }
+                if probe_timer.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
             }
             unmeasured_bytes += activity.byte_count;
             let has_input_changed = was_awaiting_input != activity.is_awaiting_input;

@@ -7,6 +7,7 @@
 mod authentication;
 mod client;
 mod cpu_scheduler;
+mod delivery_meter;
 mod fair_queue;
 mod input_gate;
 mod purge_policy;

@@ -19,7 +19,7 @@ use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -42,6 +42,7 @@ const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 const RESERVED_FILE_COUNT: u64 = 640;
 /// After the shutdown signal, requests in progress get `submit_timeout_ms` and this time for their answers.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_HTTP1_HEADER_BYTES: usize = 32 << 10;
 /// Lower, because a connection can hold one incomplete block of headers, in four times this memory.
 const MAX_HTTP2_HEADER_BYTES: u32 = 16 << 10;
@@ -146,6 +147,7 @@ impl Server {
         let displaced_connections = self.api.state.metrics.displaced_connections.clone();
         let table =
             ResourceTable::new(fit_to_file_limit(self.config.clone()), displaced_connections);
+        tokio::spawn(self.clone().report_saturation(table.clone()));
         let (mut listener, connections) =
             (TcpListener::from_std(listener)?, GracefulShutdown::new());
         for accepted_count in 1u64.. {
@@ -172,6 +174,27 @@ impl Server {
             tracing::debug!("client connections were still open at shutdown");
         }
         Ok(())
+    }
+
+    /// Tells the sequencer whether the API is saturated.
+    async fn report_saturation(self: Arc<Self>, table: Arc<ResourceTable>) {
+        let (context, mut was_saturated) = (&self.api.state.context, false);
+        loop {
+            sleep(SATURATION_CHECK_INTERVAL).await;
+            let (owed_count, now) = (context.ledger.read().get_status().owed_count, Instant::now());
+            let is_saturated = table.delivery_meter.update_saturation(owed_count, now.into());
+            if std::mem::replace(&mut was_saturated, is_saturated) == is_saturated {
+                continue;
+            }
+            context.sequencing.set_api_saturated(is_saturated);
+            match is_saturated {
+                true => tracing::warn!(
+                    "the API is saturated: most providers get their answers late or are refused; \
+                     check the uplink and the totals in [api]"
+                ),
+                false => tracing::info!("the API is no longer saturated"),
+            }
+        }
     }
 
     fn build_http(&self, executor: RequestExecutor) -> Builder<RequestExecutor> {

@@ -49,6 +49,7 @@ pub(crate) struct SequencerHandle {
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
     pub is_shedding_challenges: AtomicBool,
+    pub is_api_saturated: AtomicBool,
     pub is_starved: AtomicBool,
     pub heartbeats: Heartbeats,
 }
@@ -68,6 +69,7 @@ impl SequencerHandle {
             waker,
             status: RwLock::default(),
             is_shedding_challenges: false.into(),
+            is_api_saturated: false.into(),
             is_starved: false.into(),
             heartbeats: Heartbeats::default(),
         };
@@ -100,6 +102,10 @@ impl Sequencing for SequencerHandle {
 
     fn is_shedding_challenges(&self) -> bool {
         self.is_shedding_challenges.load(Relaxed)
+    }
+
+    fn set_api_saturated(&self, is_saturated: bool) {
+        self.is_api_saturated.store(is_saturated, Relaxed);
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

@@ -90,6 +90,8 @@ pub struct Sequencer<Ticket> {
     log: LogBacklog,
     /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
     stall_delay: QueueDelay,
+    /// The API's answers do not reach the providers in time.
+    is_api_saturated: bool,
     /// The memory of the records that await the archive.
     archive_bytes: usize,
     /// The log sync of the last installed snapshot. Backfilled records wait for it, because a
@@ -173,6 +175,7 @@ impl<Ticket> Sequencer<Ticket> {
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),
             stall_delay: QueueDelay::default(),
+            is_api_saturated: false,
             archive_bytes: 0,
             snapshot_sync_number: 0,
             phase: NodePhase::Starting,

@@ -54,6 +54,10 @@ impl ClientId {
         Self::Handshakes(to_prefix(address))
     }
 
+    pub fn is_provider(self) -> bool {
+        matches!(self, Self::Account(Account::Provider(_)))
+    }
+
     pub fn get_pool_index(self) -> usize {
         match self {
             Self::Account(Account::Provider(_)) => 0,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, Waker};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
@@ -16,6 +17,7 @@ use proofledger_types::api::{Account, MAX_SUBMIT_BYTES};
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId};
+use super::delivery_meter::DeliveryMeter;
 use super::input_gate::InputPermit;
 use super::purge_policy::PurgePolicy;
 use super::usage::{ConnectionId, UsageIndex};
@@ -122,6 +124,7 @@ pub struct ResourceTable {
     displaced_connections: Counter,
     index: Mutex<UsageIndex>,
     purge_policy: Mutex<PurgePolicy>,
+    pub delivery_meter: DeliveryMeter,
 }
 
 impl ResourceTable {
@@ -132,8 +135,8 @@ impl ResourceTable {
             config.max_buffered_bytes_per_client / 2 / get_connection_bytes(&config);
         config.max_connections_per_client = (config.max_connections_per_client)
             .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
-        let (index, purge_policy) = Default::default();
-        Arc::new(Self { config, displaced_connections, index, purge_policy })
+        let (index, purge_policy, delivery_meter) = Default::default();
+        Arc::new(Self { config, displaced_connections, index, purge_policy, delivery_meter })
     }
 
     /// Registers a connection. It is never refused, because it may be about to show a credential:
@@ -181,7 +184,7 @@ impl ResourceTable {
         let half_limit =
             (self.config.max_buffered_bytes_per_client / 2).saturating_mul(client.count_accounts());
         let usage: usize = Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum();
-        self.purge_policy.lock().record_usage(usage >= half_limit, std::time::Instant::now);
+        self.purge_policy.lock().record_usage(usage >= half_limit, Instant::now);
     }
 
     /// Closes connections until a charge of `resource` to `client` is within both limits.
@@ -198,7 +201,7 @@ impl ResourceTable {
         while index.get_total(resource) > total_limit
             && let Some(victim) = index.find_victim(client, resource, 0)
         {
-            self.displace_connection(index, victim);
+            self.displace_for_total_limit(index, victim);
         }
     }
 
@@ -210,6 +213,11 @@ impl ResourceTable {
         {
             self.enforce_limits(index, client, resource);
         }
+    }
+
+    fn displace_for_total_limit(&self, index: &mut UsageIndex, id: ConnectionId) {
+        self.delivery_meter.record_sample(index.get_connection_client(id), true, Instant::now());
+        self.displace_connection(index, id);
     }
 
     fn displace_connection(&self, index: &mut UsageIndex, id: ConnectionId) {
@@ -245,6 +253,15 @@ impl Connection {
 
     pub fn is_authenticated(&self) -> bool {
         matches!(self.client.lock().id, ClientId::Account(_))
+    }
+
+    pub fn is_provider(&self) -> bool {
+        self.client.lock().id.is_provider()
+    }
+
+    /// Records whether bytes of the connection were acknowledged late.
+    pub fn record_delivery(&self, is_late: bool) {
+        self.table.delivery_meter.record_sample(&self.get_client(), is_late, Instant::now());
     }
 
     pub fn is_reading_client_hello(&self) -> bool {
@@ -380,6 +397,7 @@ impl Connection {
             )));
         }
         let report_overload = || -> ApiError {
+            table.delivery_meter.record_sample(&client, true, Instant::now());
             ErrorCode::Overloaded.with_message(format_args!(
                 "this validator has reached {setting} = {total_limit}, and client {} has its share",
                 client.id
@@ -387,7 +405,7 @@ impl Connection {
         };
         while !self.closed.is_cancelled() && index.get_total(resource) + amount > total_limit {
             let victim = index.find_victim(&client, resource, amount);
-            table.displace_connection(&mut index, victim.ok_or_else(report_overload)?);
+            table.displace_for_total_limit(&mut index, victim.ok_or_else(report_overload)?);
         }
         index.update_usage(self.id, resource, |usage| usage + amount);
         table.update_purge_policy(&client);

@@ -112,6 +112,12 @@ impl UsageIndex {
         self.holders.get(&account).map(|&(holder, _)| holder)
     }
 
+    /// # Panics
+    /// If the connection is closed.
+    pub fn get_connection_client(&self, id: ConnectionId) -> &Arc<Client> {
+        &self.connections[&id].client
+    }
+
     pub fn add_connection(
         &mut self,
         client: Arc<Client>,

@@ -16,7 +16,7 @@ use crate::node::{SEED, TestNode, build_certified_outcome};
 
 const STRANGER_HOSTS: std::ops::Range<u8> = 2..202;
 
-async fn connect_stranger(node: &TestNode, host: u8) -> TcpStream {
+pub async fn connect_stranger(node: &TestNode, host: u8) -> TcpStream {
     let socket = TcpSocket::new_v4().unwrap();
     socket.bind(([127, 0, 0, host], 0).into()).unwrap();
     socket.connect(node.address).await.unwrap()

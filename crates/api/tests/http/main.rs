@@ -6,6 +6,7 @@ mod isolation;
 mod limits;
 mod node;
 mod queries;
+mod saturation;
 mod staleness;
 mod streams;
 mod submissions;

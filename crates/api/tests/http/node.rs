@@ -49,6 +49,11 @@ impl Sequencing for TestSequencer {
         *self.is_shedding.lock()
     }
 
+    fn set_api_saturated(&self, is_saturated: bool) {
+        self.status.lock().queue_delay =
+            if is_saturated { QueueDelay::SATURATED } else { QueueDelay(0) };
+    }
+
     fn get_consensus_status(&self) -> ConsensusStatus {
         *self.status.lock()
     }

@@ -31,10 +31,21 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: self.core.catch_up.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.core.catch_up.count_missing_records(),
-            queue_delay: self.mempool.queue_delay().max(self.stall_delay),
+            queue_delay: self.get_queue_delay().max(self.stall_delay),
             period_deadline_round: self.deadline_clock.period_deadline,
             recovery_wait: self.core.recovery.wait(),
         }
+    }
+
+    /// Sets whether the API's answers fail to reach the providers in time.
+    pub fn set_api_saturated(&mut self, is_saturated: bool) {
+        self.is_api_saturated = is_saturated;
+    }
+
+    /// Returns the `queue_delay` for the next own block.
+    pub(super) fn get_queue_delay(&self) -> QueueDelay {
+        let api_delay = if self.is_api_saturated { QueueDelay::SATURATED } else { QueueDelay(0) };
+        self.mempool.queue_delay().max(api_delay)
     }
 
     /// Returns the status for clients. A validator that keeps up with the rounds, but sees them

@@ -189,6 +189,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn build_stream_header(&mut self, now: Duration, round: Round) -> StreamHeader {
+        let queue_delay = self.get_queue_delay();
         let EpochCore { epoch, consensus, order, witness, sender, attestations, .. } =
             &mut self.core;
         let no_votes = Bitmap::new(epoch.committee().size());
@@ -221,7 +222,7 @@ impl<Ticket> Sequencer<Ticket> {
             held_predecessors,
             held_committed: held_committed.into_iter().collect(),
             cleared_round: promised_limit.min(self.mempool.get_clearing_limit()),
-            queue_delay: self.mempool.queue_delay(),
+            queue_delay,
             attestations: attestations.take_attestations(round),
         }
     }

@@ -1,38 +1,45 @@
-//! A validator whose answers queue on its uplink.
+//! Validators whose answers do not reach the providers.
 
-use std::time::Duration;
+use std::io::Write;
+use std::net::TcpStream;
+use std::time::SystemTime;
 
-use proofledger_client::{Client, ClientConfig};
-use proofledger_expected_failure::allow_failure;
+use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential, NodeStatus};
 use proofledger_types::*;
-use tokio::runtime::Runtime;
+use socket2::{SockFilter, SockRef};
 
-use super::proxy::Link;
+use crate::harness::wait_until;
 use crate::network::Network;
 
-/// A busy machine can make the validator report a queue for another reason.
+/// The BPF instruction `ret #0`.
+const DROP_PACKET: SockFilter = SockFilter::new(6, 0, 0, 0);
+
+/// Sends a request whose answer is lost, as on a full uplink.
+fn lose_answer(network: &Network, validator: ValidatorIndex, provider: ProviderId) -> TcpStream {
+    let (chain, key) = (network.devnet.chain(), network.seed.derive_provider_seed(provider));
+    let (id, account) =
+        (chain.latest_epoch().get_member(validator).id, Account::Provider(provider));
+    let credential = Credential::sign(chain, id, account, &key.to_signing_key(), SystemTime::now());
+    let address = chain.get_addresses(validator).api_url.trim_start_matches("http://");
+    let mut stream = TcpStream::connect(address).unwrap();
+    SockRef::from(&stream).attach_filter(&[DROP_PACKET]).unwrap();
+    let header = credential.to_header();
+    let request = format!("GET /v1/status HTTP/1.1\r\n{CREDENTIAL_HEADER}: {header}\r\n\r\n");
+    stream.write_all(request.as_bytes()).unwrap();
+    stream
+}
+
 #[test]
-fn validator_whose_answers_queue_on_its_uplink_reports_saturation() {
-    let (network, runtime) = (Network::start(ProofScheme::Token), Runtime::new().unwrap());
-    let (_guard, link) = (runtime.enter(), Link::new(500_000));
-    let create_client = |genesis: &Genesis| {
-        let chain = Chain::new(genesis.clone()).unwrap().into();
-        Client::new(chain, ClientConfig::default()).unwrap().with_validator(ValidatorIndex(0))
-    };
-    let mut genesis = network.devnet.chain().genesis().clone();
-    let (direct_client, api_url) = (create_client(&genesis), &mut genesis.validators[0].api_url);
-    let server = api_url.trim_start_matches("http://").parse().unwrap();
-    *api_url = format!("http://{}", runtime.block_on(link.start_proxy(server)));
-    for client in std::iter::repeat_with(|| create_client(&genesis)).take(8) {
-        for client in std::iter::repeat_n(client, 16) {
-            runtime.spawn(async move { client.get_metrics().await });
-        }
-    }
-    std::thread::sleep(Duration::from_secs(2));
-    allow_failure("the full uplink moves no deadline", || {
-        let status = runtime.block_on(direct_client.get_status());
-        let is_saturated =
-            status.is_ok_and(|status| status.consensus.queue_delay >= QueueDelay::SATURATED);
-        assert!(is_saturated, "the full uplink moves no deadline");
+fn validators_whose_answers_are_lost_on_their_uplinks_postpone_a_response_window() {
+    let network = Network::start(ProofScheme::Token);
+    let _streams = [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(validator, provider)| {
+        lose_answer(&network, ValidatorIndex(validator), ProviderId(provider))
+    });
+    // A busy machine can saturate a few rounds for another reason.
+    let window_rounds = network.devnet.chain().latest_epoch().parameters().response_window_rounds;
+    wait_until(|| {
+        let status = network.directory.query_json("status --validator 3");
+        serde_json::from_value::<NodeStatus>(status).unwrap().ledger.saturated_rounds
+            > window_rounds
     });
 }

@@ -1,0 +1,32 @@
+# A validator whose uplink was full moved no deadline
+
+**Found in** the project's own records, after [the daemons' own traffic](bug-polling-sustains-halt.md) had been limited.
+
+**How it showed.** Other traffic at five times the capacity filled the API uplinks of four validators for 100 s. Rounds went on, `saturated_rounds` stayed 0, and 60 honest daemons got 1,336 slashes.
+
+**Cause.** `queue_delay` measured only the mempool. Answers that wait in the network, and requests that the API refuses at a total limit, were in no queue that a block reports.
+
+**Fix.** The kernel says whether written bytes were acknowledged in time (`TCP_INFO`), whatever the client's process does. The API samples that for providers, and counts a refusal or displacement at a total limit as late too.
+If most active providers are late, and the late ones owe more than 1/3 of all slots, the validator's blocks report saturation. No ledger rule changed, so it also works in protocol version 3.
+
+**Rejected signals.**
+
+| Signal | Fault |
+| --- | --- |
+| A mean or median over all connections | Strangers can delay their own acknowledgements |
+| The minimum | One local client hides a full link |
+| A majority of the validator's own providers alone | With 100 validators, 1% of the providers can be that majority at every validator |
+| Bytes in the local queueing discipline | It misses a bottleneck at a router, and pacing for a slow client looks the same |
+| The round trips to peers | Peers can have a link of their own |
+
+A third of all slots is reached in a real fault, because a session without a current status asks every validator.
+
+**Tests.** `only_lost_answers_to_several_providers_saturate_the_api`, in which strangers and providers that do not read have no effect, and `validators_whose_answers_are_lost_on_their_uplinks_postpone_a_response_window`.
+The second replaces an expected failure that was wrong: its clients had no credential, so it demanded that strangers who read slowly move deadlines.
+
+**Scripts.** The scenario above now ends with 0 slashes. Saturation began about 4 s after the other traffic and ended within 6 s of it. With links of two thirds of the load, the network stayed saturated and shed most challenges.
+
+**Cost.** At most two system calls and wakeups a second for a provider's connection that has output. Providers with more than 1/3 of the slots, which also outnumber the others at validators with more than 1/3 of stake, can claim
+saturation at no cost. So can a lost datacenter of that size, until its connections time out.
+
+**Remains.** If a network has a single provider or gateway, its own slow link and full uplinks give the validators the same observations. Counting it would let any dominant provider move its own deadlines, so it is not counted.
