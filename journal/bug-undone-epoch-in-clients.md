@@ -1,10 +1,22 @@
-# A running client keeps an epoch that a recovery has undone (open)
+# A running client did not follow every recovery
 
 **Found in** the project's own records. A model that wrote none of the product reproduced it: after a `recover` that undid `adopt-compact`, and a second adoption with other parameters, a running daemon missed 3 of 3 challenges.
+By reading, a client also ignored a recovered chain whose commit times were behind the lost ones.
 
-**Cause.** `Chain` is append-only, and hands out references to its epochs. A client fetches no handover for an epoch index that it knows, and a checkpoint does not name its epoch's digest.
+**Cause.** `Chain` was append-only, a client fetched no handover for an epoch index that it knew, and a checkpoint does not name its epoch's digest. The newest checkpoint was the one with the latest commit time.
 
-**Not fixed,** and no fix was tried. A possible one: treat a certified checkpoint of an earlier epoch with a later commit time than that epoch's handover as proof, and compare the handovers after each gap in
-commit times, since a client can miss the short return to the earlier epoch. The daemon would then have to replace its client and session, or execute itself again.
+**Fix.** Abandoned certificates stay authentic, so only what validators serve now can tell the histories apart. After any sign of a recovery the client compares its history with theirs. It replaces its epochs if more than 1/3 of stake
+has others, and its head if a ready quorum has not evaluated it. Sessions then drop their status and evidence, and start again.
 
-**Test.** The expected failure `client_leaves_an_epoch_that_a_recovery_has_undone`.
+The signs are a checkpoint on the wrong side of a known handover, a new handover, a lower index, a gap between two heads, and a quorum that is behind in a synchronization. The gap matters because a client can miss the whole return to the earlier epoch.
+
+A faulty validator can keep serving the abandoned history. So after a recovery a handover needs more than 1/3 of stake, and a validator that brings an abandoned head back cannot advance the head again.
+
+**Wrong guesses.** Comparing certificates alone would take a late archive for a recovery, so the check reads the ledger's position, which is ahead of every vote. The first version looked only at the first third of a
+synchronization's answers, and the test's faulty validator suppressed the check by answering first.
+
+**Tests.** `mock_validators/recovery.rs`, whose first choice keeps serving the abandoned history. It replaces the expected failure `client_leaves_an_epoch_that_a_recovery_has_undone`, which had no session and expected the change within one call.
+
+**Script.** 3 of 3 challenges are answered, and nobody is slashed. The control passes.
+
+**Cost.** Up to three small requests to a third of the stake per sign, at most twice per poll interval once they repeat. A client keeps the replaced epochs in memory.

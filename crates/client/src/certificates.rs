@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use proofledger_types::{
     CertifiedCheckpoint, Checkpoint, Committee, Digest, StakeTally, ValidatorIndex,
 };
@@ -14,6 +15,8 @@ use crate::ClientError;
 use crate::backoff::{Backoff, add_jitter};
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
+use crate::policy::CheckpointPosition;
+use crate::recovery::contradicts_handovers;
 
 const CACHE_CAPACITY: usize = 256;
 
@@ -22,57 +25,77 @@ pub(crate) type VerifiedCache = tokio::sync::Mutex<VecDeque<Digest>>;
 
 impl Shared {
     async fn verify_once(
-        &self,
+        self: &Arc<Self>,
         source: &Endpoint,
         key: Digest,
         certified: &CertifiedCheckpoint,
     ) -> Result<(), ClientError> {
-        source.fetch_handovers(&self.chain, certified.checkpoint.get_epoch()).await?;
+        self.fetch_epoch(source, certified.checkpoint.get_epoch()).await?;
         let mut keys = self.verified.lock().await;
         if !keys.contains(&key) {
             certified.verify(&self.chain).map_err(|error| source.to_invalid_response(error))?;
             keys.push_front(key);
             keys.truncate(CACHE_CAPACITY);
         }
+        if contradicts_handovers(&self.chain, &certified.checkpoint) {
+            self.request_history_check();
+        }
         Ok(())
     }
 
     /// Verifies all of `certified`, so that the caller can pass it on as evidence.
     pub async fn verify_certificate(
-        &self,
+        self: &Arc<Self>,
         source: &Endpoint,
         certified: &CertifiedCheckpoint,
     ) -> Result<(), ClientError> {
         self.verify_once(source, Digest::hash_value("certified", certified), certified).await
     }
 
-    /// Verifies only that `certified.checkpoint` is authentic. Each validator aggregates its own
-    /// certificate, so this saves one BLS verification per validator and checkpoint.
-    pub async fn verify_checkpoint(
-        &self,
+    /// Records the checkpoint that `source` serves as its newest. It verifies only that the checkpoint
+    /// is authentic: each validator aggregates its own certificate, so that saves one BLS verification
+    /// per validator and checkpoint.
+    pub async fn accept_newest_checkpoint(
+        self: &Arc<Self>,
         source: &Endpoint,
         certified: &CertifiedCheckpoint,
     ) -> Result<(), ClientError> {
-        self.verify_once(source, certified.checkpoint.compute_digest(), certified).await
+        let checkpoint = &certified.checkpoint;
+        self.verify_once(source, checkpoint.compute_digest(), certified).await?;
+        self.check_head_source(source, checkpoint, self.view.load().clock.head)?;
+        self.observe_checkpoint(checkpoint);
+        Ok(())
     }
 
-    /// Records an authentic `checkpoint` that a validator served as its newest.
-    pub fn observe_checkpoint(self: &Arc<Self>, checkpoint: &Checkpoint) {
-        let is_rolled_back = self.update_view(|view| {
-            let previous_index = view.clock.head.index;
+    fn observe_checkpoint(self: &Arc<Self>, checkpoint: &Checkpoint) {
+        let (previous, clock) = self.update_view(|view| {
+            let previous = view.clock;
             view.session_count = self.session_count.load(Relaxed);
             view.observe_checkpoint(self.get_time(), checkpoint);
-            view.clock.head.index < previous_index
+            (previous, view.clock)
         });
+        // In a gap, a recovery can have replaced the last handover with another.
+        let gap = clock.head_received_at.saturating_sub(previous.head_received_at);
+        let is_rolled_back = clock.head.index < previous.head.index;
+        if (is_rolled_back || gap > self.timing.poll_interval * 3 / 2)
+            && self.chain.iter_handovers().next().is_some()
+        {
+            self.request_history_check();
+        }
         if is_rolled_back {
             tracing::warn!(index = %checkpoint.index, "the chain continues from a lower checkpoint");
-            self.verdict_chunks.lock().clear();
-            let shared = self.clone();
-            self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
+            self.clear_history_caches();
         }
-        if self.view.load().clock.needs_sync {
+        if clock.needs_sync {
             self.sync_request.notify_one();
         }
+    }
+
+    /// Forgets what a recovery can have changed.
+    pub fn clear_history_caches(self: &Arc<Self>) {
+        self.verdict_chunks.lock().clear();
+        let shared = self.clone();
+        self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
     }
 
     pub fn request_sync(self: &Arc<Self>) {
@@ -106,20 +129,28 @@ impl Shared {
     /// The requests are tasks, so that answers after the first 1/3 of stake still count.
     async fn sync_clock(self: &Arc<Self>) {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
+        let (head, behind) = (self.view.load().clock.head, StakeTally::new(committee));
+        let behind = Arc::new(Mutex::new(behind));
         let spawn_request = |validator| {
-            let shared = self.clone();
+            let (shared, behind) = (self.clone(), behind.clone());
             self.runtime.spawn(async move {
                 let result = shared.observe_validator(validator).await;
-                result
-                    .inspect_err(|error| shared.record_error(validator, error))
-                    .map(|()| validator)
+                if result.inspect_err(|error| shared.record_error(validator, error)).ok()? < head {
+                    let (committee, mut behind) =
+                        (shared.chain.latest_epoch().committee(), behind.lock());
+                    behind.insert(committee, validator);
+                    if committee.is_quorum(behind.stake()) {
+                        shared.request_history_check();
+                    }
+                }
+                Some(validator)
             })
         };
         let mut requests: FuturesUnordered<_> =
             committee.iter_validators().map(spawn_request).collect();
         let mut tally = StakeTally::new(committee);
         while let Some(result) = requests.next().await {
-            let Ok(Ok(validator)) = result else { continue };
+            let Ok(Some(validator)) = result else { continue };
             tally.insert(committee, validator);
             if committee.exceeds_one_third(tally.stake()) {
                 return self.update_view(|view| view.clock.complete_sync(started_at));
@@ -170,11 +201,10 @@ impl Shared {
     async fn observe_validator(
         self: &Arc<Self>,
         validator: ValidatorIndex,
-    ) -> Result<(), ClientError> {
+    ) -> Result<CheckpointPosition, ClientError> {
         let endpoint = &self.get_link(validator).endpoint;
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
-        self.verify_checkpoint(endpoint, &certified).await?;
-        self.observe_checkpoint(&certified.checkpoint);
-        Ok(())
+        self.accept_newest_checkpoint(endpoint, &certified).await?;
+        Ok((&certified.checkpoint).into())
     }
 }

@@ -22,6 +22,7 @@ use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
 use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
+use crate::recovery::RecoveryState;
 use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
@@ -103,6 +104,8 @@ pub(crate) struct Shared {
     pub pings_started: Once,
     pub verified: VerifiedCache,
     pub sync_request: Notify,
+    pub history_check_request: Notify,
+    pub recovery_state: Mutex<Option<RecoveryState>>,
     pub session_count: AtomicU32,
     /// The sessions that hold unconfirmed evidence.
     pub sending_session_count: AtomicU32,
@@ -168,7 +171,7 @@ pub struct Client {
     /// Only `first_choice` is asked, once.
     pub(crate) is_pinned: bool,
     refuses_stale_answers: bool,
-    _shutdown: Arc<DropGuard>,
+    _shutdown: Option<Arc<DropGuard>>,
 }
 
 impl Client {
@@ -178,8 +181,7 @@ impl Client {
     /// Outside a Tokio runtime.
     pub fn new(chain: Arc<Chain>, config: ClientConfig) -> Result<Self, ClientError> {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
-        let first_choice = config.first_choice;
-        first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
+        config.first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
         let connection_settings = ConnectionSettings::new(&config)?;
         let credentials = Arc::new(Credentials::new(chain.clone()));
         let created_at = Instant::now();
@@ -212,6 +214,8 @@ impl Client {
             pings_started: Once::new(),
             verified: VerifiedCache::default(),
             sync_request: Notify::new(),
+            history_check_request: Notify::new(),
+            recovery_state: Mutex::default(),
             session_count: AtomicU32::new(0),
             sending_session_count: AtomicU32::new(0),
             probe_budget: RequestBudget::default(),
@@ -229,14 +233,21 @@ impl Client {
             shutdown: shutdown.clone(),
         });
         shared.spawn_task(shared.clone().run_syncs());
-        Ok(Self {
+        shared.spawn_task(shared.clone().run_history_checks());
+        let _shutdown = Some(shutdown.drop_guard().into());
+        Ok(Self { _shutdown, ..Self::from_shared(shared) })
+    }
+
+    /// Returns a client for a background task. It does not keep the tasks of `shared` running.
+    pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
+        Self {
+            first_choice: shared.config.first_choice,
             shared,
-            first_choice,
             salt: rand::random(),
             is_pinned: false,
             refuses_stale_answers: false,
-            _shutdown: shutdown.drop_guard().into(),
-        })
+            _shutdown: None,
+        }
     }
 
     pub fn chain(&self) -> &Arc<Chain> {

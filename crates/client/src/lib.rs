@@ -33,6 +33,7 @@ mod pager;
 pub mod policy;
 mod proof_window;
 mod queries;
+mod recovery;
 mod resolver;
 mod response_limits;
 mod session;

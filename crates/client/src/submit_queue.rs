@@ -303,7 +303,7 @@ impl Shared {
     /// Returns the verified response. In a lane of sessions, it also returns each submission's
     /// certified receipt.
     async fn post_submissions(
-        &self,
+        self: &Arc<Self>,
         validator: ValidatorIndex,
         lane: Lane,
         options: SubmitOptions,
@@ -340,7 +340,7 @@ impl Shared {
     }
 
     async fn verify_certified(
-        &self,
+        self: &Arc<Self>,
         endpoint: &Endpoint,
         submissions: &[&Submission],
         receipts: &[CertifiedReceipt],
@@ -349,8 +349,7 @@ impl Shared {
         let certified = CertifiedSubmission::split_receipts(receipts, submissions)
             .map_err(|error| endpoint.to_invalid_response(error))?;
         for receipt in receipts {
-            endpoint.fetch_handovers(&self.chain, receipt.header.epoch).await?;
-            let epoch = self.chain.get_epoch(receipt.header.epoch).expect("it was just fetched");
+            let epoch = self.fetch_epoch(endpoint, receipt.header.epoch).await?;
             verify_promises(epoch, receipt).map_err(|cause| endpoint.to_invalid_response(cause))?;
         }
         Ok(certified.into_iter().map(|certified| certified.map(Arc::new)).collect())

@@ -11,14 +11,17 @@ use crate::{
     VerificationError,
 };
 
+/// Each epoch after genesis with the handover that leads to it.
+type Successors = AppendOnlyVec<(Handover, Arc<Epoch>)>;
+
 /// A validated [`Genesis`], an address book and the verified epochs.
 #[derive(Debug)]
 pub struct Chain {
     genesis: Genesis,
     address_book: AddressBook,
     genesis_epoch: Arc<Epoch>,
-    /// Each later epoch with the handover that leads to it.
-    successors: AppendOnlyVec<(Handover, Arc<Epoch>)>,
+    /// The last entry is current. Replaced ones stay, because callers can hold references into them.
+    histories: AppendOnlyVec<Successors>,
     append_lock: Mutex<()>,
 }
 
@@ -43,8 +46,25 @@ impl Chain {
 
     fn from_epoch(genesis: Genesis, genesis_epoch: Arc<Epoch>) -> Self {
         let address_book = AddressBook::new(&genesis_epoch.descriptor().validators);
-        let (successors, append_lock) = Default::default();
-        Self { genesis, address_book, genesis_epoch, successors, append_lock }
+        let (histories, append_lock) = (AppendOnlyVec::new(), Mutex::default());
+        histories.push(Successors::new());
+        Self { genesis, address_book, genesis_epoch, histories, append_lock }
+    }
+
+    fn get_successors(&self) -> &Successors {
+        &self.histories[self.histories.len() - 1]
+    }
+
+    /// Takes the epochs of `other`, after a recovery has abandoned some of the own. An epoch that
+    /// [`Self::get_epoch`] has returned may then be unknown.
+    ///
+    /// # Panics
+    /// If `other` has another genesis.
+    pub fn replace_epochs(&self, other: &Self) {
+        assert_eq!(self.id(), other.id());
+        let (_guard, successors) = (self.append_lock.lock(), Successors::new());
+        other.get_successors().iter().for_each(|entry| _ = successors.push(entry.clone()));
+        self.histories.push(successors);
     }
 
     /// Returns a copy that knows no handover, like a process that has just read genesis.
@@ -84,7 +104,8 @@ impl Chain {
     }
 
     pub fn iter_epochs(&self) -> impl DoubleEndedIterator<Item = &Arc<Epoch>> {
-        std::iter::once(&self.genesis_epoch).chain(self.successors.iter().map(|(_, epoch)| epoch))
+        std::iter::once(&self.genesis_epoch)
+            .chain(self.get_successors().iter().map(|(_, epoch)| epoch))
     }
 
     pub fn get_epoch(&self, index: EpochIndex) -> Option<&Arc<Epoch>> {
@@ -99,7 +120,7 @@ impl Chain {
 
     /// Iterates over the verified handovers. The `i`-th closes epoch `i`.
     pub fn iter_handovers(&self) -> impl DoubleEndedIterator<Item = &Handover> {
-        self.successors.iter().map(|(handover, _)| handover)
+        self.get_successors().iter().map(|(handover, _)| handover)
     }
 
     /// Verifies `handover` and returns the epoch that it starts. Every earlier epoch must be known.
@@ -114,7 +135,7 @@ impl Chain {
             Some(_) => Err(VerificationError::InvalidHandover(certified.checkpoint.index)),
             None => {
                 let epoch = self.latest_epoch().verify_handover(handover)?;
-                self.successors.push((handover.clone(), Arc::new(epoch)));
+                self.get_successors().push((handover.clone(), Arc::new(epoch)));
                 Ok(self.latest_epoch())
             }
         }

@@ -95,6 +95,8 @@ pub struct Session {
     /// The host waits for [`Self::has_room`] after it has built a proof, instead of before.
     admits_all_proofs: bool,
     certified: Option<CertifiedState>,
+    /// The view's count when the session last looked.
+    recovery_count: u32,
     /// The last verified list, which is of an earlier period while its digest is not the certified.
     owed_slots: Arc<[OwedSlot]>,
     /// The identifiers of `owed_slots`, in which a binary search has fewer cache misses.
@@ -140,6 +142,7 @@ impl Session {
             prove_automatically,
             admits_all_proofs: false,
             certified: None,
+            recovery_count: 0,
             owed_slots: Arc::default(),
             owed_slot_ids: Box::default(),
             owed_digest: Digest::default(),
@@ -314,6 +317,7 @@ impl Session {
     /// Returns the actions to carry out, and when to call `handle_timeout`.
     pub fn advance(&mut self, context: Context) -> (Vec<Action>, Duration) {
         let Context { now, view } = context;
+        self.follow_recovery(context);
         let mut timeout_at = now + view.timing.query_interval;
         if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
             timeout_at = self.open_period(context).min(self.poll_status(context));
@@ -334,6 +338,29 @@ impl Session {
         let can_admit = self.can_admit_backlog(context) || self.can_admit_queued();
         let timeout_at = if can_admit { now } else { timeout_at.min(scan_at) };
         (std::mem::take(&mut self.sender.actions), timeout_at)
+    }
+
+    /// Drops the status and all evidence once the client has replaced its history. Both can be of an
+    /// abandoned epoch, or look newer than every status of the new history.
+    fn follow_recovery(&mut self, Context { view, .. }: Context) {
+        if std::mem::replace(&mut self.recovery_count, view.recovery_count) == view.recovery_count {
+            return;
+        }
+        if let Some(certified) = self.certified.take().filter(|_| self.is_period_open) {
+            let proved = certified.proved.iter_ones().map(|index| self.owed_slot_ids[index]);
+            let proved = VecDeque::from_iter(proved.filter(|_| !self.prove_automatically));
+            if !proved.is_empty() {
+                self.backlog.entry(certified.progress.period).or_default().extend(proved);
+            }
+        }
+        for obligation in Vec::from_iter(self.pending.keys().copied()) {
+            self.remove_pending(obligation);
+            if let Obligation::Proof { slot, period } = obligation {
+                self.backlog.entry(period).or_default().push_back(slot);
+            }
+        }
+        self.prune_admission_queues();
+        (self.poller, self.subscription, self.is_period_open) = Default::default();
     }
 
     fn poll_status(&mut self, context: Context) -> Duration {

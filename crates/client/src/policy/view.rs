@@ -59,6 +59,8 @@ pub struct NetworkView {
     pub chain: Arc<Chain>,
     pub timing: Timing,
     pub clock: ChainClock,
+    /// How often [`Self::replace_history`] was called.
+    pub recovery_count: u32,
     pub session_count: u32,
     /// According to the newest certified checkpoint.
     pub unsupported_version: Option<UnsupportedVersion>,
@@ -92,6 +94,7 @@ impl NetworkView {
             chain,
             timing,
             clock: ChainClock::new(timing),
+            recovery_count: 0,
             session_count: 0,
             unsupported_version: None,
             period_deadline: Round(0),
@@ -122,6 +125,14 @@ impl NetworkView {
             self.period_deadline = checkpoint.get_deadline_round(&self.config().parameters);
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
+    }
+
+    /// Starts again from `checkpoint`, because a recovery has abandoned the known history. Sessions then
+    /// drop their statuses and their evidence.
+    pub fn replace_history(&mut self, now: Duration, checkpoint: &Checkpoint) {
+        self.clock = ChainClock::new(self.timing);
+        self.recovery_count += 1;
+        self.observe_checkpoint(now, checkpoint);
     }
 
     /// Records that the host has handled every answer that would have arrived by `time` if the host

@@ -1,7 +1,7 @@
 //! Runs the state machine of one session on whichever thread has an input for it.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -35,7 +35,7 @@ pub(crate) struct Driver {
     /// The proofs of a scheduler that wait for others to share their signature.
     pub(super) unsigned_proofs: Mutex<Vec<(Job, Evidence)>>,
     /// Present once a status has shown an offer.
-    pub(super) acceptor: OnceLock<AcceptorHandle>,
+    pub(super) acceptor: Mutex<Option<AcceptorHandle>>,
 }
 
 impl Drop for Driver {
@@ -58,7 +58,7 @@ impl Driver {
             state: Mutex::new((session, Tick::MAX)),
             has_room: Condvar::new(),
             unsigned_proofs: Mutex::default(),
-            acceptor: OnceLock::new(),
+            acceptor: Mutex::default(),
         })
     }
 

@@ -53,16 +53,21 @@ impl OfferStatus {
 pub(super) struct AcceptorHandle {
     status: watch::Sender<OfferStatus>,
     tracker: Arc<Mutex<OfferTracker>>,
+    /// The view's count at the start. A recovery replaces the acceptor.
+    recovery_count: u32,
 }
 
 impl Driver {
     /// Handles a verified status. The first one with an offer starts the session's acceptor.
     pub(super) fn review_offers(&self, checkpoint: &Checkpoint, status: &ProviderStatus) {
-        if status.offers.is_none() && self.acceptor.get().is_none() {
+        let recovery_count = self.client.shared.view.load().recovery_count;
+        let mut acceptor = self.acceptor.lock();
+        acceptor.take_if(|handle| handle.recovery_count != recovery_count);
+        if status.offers.is_none() && acceptor.is_none() {
             return;
         }
         let status = OfferStatus::new(&self.client, checkpoint, status);
-        let handle = self.acceptor.get_or_init(|| {
+        let handle = acceptor.get_or_insert_with(|| {
             let (sender, tracker) = (watch::Sender::new(status), Arc::<Mutex<_>>::default());
             let acceptor = Acceptor {
                 client: self.client.clone(),
@@ -74,7 +79,7 @@ impl Driver {
                 next_fetch_at: Duration::ZERO,
             };
             self.client.shared.spawn_task(acceptor.accept_offers(sender.subscribe()));
-            AcceptorHandle { status: sender, tracker }
+            AcceptorHandle { status: sender, tracker, recovery_count }
         });
         handle.status.send_if_modified(|known| {
             let is_newer = status.position > known.position;
@@ -86,7 +91,8 @@ impl Driver {
     }
 
     pub(super) fn list_offers(&self) -> Vec<PendingOffer> {
-        self.acceptor.get().map_or(Vec::new(), |handle| handle.tracker.lock().list_offers())
+        let tracker = self.acceptor.lock().as_ref().map(|handle| handle.tracker.clone());
+        tracker.map_or(Vec::new(), |tracker| tracker.lock().list_offers())
     }
 }
 

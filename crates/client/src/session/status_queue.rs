@@ -133,8 +133,7 @@ impl Shared {
         }
         let endpoint = &self.get_link(validator).endpoint;
         let answer = endpoint.fetch_statuses(providers).await?;
-        self.verify_checkpoint(endpoint, &answer.certified).await?;
-        self.observe_checkpoint(&answer.certified.checkpoint);
+        self.accept_newest_checkpoint(endpoint, &answer.certified).await?;
         Ok(answer)
     }
 }

@@ -6,6 +6,7 @@ mod corruption;
 mod customer;
 mod network;
 mod queries;
+mod recovery;
 mod session;
 mod slow_censor;
 mod submit;

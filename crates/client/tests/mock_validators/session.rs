@@ -21,7 +21,7 @@ pub fn list_obligations(index: u32) -> [Obligation; 2] {
     ]
 }
 
-fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
+pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatus {
     let (slot, challenge) = (SlotId(index), ChallengeId(index.into()));
     let [is_proved, is_answered] =
         list_obligations(index).map(|obligation| counted.contains(&obligation));

@@ -1,10 +1,6 @@
 //! Validators that run a later release, or a later epoch, than the client knows.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-
 use proofledger_client::ClientError;
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::api::*;
 use proofledger_types::*;
 
@@ -96,33 +92,4 @@ fn rejection_of_a_later_release_is_retried() {
     let text = r#"{"status": "rejected", "reason": "new_reason", "new_field": 1}"#;
     assert_eq!(serde_json::from_str::<ItemResult>(text).unwrap(), expected);
     assert!(Rejection::Unknown.is_retryable());
-}
-
-/// The chain enters epoch 1, and a recovery then continues it from epoch 0.
-#[test]
-fn client_leaves_an_epoch_that_a_recovery_has_undone() {
-    let follow_recovery = async {
-        let is_recovered = Arc::new(AtomicBool::new(false));
-        let script_flag = is_recovered.clone();
-        let (_, client) = Network::start(move |request| {
-            let is_recovered = script_flag.load(Relaxed);
-            if request.uri.path() == "/v1/handovers" {
-                let items = Vec::from_iter((!is_recovered).then(|| build_handover(request, 0)));
-                return encode_response(&Page { items, next_cursor: None });
-            }
-            let checkpoint = certify_epoch(request, u32::from(!is_recovered), None).checkpoint;
-            let commit_time_ms = 60_000 * u64::from(is_recovered);
-            encode_response(
-                &request.certify_checkpoint(Checkpoint { commit_time_ms, ..checkpoint }),
-            )
-        })
-        .await;
-        client.get_latest_certificate().await.unwrap();
-        assert_eq!(client.chain().latest_epoch().index(), EpochIndex(1));
-        is_recovered.store(true, Relaxed);
-        client.get_latest_certificate().await.unwrap();
-        assert_eq!(client.chain().latest_epoch().index(), EpochIndex(0), "it keeps the lost epoch");
-    };
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    expect_failure("it keeps the lost epoch", || runtime.block_on(follow_recovery));
 }

@@ -10,6 +10,9 @@ use crate::{
 };
 
 pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
+/// With [`CONNECTION_SCOPE`], the request's credentials count for no other connection.
+pub const CREDENTIAL_SCOPE_HEADER: &str = "proofledger-credential-scope";
+pub const CONNECTION_SCOPE: &str = "connection";
 const PROTOCOL_NAME_PREFIX: &[u8] = b"proofledger-credential/";
 /// A gateway repeats the header, once for each account. A validator ignores further ones.
 pub const MAX_CREDENTIALS_PER_REQUEST: usize = 16;

@@ -90,6 +90,7 @@ impl Session {
         validator: ValidatorIndex,
         answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
     ) {
+        self.follow_recovery(context);
         let position = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
         let is_newest =
             self.poller.record_answer(context, &mut self.sender.route, validator, position);
