@@ -54,7 +54,7 @@ impl PendingChecks<'_> {
     /// Returns the check of each item, in order. A statement never changes, so this needs no lock.
     pub fn verify_evidence(mut self) -> Vec<ItemCheck> {
         let claims = self.claims.iter().map(|&(_, statement, evidence)| (statement, evidence));
-        let results = verify_evidence_batch(self.epoch.parameters(), claims);
+        let results = verify_evidence_batch(self.epoch.config(), claims);
         for (&(index, ..), _) in self.claims.iter().zip(results).filter(|(_, is_valid)| !is_valid) {
             self.checks[index] = reject(Rejection::InvalidEvidence);
         }

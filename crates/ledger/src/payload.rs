@@ -198,7 +198,7 @@ impl<'a> Parser<'a, '_> {
             }
         }
         drop(ledger);
-        let mut results = verify_evidence_batch(self.epoch.parameters(), claims).into_iter();
+        let mut results = verify_evidence_batch(self.epoch.config(), claims).into_iter();
         for (index, item, has_evidence) in candidates {
             if (!has_evidence || results.next() == Some(true))
                 && let Some(payload) = &mut self.payloads[index]

@@ -5,6 +5,7 @@
 //! compression. docs/formats.md specifies the tree.
 
 mod index;
+mod keyed;
 mod summary;
 mod verifier;
 
@@ -13,14 +14,17 @@ use std::io::{self, BufRead, BufReader, Read};
 use blake3::Hasher;
 
 pub use index::{IndexHeader, write_index};
+use keyed::KeyProof;
 pub use summary::IndexSummary;
 pub(crate) use verifier::OpeningVerifier;
 
-use crate::Digest;
 use crate::merkle::hash_blocks;
+use crate::{Digest, ProtocolVersion};
 
 pub const LEAF_BYTES: usize = 32;
 pub const NODE_BYTES: usize = 16;
+/// The first protocol version in which a keyed commitment can be opened.
+pub const KEYED_COMMITMENT_VERSION: ProtocolVersion = 4;
 
 const NODE_KEY: &[u8; 32] = b"proofledger/v3/compact-tree/node";
 const SALT_CONTEXT: &str = "proofledger/v3/compact-tree/salt";

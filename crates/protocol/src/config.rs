@@ -66,6 +66,8 @@ pub struct ProtocolConfig {
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
     pub has_compact_scheme: bool,
+    /// `compact` evidence can have a key proof, without which a keyed commitment cannot be opened.
+    pub has_keyed_commitments: bool,
     /// One signature can cover many challenges.
     pub has_challenge_batches: bool,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
@@ -158,6 +160,7 @@ impl ProtocolConfig {
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
+            has_keyed_commitments: version >= crate::compact::KEYED_COMMITMENT_VERSION,
             has_challenge_batches: version >= 3,
             offender_rounds: 256,
 

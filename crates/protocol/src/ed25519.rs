@@ -95,67 +95,26 @@ impl ChainIdentity {
 
     #[must_use]
     pub fn verify_signature(&self, domain: Domain, signed: &SignedMessage) -> bool {
-        let SignedMessage { public_key, message, signature } = signed;
-        match self.signature_mode() {
-            SignatureMode::Real if lacks_ifma() => {
-                self.verify_without_ifma(domain, std::slice::from_ref(signed))
-            }
-            SignatureMode::Real => to_backend::<backend::VerifyingKey>(&public_key.0).verify(
-                self.get_namespace(domain),
-                message,
-                &to_backend(&signature.0),
-            ),
-            SignatureMode::Simulated => {
-                self.simulate_signature(domain, public_key, message) == *signature
-            }
-        }
+        self.verify_signatures(domain, std::slice::from_ref(signed))
     }
 
     /// Returns whether every signature of `batch` is valid. An empty batch is valid.
     #[must_use]
     pub fn verify_signatures(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
-        if self.signature_mode() == SignatureMode::Real && lacks_ifma() {
-            return self.verify_without_ifma(domain, batch);
+        match self.signature_mode() {
+            SignatureMode::Real => verify_batch(self.get_namespace(domain), batch),
+            SignatureMode::Simulated => batch.iter().all(|signed| {
+                self.simulate_signature(domain, &signed.public_key, signed.message)
+                    == signed.signature
+            }),
         }
-        if batch.len() < MIN_BATCH_SIZE || self.signature_mode() == SignatureMode::Simulated {
-            return batch.iter().all(|signed| self.verify_signature(domain, signed));
-        }
-        let namespace = self.get_namespace(domain);
-        let entries: Vec<(_, _, backend::VerifyingKey, backend::Signature)> = batch
-            .iter()
-            .map(|SignedMessage { public_key, message, signature }| {
-                (namespace, *message, to_backend(&public_key.0), to_backend(&signature.0))
-            })
-            .collect();
-        backend::VerifyingKey::verify_batch(
-            &mut rand::rng(),
-            &entries,
-            |_, (namespace, message, public_key, signature)| BatchEntry {
-                namespace,
-                message,
-                public_key,
-                signature,
-            },
-            &Sequential,
-        )
     }
 
-    /// Like [`Self::verify_signatures`] for real signatures, with the reference implementation of
-    /// ZIP-215. It uses AVX2, where the main backend takes twice as long for up to 20 signatures.
+    /// Like [`Self::verify_signatures`] for real signatures, with the reference implementation.
     #[doc(hidden)]
     #[must_use]
     pub fn verify_without_ifma(&self, domain: Domain, batch: &[SignedMessage]) -> bool {
-        let namespace = self.get_namespace(domain);
-        let to_item = |SignedMessage { public_key, message, signature }: &SignedMessage| {
-            let bytes = [&[namespace.len() as u8], namespace, message].concat();
-            ed25519_zebra::batch::Item::from((public_key.0.into(), signature.0.into(), &bytes))
-        };
-        if batch.len() < 2 {
-            return batch.iter().all(|signed| to_item(signed).verify_single().is_ok());
-        }
-        let mut verifier = ed25519_zebra::batch::Verifier::new();
-        batch.iter().for_each(|signed| verifier.queue(to_item(signed)));
-        verifier.verify(rand::rng()).is_ok()
+        verify_with_reference(self.get_namespace(domain), batch)
     }
 
     /// A keyed hash that anyone can compute. It detects corruption and a wrong key, not forgery.
@@ -165,6 +124,53 @@ impl ChainIdentity {
         signature[..32].copy_from_slice(blake3::keyed_hash(&hash_key, message).as_bytes());
         Signature(signature)
     }
+}
+
+/// Returns the bytes that a signature of `message` in `namespace` covers.
+pub(crate) fn prefix_namespace(namespace: &[u8], message: &[u8]) -> Vec<u8> {
+    [&[namespace.len() as u8], namespace, message].concat()
+}
+
+/// Returns whether every signature of `batch` is valid in `namespace`.
+pub(crate) fn verify_batch(namespace: &[u8], batch: &[SignedMessage]) -> bool {
+    if lacks_ifma() {
+        return verify_with_reference(namespace, batch);
+    }
+    let entries = batch.iter().map(|SignedMessage { public_key, message, signature }| {
+        let public_key: backend::VerifyingKey = to_backend(&public_key.0);
+        (namespace, *message, public_key, to_backend::<backend::Signature>(&signature.0))
+    });
+    if batch.len() < MIN_BATCH_SIZE {
+        return { entries }.all(|(namespace, message, public_key, signature)| {
+            public_key.verify(namespace, message, &signature)
+        });
+    }
+    backend::VerifyingKey::verify_batch(
+        &mut rand::rng(),
+        &Vec::from_iter(entries),
+        |_, (namespace, message, public_key, signature)| BatchEntry {
+            namespace,
+            message,
+            public_key,
+            signature,
+        },
+        &Sequential,
+    )
+}
+
+/// Uses the reference implementation of ZIP-215. It uses AVX2, where the main backend takes twice as
+/// long for up to 20 signatures.
+fn verify_with_reference(namespace: &[u8], batch: &[SignedMessage]) -> bool {
+    let to_item = |SignedMessage { public_key, message, signature }: &SignedMessage| {
+        let bytes = prefix_namespace(namespace, message);
+        ed25519_zebra::batch::Item::from((public_key.0.into(), signature.0.into(), &bytes))
+    };
+    if batch.len() < 2 {
+        return batch.iter().all(|signed| to_item(signed).verify_single().is_ok());
+    }
+    let mut verifier = ed25519_zebra::batch::Verifier::new();
+    batch.iter().for_each(|signed| verifier.queue(to_item(signed)));
+    verifier.verify(rand::rng()).is_ok()
 }
 
 /// Returns whether this is an x86 processor for which the main backend has no SIMD code.

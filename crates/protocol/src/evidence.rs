@@ -5,7 +5,9 @@ use std::io::{self, Read, Seek};
 use macro_rules_attribute::apply;
 
 use crate::compact::{self, FileKeys, IndexHeader, OpeningVerifier, write_index};
-use crate::{Digest, Obligation, Parameters, ProofScheme, SlotContent, SlotId, encode};
+use crate::{
+    Digest, Obligation, Parameters, ProofScheme, ProtocolConfig, SlotContent, SlotId, encode,
+};
 
 /// The size of a BLAKE3 chunk, which is the unit that `merkle` evidence samples.
 pub const CHUNK_BYTES: u64 = 1024;
@@ -17,7 +19,7 @@ const SHARED_OPENING_TAG: u8 = 2;
 #[schema(value_type = String)]
 pub struct ChunkOpening(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
-/// The `compact` openings of all samples, concatenated.
+/// The `compact` openings of all samples, concatenated, and the key proof of a keyed commitment.
 #[apply(wire_type)]
 #[schema(value_type = String)]
 pub struct LeafOpenings(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
@@ -42,24 +44,23 @@ impl Evidence {
 }
 
 impl ProofScheme {
-    /// Returns the commitment and the size of `file`. `compact` reads it twice.
+    /// Returns the commitment and the size of `file`. `compact` reads it twice, and gives the keyed
+    /// commitment, which needs protocol version 4.
     pub fn compute_content(self, file: impl Read + Seek) -> io::Result<SlotContent> {
-        Ok(self.compute_content_and_mask_key(file)?.0)
+        Ok(self.compute_content_and_header(file)?.0)
     }
 
-    /// Also returns the mask key of `compact`, without which the proved leaves are not the file.
-    pub fn compute_content_and_mask_key(
+    /// Under `compact`, also returns the header, which has the mask key and the unkeyed commitment.
+    pub fn compute_content_and_header(
         self,
         mut file: impl Read + Seek,
-    ) -> io::Result<(SlotContent, Option<Digest>)> {
+    ) -> io::Result<(SlotContent, Option<IndexHeader>)> {
         file.rewind()?;
         if self == Self::Compact {
             let (keys, _) = FileKeys::derive(&mut file)?;
             file.rewind()?;
-            return Ok((
-                write_index(keys, file, io::empty())?.get_content(),
-                Some(keys.mask_key()),
-            ));
+            let header = write_index(keys, file, io::empty())?;
+            return Ok((header.compute_keyed_content(), Some(header)));
         }
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(file)?;
@@ -67,10 +68,18 @@ impl ProofScheme {
     }
 }
 
-/// Returns whether each evidence is valid for its statement. The `compact` openings of all `claims`
-/// are hashed together, which is several times faster than one claim at a time.
+/// Returns whether each evidence is valid for its statement under `config`. The `compact` evidence
+/// of all `claims` is verified together, which is several times faster than one claim at a time.
 pub fn verify_evidence_batch<'a>(
+    config: &ProtocolConfig,
+    claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
+) -> Vec<bool> {
+    verify_claims(&config.parameters, config.has_keyed_commitments, claims)
+}
+
+fn verify_claims<'a>(
     parameters: &Parameters,
+    allows_key_proof: bool,
     claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
 ) -> Vec<bool> {
     let mut verifier = OpeningVerifier::default();
@@ -78,7 +87,7 @@ pub fn verify_evidence_batch<'a>(
         match (statement.scheme, evidence) {
             (ProofScheme::Compact, Evidence::Compact(openings)) => {
                 let leaf_indexes = statement.iter_sample_leaves(parameters);
-                verifier.push_openings(statement.content, leaf_indexes, &openings.0);
+                verifier.push_openings(&statement, leaf_indexes, &openings.0, allows_key_proof);
             }
             (ProofScheme::Token, Evidence::Token(token)) => {
                 verifier.push_result(*token == statement.compute_token());
@@ -159,7 +168,7 @@ impl Statement {
         mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
         mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<Evidence> {
-        if header.get_content() != self.content {
+        if header.get_content() != self.content && header.compute_keyed_content() != self.content {
             let message = "the index has another commitment or size than the slot";
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
@@ -167,13 +176,28 @@ impl Statement {
         for leaf_index in self.iter_sample_leaves(parameters) {
             header.append_opening(leaf_index, &mut read_file, &mut read_index, &mut openings)?;
         }
-        Ok(Evidence::Compact(LeafOpenings(openings)))
+        Ok(self.finish_openings(header.keys(), header.get_content().commitment, openings))
     }
 
-    /// For many statements, use [`verify_evidence_batch`].
+    /// Returns the evidence with `openings` of the file that has `keys` and the commitment `unkeyed`.
+    /// If the statement has another commitment, that is the keyed one, which needs a key proof.
+    pub fn finish_openings(
+        &self,
+        keys: FileKeys,
+        unkeyed: Digest,
+        mut openings: Vec<u8>,
+    ) -> Evidence {
+        if self.content.commitment != unkeyed {
+            openings.extend(encode(&keys.build_key_proof(unkeyed, self.compute_token())));
+        }
+        Evidence::Compact(LeafOpenings(openings))
+    }
+
+    /// Applies the rules of the latest protocol version. For another version, or for many
+    /// statements, use [`verify_evidence_batch`].
     #[must_use]
     pub fn verify_evidence(&self, parameters: &Parameters, evidence: &Evidence) -> bool {
-        verify_evidence_batch(parameters, [(*self, evidence)]) == [true]
+        verify_claims(parameters, true, [(*self, evidence)]) == [true]
     }
 
     /// Returns the offsets of the chunks that `merkle` evidence opens.

@@ -1,6 +1,6 @@
 //! Computes the commitments of the files below some directories.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -41,8 +41,10 @@ impl FileSource<'_> {
 }
 
 pub struct IndexReport {
-    /// In order of name.
+    /// In order of name. A `compact` content has the keyed commitment.
     pub files: Vec<(DirectoryEntry, SlotContent)>,
+    /// The unkeyed commitment for each keyed one.
+    pub unkeyed_commitments: HashMap<Digest, Digest>,
     pub failures: Vec<(DirectoryEntry, Error)>,
     /// The unchanged files whose stored tree was lost or damaged.
     pub repaired_count: usize,
@@ -118,14 +120,25 @@ pub async fn index_directories(
         results[index] = result;
     }
 
-    let mut indexed_files = Vec::new();
+    let (mut indexed_files, mut unkeyed_commitments) = (Vec::new(), HashMap::new());
     for ((file, version), result) in files.into_iter().zip(results) {
         match result {
-            Ok(indexed) => indexed_files.push((file, version, indexed.content)),
+            Ok(indexed) => {
+                let content = indexed.compute_keyed_content();
+                if content != indexed.content {
+                    unkeyed_commitments.insert(content.commitment, indexed.content.commitment);
+                }
+                indexed_files.push((file, version, content));
+            }
             Err(error) => failures.push((file, error)),
         }
     }
-    Ok(IndexReport { files: remove_aliases(indexed_files), failures, repaired_count })
+    Ok(IndexReport {
+        files: remove_aliases(indexed_files),
+        unkeyed_commitments,
+        failures,
+        repaired_count,
+    })
 }
 
 /// Gives the stored Bao trees of `slots` the names under which version 0.1 reads them.

@@ -158,7 +158,9 @@ impl FileReader {
         let mut intact = HashSet::new();
         for (&(_, is_compact), result) in files.values().zip(&results) {
             let Ok(file) = result else { continue };
-            intact.extend([get_key(false, file.plain), get_key(is_compact, file.content)]);
+            intact.insert(get_key(false, file.plain));
+            let contents = [file.content, file.compute_keyed_content()];
+            intact.extend(contents.map(|content| get_key(is_compact, content)));
         }
         faulty.retain(|owed| !intact.contains(&get_key(is_compact(owed), owed.content)));
         self.read_bytes += results.iter().flatten().map(|file| file.plain.size_bytes).sum::<u64>();
@@ -192,7 +194,8 @@ fn describe_fault(
     }
     let (kind, cause) = match existing.map(|path| &contents[path]) {
         Some(Ok(file)) => {
-            let actual = describe(if is_compact { &file.content } else { &file.plain });
+            let actual =
+                describe(&if is_compact { file.compute_keyed_content() } else { file.plain });
             (FaultKind::Damaged, format!("it has {actual}, expected {expected}"))
         }
         Some(Err(error)) => (FaultKind::Unreadable, error.to_string()),

@@ -7,7 +7,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::IndexSummary;
+use proofledger_types::compact::{FileKeys, IndexHeader, IndexSummary};
 use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, SlotContent};
 
 use crate::outboard::{Subtree, hash_chunks};
@@ -17,12 +17,30 @@ const MAX_GROUP_COUNT: u64 = 1024;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
+    /// Under `compact` it has the unkeyed commitment.
     pub content: SlotContent,
     pub fingerprint: Digest,
     pub nodes: SummaryNodes,
 }
 
 impl Summary {
+    /// Returns the keys of a `compact` summary.
+    pub fn find_keys(&self) -> Option<FileKeys> {
+        match &self.nodes {
+            SummaryNodes::Tree(tree) => Some(IndexHeader::read(&tree[..]).ok()?.keys()),
+            SummaryNodes::Groups(_) => None,
+            SummaryNodes::Compact(level) => Some(level.keys()),
+        }
+    }
+
+    /// Returns whether a slot with `content` is of this file, under either `compact` commitment.
+    pub fn matches_content(&self, content: SlotContent) -> bool {
+        content == self.content
+            || self
+                .find_keys()
+                .is_some_and(|keys| keys.compute_keyed_content(self.content) == content)
+    }
+
     pub fn count_bytes(&self) -> u32 {
         borsh::object_length(self).expect("lengths fit in 32 bits") as u32
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::IndexHeader;
+use proofledger_types::compact::{FileKeys, IndexHeader};
 use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId, encode};
 use tempfile::NamedTempFile;
 
@@ -102,23 +102,25 @@ impl TreeStore {
         Ok(Summary { content, fingerprint, nodes })
     }
 
-    /// Reads the whole tree of `key`, and returns its content under `scheme` if it is intact.
+    /// Reads the whole tree of `key`, and returns its content under `scheme` if it is intact, with
+    /// the keys of a `compact` tree.
     pub fn verify_tree(
         &self,
         scheme: ProofScheme,
         key: ContentKey,
         size_bytes: u64,
-    ) -> io::Result<SlotContent> {
+    ) -> io::Result<(SlotContent, Option<FileKeys>)> {
         let path = self.get_tree_path(TreeName::Content(key));
         if scheme == ProofScheme::Compact {
-            let content = IndexHeader::read(&read_checked_file(&path)?[..])?.get_content();
+            let header = IndexHeader::read(&read_checked_file(&path)?[..])?;
+            let (content, keys) = (header.get_content(), Some(header.keys()));
             let is_expected = ContentKey::from_commitment(scheme, content.commitment) == key;
-            return is_expected.then_some(content).ok_or(io::ErrorKind::InvalidData.into());
+            return is_expected.then_some((content, keys)).ok_or(io::ErrorKind::InvalidData.into());
         }
         let content = SlotContent { commitment: key.0, size_bytes };
         let capacity = SEGMENT_BYTES.min(size_bytes / 16) as usize;
         let outboard = BufReader::with_capacity(capacity, ProgressReader(File::open(path)?));
-        visit_outboard(outboard, content, |_, _| true).map(|()| content)
+        visit_outboard(outboard, content, |_, _| true).map(|()| (content, None))
     }
 
     /// Replaces an earlier link, but no stored tree, which an owed slot may need. It does nothing

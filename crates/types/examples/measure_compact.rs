@@ -29,9 +29,10 @@ fn main() -> std::io::Result<()> {
     for sample_count in [1, 8] {
         let parameters =
             Parameters { proof_sample_count: Some(sample_count), ..Default::default() };
+        let config = ProtocolConfig { parameters: parameters.clone(), ..Default::default() };
         let build_claim = |slot| {
             let obligation = Obligation::Proof { slot: SlotId(slot), period: 0 };
-            let (seed, content) = (Digest::default(), header.get_content());
+            let (seed, content) = (Digest::default(), header.compute_keyed_content());
             let statement = Statement::new(obligation, seed, content, ProofScheme::Compact);
             let evidence = statement.open_leaves(
                 &parameters,
@@ -50,7 +51,7 @@ fn main() -> std::io::Result<()> {
             let (are_valid, seconds) = measure_seconds(|| {
                 claims.chunks(batch_size).all(|batch| {
                     let pairs = batch.iter().map(|(statement, evidence)| (*statement, evidence));
-                    !verify_evidence_batch(&parameters, pairs).contains(&false)
+                    !verify_evidence_batch(&config, pairs).contains(&false)
                 })
             });
             assert!(are_valid);

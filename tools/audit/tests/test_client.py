@@ -5,8 +5,13 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
-from nacl.signing import SigningKey
+from nacl.bindings import (
+    crypto_core_ed25519_scalar_reduce,
+    crypto_scalarmult_ed25519_base_noclamp,
+)
+from nacl.signing import SigningKey, VerifyKey
 
 from ..client import formats
 from ..client.chain import Chain, Submission, VerificationError
@@ -133,6 +138,25 @@ def test_compact_commitment_and_evidence(vector):
             formats.Evidence("compact", value).encode().hex()
             == case["evidence"]["binary"]
         )
+
+
+@pytest.mark.parametrize("vector", VECTORS["keyed_files"])
+def test_keyed_commitment_and_evidence(vector):
+    file = bytes(index % 251 for index in range(vector["content"]["size_bytes"]))
+    tree = CompactTree(file)
+    mask_key = blake3(file, derive_key_context="proofledger/v3/compact-tree/mask")
+    scalar = crypto_core_ed25519_scalar_reduce(mask_key.digest() + bytes(32))
+    public_key = crypto_scalarmult_ed25519_base_noclamp(scalar)
+    unkeyed = bytes.fromhex(tree.content.commitment)
+    digest = formats.hash_tagged("keyed-commitment", unkeyed + public_key, 4)
+    assert vector["content"]["commitment"] == unkeyed[:16].hex() + digest[:32]
+    for case in vector["proof"], vector["response"]:
+        token = bytes.fromhex(case["token"])
+        evidence = bytes.fromhex(case["evidence"]["json"]["compact"])
+        openings = tree.open_samples(token, len(case["leaf_indexes"]))
+        assert evidence[:-64] == openings + unkeyed[16:] + public_key
+        message = b"\x18proofledger/v4/key-proof" + token
+        VerifyKey(public_key).verify(message, evidence[-64:])
 
 
 def test_version_3_submissions():

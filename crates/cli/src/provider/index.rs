@@ -14,6 +14,7 @@ use proofledger_client::Client;
 use proofledger_provider::{
     DirectoryEntry, FileSource, IndexReport, index_directories, link_slot_trees,
 };
+use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 
@@ -71,12 +72,13 @@ impl IndexArguments {
             timeout: Duration::from_secs(self.read_timeout_seconds),
             build_launcher_command: super::build_launcher_command,
         };
-        let IndexReport { mut files, mut failures, repaired_count } = index_directories(
-            build_source(),
-            scheme.unwrap_or(ProofScheme::Merkle),
-            commitments.into_iter(),
-        )
-        .await?;
+        let IndexReport { mut files, unkeyed_commitments, mut failures, repaired_count } =
+            index_directories(
+                build_source(),
+                scheme.unwrap_or(ProofScheme::Merkle),
+                commitments.into_iter(),
+            )
+            .await?;
         // `genesis` takes the column of the scheme that the founder chooses.
         let mut compact_commitments = None;
         if scheme.is_none() {
@@ -98,7 +100,7 @@ impl IndexArguments {
         super::print_failures(&failures);
         let file_count = files.len();
         ensure!(file_count > 0, "found no files to index in {:?}", self.directories);
-        let slot_count = self.remove_assigned_files(&mut files).await;
+        let slot_count = self.remove_assigned_files(&mut files, &unkeyed_commitments).await;
         let slots = self.choose_slots(&mut files, slot_count)?;
         if let Some(directory) = &self.link_directory {
             let targets = files.iter().map(|(file, _)| &**file.path);
@@ -148,11 +150,19 @@ impl IndexArguments {
         (self.proof_scheme.map(Into::into).or(scheme), commitments)
     }
 
-    /// Returns the network's slot count, unless there is no answer.
+    /// Returns the network's slot count, unless there is no answer. The remaining `files` get their
+    /// unkeyed commitments if the network's protocol version has no others.
     async fn remove_assigned_files(
         &self,
         files: &mut Vec<(DirectoryEntry, SlotContent)>,
+        unkeyed_commitments: &HashMap<Digest, Digest>,
     ) -> Option<u32> {
+        let find_unkeyed = |content: SlotContent| {
+            Some(SlotContent {
+                commitment: *unkeyed_commitments.get(&content.commitment)?,
+                ..content
+            })
+        };
         let fetch = async {
             let connection = self.network.connect().await?;
             let (client, slot_count) =
@@ -160,12 +170,21 @@ impl IndexArguments {
             let (mut assigned, mut matches) =
                 (AssignedContents::new(&client, slot_count), Vec::new());
             for &(_, content) in files.iter() {
-                matches.push(
-                    assigned.match_slot(&SlotRecord { provider: self.provider, content }).await?,
-                );
+                let mut is_assigned = false;
+                for content in [content].into_iter().chain(find_unkeyed(content)) {
+                    let record = SlotRecord { provider: self.provider, content };
+                    is_assigned = is_assigned || assigned.match_slot(&record).await?;
+                }
+                matches.push(is_assigned);
             }
             let mut matches = matches.into_iter();
             files.retain(|_| matches.next() == Some(false));
+            let version = connection.status.protocol.map_or(1, |status| status.version);
+            if version < KEYED_COMMITMENT_VERSION {
+                for (_, content) in files.iter_mut() {
+                    *content = find_unkeyed(*content).unwrap_or(*content);
+                }
+            }
             Ok(slot_count)
         };
         let warn = |error: &anyhow::Error| {

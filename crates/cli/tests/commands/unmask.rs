@@ -13,8 +13,11 @@ fn output_of_commitment_restores_the_file_from_its_masked_leaves() {
         let contents = Vec::from_iter((0..size_bytes).map(|index| (index % 251) as u8));
         directory.write_file("file", &contents);
         let table = directory.run_command("commitment file");
-        assert!(table.starts_with("commitment,size_bytes,file,mask_key\n"), "{table}");
-        let mask_key = table.trim_end().rsplit(',').next().unwrap();
+        assert!(
+            table.starts_with("commitment,size_bytes,file,mask_key,unkeyed_commitment\n"),
+            "{table}"
+        );
+        let mask_key = table.trim_end().rsplit(',').nth(1).unwrap();
 
         let (keys, _) = FileKeys::derive(&contents[..]).unwrap();
         let leaves = keys.read_leaves(0, usize::MAX, |_, bytes| (&contents[..]).read_exact(bytes));

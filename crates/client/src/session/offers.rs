@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use proofledger_types::api::ItemResult;
 use proofledger_types::{
     Checkpoint, Evidence, Offer, OfferSummary, Period, ProviderStatus, SlotAcceptance, Statement,
-    Submission, SubmissionBody,
+    Submission, SubmissionBody, verify_evidence_batch,
 };
 use rand::seq::IndexedRandom;
 use tokio::sync::watch;
@@ -270,9 +270,16 @@ impl AcceptanceJob {
     pub fn complete(&mut self, result: Result<Evidence, EvidenceError>) {
         let Some(tracker) = std::mem::take(&mut self.tracker).upgrade() else { return };
         let (shared, content) = (&self.shared, self.offer.content);
-        let parameters = shared.chain.latest_epoch().parameters();
+        let config = shared.chain.latest_epoch().config();
+        let is_valid = |evidence| verify_evidence_batch(config, [(self.statement, evidence)])[0];
         let result = match result {
-            Ok(evidence) if self.statement.verify_evidence(parameters, &evidence) => Ok(evidence),
+            Ok(ref evidence) if is_valid(evidence) => Ok(evidence.clone()),
+            Ok(evidence) if self.statement.verify_evidence(&config.parameters, &evidence) => {
+                Err(OfferState::EvidenceFailed(format!(
+                    "commitment {} is keyed, which protocol version {} does not support",
+                    content.commitment, config.version
+                )))
+            }
             Ok(_) => Err(OfferState::EvidenceFailed(format!(
                 "the evidence does not match commitment {} and size_bytes {}",
                 content.commitment, content.size_bytes

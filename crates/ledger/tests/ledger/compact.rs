@@ -6,15 +6,20 @@ use std::sync::Arc;
 use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{ItemCheck, OrderedCommit};
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::compact::{FileKeys, write_index};
+use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
 use proofledger_types::*;
 
 use crate::harness::*;
 
 static FILE: [u8; 40_000] = [7; _];
 
+fn compute_header(file: &[u8]) -> IndexHeader {
+    ProofScheme::Compact.compute_content_and_header(Cursor::new(file)).unwrap().1.unwrap()
+}
+
+/// Returns the unkeyed content, which every version with `compact` can open.
 fn compute_content() -> SlotContent {
-    ProofScheme::Compact.compute_content(Cursor::new(&FILE)).unwrap()
+    compute_header(&FILE).get_content()
 }
 
 fn build_evidence(harness: &Harness, statement: Statement) -> Evidence {
@@ -93,28 +98,71 @@ fn unsigned_invalid_evidence_neither_counts_nor_blocks_a_later_proof() {
     assert_eq!(harness.list_missing_slots(0), [1, 2]);
 }
 
-/// The provider has no copy of the file, and sends nothing.
-#[test]
-fn known_issue_published_samples_prove_a_small_file() {
+/// A file of one leaf, which every sample publishes.
+const SMALL_FILE: [u8; 32] = [7; 32];
+
+/// Returns a chain in `version` whose slot 0 has `content`, and the slot's proof for period 0, built
+/// from `file`.
+fn start_small_slot(
+    version: ProtocolVersion,
+    content: SlotContent,
+    file: &[u8],
+) -> (Harness, Evidence) {
     let mut registry = build_registry();
-    let leaf = [7; 32];
-    registry.slots[0].content = ProofScheme::Compact.compute_content(Cursor::new(leaf)).unwrap();
+    registry.slots[0].content = content;
     let parameters = build_parameters().with_scheme(ProofScheme::Compact);
-    let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, registry);
-    let (keys, _) = FileKeys::derive(&leaf[..]).unwrap();
-    let sample = keys.read_leaves(0, 1, |_, buffer| (&leaf[..]).read_exact(buffer)).unwrap()[0];
-    let evidence = Evidence::Compact(LeafOpenings(sample.repeat(8)));
-    let proofs = vec![SlotProof { slot: SlotId(0), evidence }];
-    let build_body =
-        |period| SubmissionBody::Proofs { provider: ProviderId(0), period, proofs: proofs.clone() };
-    harness.settle_period(&[build_body(0)]);
+    let harness = Harness::start_version(version, parameters.clone(), registry);
+    let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
+    let statement =
+        Statement::new(obligation, harness.get_status().period_seed, content, ProofScheme::Compact);
+    let read_file = |_, buffer: &mut [u8]| (&file[..]).read_exact(buffer);
+    let evidence =
+        statement.open_leaves(&parameters, &compute_header(file), read_file, |_, _| Ok(()));
+    (harness, evidence.unwrap())
+}
+
+fn build_small_proof(period: Period, evidence: &Evidence) -> SubmissionBody {
+    let proofs = vec![SlotProof { slot: SlotId(0), evidence: evidence.clone() }];
+    SubmissionBody::Proofs { provider: ProviderId(0), period, proofs }
+}
+
+/// The provider proves period 0 and loses the file. Returns whether the published evidence, or its
+/// openings alone, prove period 1.
+fn is_proved_from_published_evidence(content: SlotContent) -> bool {
+    let (mut harness, evidence) = start_small_slot(LATEST_PROTOCOL_VERSION, content, &SMALL_FILE);
+    harness.settle_period(&[build_small_proof(0, &evidence)]);
     assert_eq!(harness.list_missing_slots(0), [1, 2]);
-    commit_unsigned(&mut harness, &[build_body(1)]);
+    let Evidence::Compact(LeafOpenings(bytes)) = &evidence else { unreachable!() };
+    let openings = Evidence::Compact(LeafOpenings(bytes[..8 * 32].into()));
+    let bodies = [&evidence, &openings].map(|evidence| build_small_proof(1, evidence));
+    assert!(!commit_unsigned(&mut harness, &bodies));
     harness.certify_each_round(Round(220));
-    expect_failure("a validator's copy of the samples counted", || {
-        let missing_slots = harness.list_missing_slots(1);
-        assert!(missing_slots.contains(&0), "a validator's copy of the samples counted");
+    !harness.list_missing_slots(1).contains(&0)
+}
+
+#[test]
+fn published_samples_prove_no_keyed_commitment() {
+    let content = ProofScheme::Compact.compute_content(Cursor::new(SMALL_FILE)).unwrap();
+    assert!(!is_proved_from_published_evidence(content));
+}
+
+#[test]
+fn known_issue_masked_leaves_without_the_key_prove_an_unkeyed_commitment() {
+    let is_proved = is_proved_from_published_evidence(compute_header(&SMALL_FILE).get_content());
+    expect_failure("the masked leaves counted", || {
+        assert!(!is_proved, "the masked leaves counted")
     });
+}
+
+/// Validators of release 0.3.0 evaluate version 3 too.
+#[test]
+fn key_proof_is_invalid_in_version_3() {
+    let content = compute_header(&SMALL_FILE).compute_keyed_content();
+    let (mut harness, evidence) = start_small_slot(3, content, &SMALL_FILE);
+    let body = build_small_proof(0, &evidence);
+    harness.assert_rejected(&body, Rejection::InvalidEvidence);
+    harness.settle_period(&[body]);
+    assert_eq!(harness.list_missing_slots(0), [0, 1, 2]);
 }
 
 #[test]

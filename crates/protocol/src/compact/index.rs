@@ -39,7 +39,16 @@ impl IndexHeader {
         borsh::from_slice(encoded)
     }
 
-    /// Returns the commitment and the size of the indexed file.
+    pub fn keys(&self) -> FileKeys {
+        self.keys
+    }
+
+    /// Returns the keyed commitment and the size of the indexed file.
+    pub fn compute_keyed_content(&self) -> SlotContent {
+        self.keys.compute_keyed_content(self.get_content())
+    }
+
+    /// Returns the unkeyed commitment and the size of the indexed file.
     pub fn get_content(&self) -> SlotContent {
         let commitment = self.keys.build_commitment(self.root);
         SlotContent { commitment, size_bytes: self.keys.size_bytes }

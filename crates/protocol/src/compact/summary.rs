@@ -19,6 +19,10 @@ pub struct IndexSummary {
 }
 
 impl IndexSummary {
+    pub fn keys(&self) -> FileKeys {
+        self.keys
+    }
+
     /// Returns `None` if `index` is no index, or no larger than its summary would be.
     pub fn from_index(index: &[u8]) -> Option<Self> {
         let keys = IndexHeader::read(index).ok()?.keys;

@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 
 use super::{
-    LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes, hash_nodes,
+    KeyProof, LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes, hash_nodes,
     write_position,
 };
-use crate::SlotContent;
+use crate::{Digest, Statement, decode};
 
 /// One opening that awaits verification.
 struct Lane<'a> {
@@ -23,6 +23,10 @@ struct Lane<'a> {
 pub struct OpeningVerifier<'a> {
     lanes: Vec<Lane<'a>>,
     results: Vec<bool>,
+    /// The key proofs whose signatures await verification, each with the signed token.
+    key_proofs: Vec<(KeyProof, Digest)>,
+    /// The claim of each of `key_proofs`.
+    keyed_claim_indexes: Vec<usize>,
 }
 
 impl<'a> OpeningVerifier<'a> {
@@ -31,23 +35,38 @@ impl<'a> OpeningVerifier<'a> {
         self.results.push(is_valid);
     }
 
-    /// Adds the claim that `openings` holds exactly the openings of `leaf_indexes` in `content`.
+    /// Adds the claim that `evidence` holds exactly the openings of `leaf_indexes` for `statement`.
+    /// If `allows_key_proof`, one can follow them, which shows that the commitment is keyed.
     pub fn push_openings(
         &mut self,
-        content: SlotContent,
+        statement: &Statement,
         leaf_indexes: impl ExactSizeIterator<Item = u64>,
-        openings: &'a [u8],
+        evidence: &'a [u8],
+        allows_key_proof: bool,
     ) {
+        let (content, claim_index) = (statement.content, self.results.len());
         let opening_bytes = compute_opening_bytes(content.size_bytes);
-        if openings.is_empty() || openings.len() != leaf_indexes.len() * opening_bytes {
+        let Some((openings @ [_, ..], suffix)) =
+            evidence.split_at_checked(leaf_indexes.len() * opening_bytes)
+        else {
             return self.push_result(false);
-        }
-        let claim_index = self.results.len();
-        self.push_result(true);
+        };
         let halves = content.commitment.0.as_chunks().0;
+        let (salt, mut root) = (halves[0], halves[1]);
+        if !suffix.is_empty() {
+            let is_valid =
+                |proof: &KeyProof| allows_key_proof && proof.matches_commitment(content.commitment);
+            let Some(proof) = decode(suffix).ok().filter(is_valid) else {
+                return self.push_result(false);
+            };
+            root = proof.root;
+            self.key_proofs.push((proof, statement.compute_token()));
+            self.keyed_claim_indexes.push(claim_index);
+        }
+        self.push_result(true);
         for (leaf_index, opening) in leaf_indexes.zip(openings.chunks_exact(opening_bytes)) {
             let (leaf, siblings) = opening.split_first_chunk().expect("an opening has a leaf");
-            let (salt, root, siblings) = (halves[0], halves[1], siblings.as_chunks().0);
+            let siblings = siblings.as_chunks().0;
             self.lanes.push(Lane { claim_index, leaf_index, salt, root, leaf, siblings });
             if self.lanes.len() == LANE_COUNT {
                 self.verify_lanes();
@@ -58,6 +77,12 @@ impl<'a> OpeningVerifier<'a> {
     pub fn finish(mut self) -> Vec<bool> {
         if !self.lanes.is_empty() {
             self.verify_lanes();
+        }
+        if !self.key_proofs.is_empty() {
+            let results = KeyProof::verify_signatures(&self.key_proofs);
+            for (&claim_index, is_valid) in self.keyed_claim_indexes.iter().zip(results) {
+                self.results[claim_index] &= is_valid;
+            }
         }
         self.results
     }

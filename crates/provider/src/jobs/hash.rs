@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, write_index};
+use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
 use proofledger_types::{Digest, ProofScheme, SlotContent};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
@@ -40,18 +40,18 @@ impl VersionReader {
         open_file(path).map(|(file, version)| Self { file: ProgressReader(file), version })
     }
 
-    /// Returns the digest of the file and its `compact` content, which takes two passes. It fails if
+    /// Returns the digest of the file and its `compact` header, which takes two passes. It fails if
     /// they differ, because the commitment would then be that of no file.
     fn write_compact_index(
         &mut self,
         index: impl Write + Seek,
-    ) -> io::Result<(Digest, SlotContent)> {
+    ) -> io::Result<(Digest, IndexHeader)> {
         let (keys, digest) = FileKeys::derive(&mut *self)?;
         self.file.rewind()?;
         let mut reader = DigestReader { reader: self, hasher: blake3::Hasher::new() };
-        let content = write_index(keys, &mut reader, index)?.get_content();
+        let header = write_index(keys, &mut reader, index)?;
         let is_stable = Digest::from(reader.hasher.finalize()) == digest;
-        is_stable.then_some((digest, content)).ok_or_else(|| io::Error::other(UNSTABLE_MESSAGE))
+        is_stable.then_some((digest, header)).ok_or_else(|| io::Error::other(UNSTABLE_MESSAGE))
     }
 
     /// Returns the digest of the file, and its summary under `scheme`. The Bao tree of a large file
@@ -63,8 +63,8 @@ impl VersionReader {
     ) -> io::Result<(Digest, Summary)> {
         let (size_bytes, mut tree) = (self.version.size_bytes, Cursor::new(Vec::new()));
         let (digest, commitment, nodes) = if scheme == ProofScheme::Compact {
-            let (digest, content) = self.write_compact_index(&mut tree)?;
-            (digest, content.commitment, SummaryNodes::Tree(tree.into_inner()))
+            let (digest, header) = self.write_compact_index(&mut tree)?;
+            (digest, header.get_content().commitment, SummaryNodes::Tree(tree.into_inner()))
         } else if size_bytes <= MAX_SMALL_FILE_BYTES {
             let digest = write_outboard(&mut *self, size_bytes, &mut tree, |_, _| {})?;
             (digest, digest, SummaryNodes::Tree(tree.into_inner()))
@@ -133,10 +133,19 @@ impl Job for HashFile {
 pub struct IndexedFile {
     /// The content under `merkle` and `token`.
     pub plain: SlotContent,
-    /// The content under the job's scheme.
+    /// The content under the job's scheme. That of `compact` has the unkeyed commitment.
     pub content: SlotContent,
+    /// Present under `compact`.
+    keys: Option<FileKeys>,
     /// Whether the stored tree and summary were intact, so that the file was not read.
     pub was_stored: bool,
+}
+
+impl IndexedFile {
+    /// Returns `content`, with the keyed commitment under `compact`.
+    pub fn compute_keyed_content(&self) -> SlotContent {
+        self.keys.map_or(self.content, |keys| keys.compute_keyed_content(self.content))
+    }
 }
 
 /// Computes the content of `file` under `scheme`.
@@ -177,17 +186,22 @@ impl IndexFile {
         let content = store.verify_tree(scheme, key, plain.size_bytes);
         let summary = (plain.size_bytes > MAX_SMALL_FILE_BYTES).then(|| store.read_summary(key));
         let summary = match (content, summary) {
-            (Ok(content), None | Some(Ok(_))) => {
-                return Some(IndexedFile { plain, content, was_stored: true });
+            (Ok((content, keys)), None | Some(Ok(_))) => {
+                return Some(IndexedFile { plain, content, keys, was_stored: true });
             }
-            (Ok(content), _) => {
+            (Ok((content, _)), _) => {
                 store.summarize_tree(scheme, TreeName::Content(key), content).ok()?
             }
             (Err(_), Some(Ok(summary @ Summary { nodes: SummaryNodes::Tree(_), .. }))) => summary,
             (Err(_), _) => return None,
         };
         store.store_summary(scheme, &summary).ok()?;
-        Some(IndexedFile { plain, content: summary.content, was_stored: false })
+        Some(IndexedFile {
+            plain,
+            content: summary.content,
+            keys: summary.find_keys(),
+            was_stored: false,
+        })
     }
 
     /// Fails and stores nothing if the file does not have the content `expected`.
@@ -228,7 +242,12 @@ impl IndexFile {
             let path = store.get_tree_path(TreeName::Content(ContentKey(commitment)));
             outboard.persist(&path).with_context(describe_failure)?;
         }
-        Ok(IndexedFile { plain: record.get_content(), content, was_stored: false })
+        Ok(IndexedFile {
+            plain: record.get_content(),
+            content,
+            keys: summary.find_keys(),
+            was_stored: false,
+        })
     }
 }
 
@@ -252,16 +271,16 @@ impl Job for IndexFile {
             return self.store_file(store, reader, None);
         }
         let size_bytes = reader.version.size_bytes;
-        let (digest, commitment) = if self.scheme == ProofScheme::Compact {
-            let (digest, content) = reader.write_compact_index(io::empty())?;
-            (digest, content.commitment)
+        let (digest, commitment, keys) = if self.scheme == ProofScheme::Compact {
+            let (digest, header) = reader.write_compact_index(io::empty())?;
+            (digest, header.get_content().commitment, Some(header.keys()))
         } else {
             let digest = blake3::Hasher::new().update_reader(reader)?.finalize().into();
-            (digest, digest)
+            (digest, digest, None)
         };
         let [plain, content] =
             [digest, commitment].map(|commitment| SlotContent { commitment, size_bytes });
-        Ok(IndexedFile { plain, content, was_stored: false })
+        Ok(IndexedFile { plain, content, keys, was_stored: false })
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::compact::IndexHeader;
-use proofledger_types::{Evidence, LeafOpenings, Parameters, ProofScheme, SlotId, Statement};
+use proofledger_types::{Evidence, Parameters, ProofScheme, SlotId, Statement};
 
 use super::open_file;
 use crate::content_key::ContentKey;
@@ -83,7 +83,7 @@ impl Job for SampleFile {
             TreeSource::Bytes(bytes) => {
                 open_samples(statement, parameters, &mut file, Cursor::new(bytes))
             }
-            TreeSource::Summary(summary) if summary.content != statement.content => {
+            TreeSource::Summary(summary) if !summary.matches_content(statement.content) => {
                 return Ok(None);
             }
             TreeSource::Summary(summary) => match &summary.nodes {
@@ -101,7 +101,8 @@ impl Job for SampleFile {
                         let read_file = |offset, buffer: &mut _| read_at(&mut file, offset, buffer);
                         level.append_opening(leaf, read_file, &mut openings)
                     });
-                    result.map(|()| Evidence::Compact(LeafOpenings(openings)))
+                    let unkeyed = summary.content.commitment;
+                    result.map(|()| statement.finish_openings(level.keys(), unkeyed, openings))
                 }
             },
         };

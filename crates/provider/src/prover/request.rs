@@ -85,7 +85,9 @@ impl Request {
         let (actual, expected) = (summary.content.commitment, self.statement.content.commitment);
         let fail =
             || Failure::Wrong(format!("the file has commitment {actual}, expected {expected}"));
-        (actual == expected).then_some(()).ok_or_else(fail)
+        // `read_version` compares the sizes.
+        let content = SlotContent { commitment: expected, ..summary.content };
+        summary.matches_content(content).then_some(()).ok_or_else(fail)
     }
 }
 

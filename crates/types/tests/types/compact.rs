@@ -77,6 +77,11 @@ impl IndexedFile {
         Self { file, index, statement: Statement { content, scheme, ..build_statement(&[]) } }
     }
 
+    pub fn build_keyed_statement(&self) -> Statement {
+        let content = IndexHeader::read(&self.index[..]).unwrap().compute_keyed_content();
+        Statement { content, ..self.statement }
+    }
+
     pub fn open(&self, statement: &Statement, parameters: &Parameters) -> io::Result<Evidence> {
         let read_at = |source: &[u8], offset: u64, buffer: &mut [u8]| {
             io::Read::read_exact(&mut &source[offset as usize..], buffer)
@@ -106,7 +111,7 @@ fn commitments_and_openings_match_the_reference_around_every_stored_level() {
         assert_eq!(statement.content.commitment.0[..], reference.get_commitment(), "{size_bytes}");
         assert_eq!(
             ProofScheme::Compact.compute_content(Cursor::new(&indexed.file)).unwrap(),
-            statement.content
+            indexed.build_keyed_statement().content
         );
         let response = Statement {
             obligation: Obligation::Response { challenge: ChallengeId(1) },
@@ -124,9 +129,10 @@ fn commitments_and_openings_match_the_reference_around_every_stored_level() {
 fn batch_of_mixed_depths_and_schemes_rejects_exactly_the_edited_evidence() {
     let parameters = build_compact_parameters(3);
     let mut claims = Vec::new();
-    for size_bytes in [0, 33, 5000, 100, 70_000] {
+    let cases = [0, 33, 5000, 100, 70_000].map(|size_bytes| (size_bytes, false));
+    for (size_bytes, is_keyed) in cases.into_iter().chain([(0, true), (5000, true)]) {
         let indexed = IndexedFile::new(build_file(size_bytes));
-        let statement = indexed.statement;
+        let statement = if is_keyed { indexed.build_keyed_statement() } else { indexed.statement };
         let Ok(Evidence::Compact(LeafOpenings(valid))) = indexed.open(&statement, &parameters)
         else {
             panic!("expected compact evidence")
@@ -150,7 +156,23 @@ fn batch_of_mixed_depths_and_schemes_rejects_exactly_the_edited_evidence() {
     }
     let pairs = claims.iter().map(|(statement, evidence, _)| (*statement, evidence));
     let expected: Vec<_> = claims.iter().map(|claim| claim.2).collect();
-    assert!(verify_evidence_batch(&parameters, pairs) == expected);
+    let config = ProtocolConfig { parameters, ..ProtocolConfig::default() };
+    assert!(verify_evidence_batch(&config, pairs) == expected);
+}
+
+#[test]
+fn keyed_commitment_is_opened_only_with_its_mask_key() {
+    let (parameters, indexed) = (build_compact_parameters(8), IndexedFile::new(build_file(99_000)));
+    let (statement, unkeyed) = (indexed.build_keyed_statement(), indexed.statement.content);
+    assert_eq!(statement.content.commitment.0[..16], unkeyed.commitment.0[..16]);
+    let evidence = ReferenceTree::new(&indexed.file).build_evidence(&statement, 8);
+    assert!(!statement.verify_evidence(&parameters, &evidence), "masked leaves alone are valid");
+    let Evidence::Compact(LeafOpenings(openings)) = evidence else { unreachable!() };
+    for (file, expected) in [(&indexed.file[..], true), (&indexed.file[1..], false)] {
+        let (keys, _) = FileKeys::derive(file).unwrap();
+        let evidence = statement.finish_openings(keys, unkeyed.commitment, openings.clone());
+        assert_eq!(statement.verify_evidence(&parameters, &evidence), expected);
+    }
 }
 
 #[test]

@@ -27,13 +27,14 @@ fn describe_evidence(size_bytes: usize) -> Value {
     })
 }
 
-fn describe_compact_file(size_bytes: usize) -> Value {
+fn describe_compact_file(size_bytes: usize, is_keyed: bool) -> Value {
     let (indexed, parameters) =
         (IndexedFile::new(build_file(size_bytes)), build_compact_parameters(2));
     let (terms, _) = build_shared_challenge();
-    let content = indexed.statement.content;
-    let [proof, response] = [indexed.statement, terms.to_statement(content, ProofScheme::Compact)]
-        .map(|statement| {
+    let statement = if is_keyed { indexed.build_keyed_statement() } else { indexed.statement };
+    let content = statement.content;
+    let [proof, response] =
+        [statement, terms.to_statement(content, ProofScheme::Compact)].map(|statement| {
             json!({
                 "obligation": statement.obligation,
                 "seed": statement.seed,
@@ -89,7 +90,7 @@ fn describe_compact() -> Value {
     json!({
         "genesis": describe_value(chain.genesis()),
         "chain_id": chain.id(),
-        "files": ([0, 10, 2500, 20_000].map(describe_compact_file)),
+        "files": ([0, 10, 2500, 20_000].map(|size_bytes| describe_compact_file(size_bytes, false))),
         "submissions": submissions,
     })
 }
@@ -243,6 +244,7 @@ fn build_vectors() -> Value {
         "chain_id": chain.id(),
         "evidence": ([0, 10, 2500].map(describe_evidence)),
         "compact": describe_compact(),
+        "keyed_files": ([0, 2500].map(|size_bytes| describe_compact_file(size_bytes, true))),
         "submissions": submissions.collect::<Vec<_>>(),
         "receipt": describe_value(&receipt),
         "certified_checkpoint": describe_value(&certified),

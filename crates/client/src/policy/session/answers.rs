@@ -126,7 +126,7 @@ impl Session {
         }
         let statements = batch.jobs.iter().map(|job| job.statement);
         let claims = statements.zip(batch.submission.body.iter_evidence());
-        let validity = verify_evidence_batch(&context.view.config().parameters, claims);
+        let validity = verify_evidence_batch(context.view.config(), claims);
         let (promise, mut unreported) = (Promise::from(header), Some(certified.clone()));
         for (index, job) in batch.jobs.iter().enumerate().filter(|(index, _)| validity[*index]) {
             let obligation = job.statement.obligation;
