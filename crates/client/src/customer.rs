@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use proofledger_types::api::{Account, ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
-    ChallengeId, Committee, CustomerId, MarketOperation, Round, SigningKey, SlotId, SubmissionBody,
+    ChallengeId, Committee, CustomerId, Digest, MarketOperation, ProtocolConfig, Round, SigningKey,
+    SlotId, SubmissionBody,
 };
 use tokio::time::{Instant, sleep};
 
@@ -134,30 +135,42 @@ impl Client {
 
     /// Applies `operation` once, and returns its sequence number. After
     /// [`ClientError::UnknownResult`], it may still be applied until another one uses its number.
-    /// Before a rejection that a later period could lift, a deposit of 0 uses that number.
+    ///
+    /// From protocol version 4 on, `AddCollateral` is sent as a `Deposit` with a random reference, so
+    /// that an equal one of another signer does not pass for it.
     pub async fn apply_market_operation(
         &self,
         key: &SigningKey,
-        operation: MarketOperation,
+        mut operation: MarketOperation,
     ) -> Result<u64, ClientError> {
         let mut next_sequence = self.shared.next_market_sequence.lock().await;
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         loop {
-            let sequence = self.get_market_status().await?.market_sequence.max(*next_sequence);
+            let (status, config) = self.fetch_market_state().await?;
+            let sequence = status.market_sequence.max(*next_sequence);
+            if let MarketOperation::AddCollateral { provider, amount } = operation
+                && config.has_deposit_references
+            {
+                let reference = Digest(rand::random());
+                operation = MarketOperation::Deposit { provider, amount, reference };
+            }
             let result = match self.deliver_operation(key, sequence, operation.clone()).await {
                 Ok(()) => Ok(()),
-                Err(ClientError::Rejected(reason)) if reason.needs_cancellation() => {
-                    let is_applied = self.cancel_operation(key, sequence, &operation).await;
-                    let is_applied =
-                        is_applied.map_err(|error| to_unknown_operation(error, sequence))?;
+                Err(ClientError::Rejected(reason))
+                    if reason.uses_sequence() && config.records_rejections =>
+                {
                     *next_sequence = sequence + 1;
-                    return if is_applied {
-                        Ok(sequence)
-                    } else {
-                        Err(ClientError::Rejected(reason))
-                    };
+                    return Err(ClientError::Rejected(reason));
                 }
-                Err(error) => Err(self.classify_market_error(sequence, error).await),
+                Err(error) => {
+                    let mut error = self.classify_market_error(sequence, error).await;
+                    if let ClientError::UnknownResult { instruction, .. } = &mut error
+                        && let MarketOperation::Deposit { reference, .. } = operation
+                    {
+                        *instruction += &format!(". It is a `deposit` with reference {reference}");
+                    }
+                    Err(error)
+                }
             };
             let is_taken = matches!(result, Err(ClientError::Rejected(Rejection::SequenceUsed)));
             if result.is_ok() || is_taken {
@@ -180,24 +193,6 @@ impl Client {
         require_acceptance(outcomes[0].result).map(drop)
     }
 
-    /// Has `sequence` used, and returns whether `operation` has used it after all.
-    async fn cancel_operation(
-        &self,
-        key: &SigningKey,
-        sequence: u64,
-        operation: &MarketOperation,
-    ) -> Result<bool, ClientError> {
-        const SEQUENCE_USED: Rejection = Rejection::SequenceUsed;
-        match self.deliver_operation(key, sequence, MarketOperation::CANCELLATION).await {
-            Err(ClientError::Rejected(SEQUENCE_USED)) => {}
-            result => return result.map(|()| false),
-        }
-        match self.deliver_operation(key, sequence, operation.clone()).await {
-            Err(ClientError::Rejected(SEQUENCE_USED)) => Ok(false),
-            result => result.map(|()| true),
-        }
-    }
-
     /// Converts the `error` of a market operation that was sent with `sequence`. The result is
     /// [`ClientError::Rejected`] only if the operation is certain not to be applied, and otherwise
     /// [`ClientError::UnknownResult`].
@@ -210,7 +205,12 @@ impl Client {
                 status
                     .is_ok_and(|status| status.market_sequence <= sequence + retained_count as u64)
             }
-            ClientError::Rejected(reason) => !reason.is_retryable() && !reason.needs_cancellation(),
+            // Validators of release 0.3.0 also give these reasons to an operation that can apply later.
+            ClientError::Rejected(Rejection::InactiveKind) => false,
+            ClientError::Rejected(reason) if reason.uses_sequence() => {
+                self.fetch_market_state().await.is_ok_and(|(_, config)| config.records_rejections)
+            }
+            ClientError::Rejected(reason) => !reason.is_retryable(),
             _ => false,
         };
         if is_final { error } else { to_unknown_operation(error, sequence) }
@@ -220,6 +220,11 @@ impl Client {
     /// signed with an inflated number could be replayed later, and one with an old number could
     /// pass for a duplicate of an identical predecessor.
     pub async fn get_market_status(&self) -> Result<MarketStatus, ClientError> {
+        Ok(self.fetch_market_state().await?.0)
+    }
+
+    /// Also returns the rules of the active version, which may be ahead of this client's epochs.
+    async fn fetch_market_state(&self) -> Result<(MarketStatus, ProtocolConfig), ClientError> {
         let deadline = Instant::now() + self.shared.config.request_timeout;
         loop {
             let agreed = self.fetch_agreed(Committee::is_quorum, |endpoint| async move {
@@ -231,13 +236,23 @@ impl Client {
                     market_sequence,
                     ..
                 } = status.ledger;
-                Ok(MarketStatus { provider_count, customer_count, slot_count, market_sequence })
+                let version = status.protocol.map_or(1, |protocol| protocol.version);
+                Ok((
+                    MarketStatus { provider_count, customer_count, slot_count, market_sequence },
+                    version,
+                ))
             });
             match agreed.await {
                 Err(_) if Instant::now() < deadline => {
                     sleep(self.shared.timing.query_interval).await
                 }
-                result => return result,
+                result => {
+                    let (status, version) = result?;
+                    let epoch = self.chain().latest_epoch();
+                    let config =
+                        ProtocolConfig::new(version, epoch.parameters().clone(), *epoch.limits());
+                    return Ok((status, config));
+                }
             }
         }
     }

@@ -311,16 +311,25 @@ impl Ledger {
         sequence: u64,
         operation: &MarketOperation,
     ) -> Result<ItemCheck, Rejection> {
-        if self.state.market.is_applied(sequence, operation) {
-            return Ok(ItemCheck::Decided(ItemResult::Applied));
+        if let Some(result) = self.state.market.find_result(sequence, operation) {
+            return Ok(ItemCheck::Decided(result));
         }
-        self.state.market.check_operation(
-            self.epoch.config(),
-            &self.accounts,
-            sequence,
-            operation,
-        )?;
-        self.check_schedule(operation)?;
-        Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round })
+        match self.check_new_operation(sequence, operation) {
+            Err(reason) if !reason.uses_sequence() => Err(reason),
+            // A later period or version can allow the operation while its sequence is unused.
+            Err(_) if !self.epoch.config().records_rejections => Err(Rejection::Undecided),
+            // The commit decides, and a rejection then uses the sequence.
+            _ => Ok(ItemCheck::Admissible { deadline_round: self.get_status().deadline_round }),
+        }
+    }
+
+    pub(crate) fn check_new_operation(
+        &self,
+        sequence: u64,
+        operation: &MarketOperation,
+    ) -> Result<(), Rejection> {
+        let (config, market) = (self.epoch.config(), &self.state.market);
+        market.check_operation(config, &self.accounts, sequence, operation)?;
+        self.check_schedule(operation)
     }
 }

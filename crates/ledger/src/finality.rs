@@ -7,16 +7,19 @@ use proofledger_types::{Round, SubmissionBody};
 /// `period_deadline` rejects it for a `reason` that clients take as final.
 pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline: Round) -> bool {
     use Rejection::{
-        InsufficientCollateral, LimitExceeded, QuotaExceeded, UnknownSigner, UnknownSlot,
+        InactiveKind, InsufficientCollateral, LimitExceeded, QuotaExceeded, UnknownSigner,
+        UnknownSlot,
     };
     match (body.get_challenge(0), reason) {
         (Some(_), LimitExceeded) => true,
-        // Owners and quotas change only when a period opens, which no commit up to its deadline sees.
-        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
+        // Owners, quotas and versions change only when a period opens, which no commit up to its deadline sees.
+        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded | InactiveKind) => {
             request.expiry_round > period_deadline
         }
         // A deposit, or the withdrawal of another accepted offer, can follow in the same period.
         (_, InsufficientCollateral) => true,
+        // A market operation has no expiry, so a later version can apply it.
+        (_, InactiveKind) => matches!(body, SubmissionBody::Market { .. }),
         _ => false,
     }
 }

@@ -34,6 +34,9 @@ impl Ledger {
                 AdoptCompactScheme(_) => {
                     require(self.epoch.config().has_compact_scheme, Rejection::InactiveKind)
                 }
+                Deposit { .. } => {
+                    require(self.epoch.config().has_deposit_references, Rejection::InactiveKind)
+                }
                 ScheduleUpgrade { .. } | CancelUpgrade => {
                     require(self.accepts_upgrades(), Rejection::NotReady)
                 }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
     ChallengeId, ChallengeRequest, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod,
-    CommitIndex, Digest, Epoch, MissingSet, ProviderId, Registry, Round, SlotId,
+    CommitIndex, Digest, Epoch, MarketOperation, MissingSet, ProviderId, Registry, Round, SlotId,
 };
 
 use crate::OrderedCommit;
@@ -198,14 +198,22 @@ impl Ledger {
             Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),
             Item::Challenge(request) => self.apply_request(request),
             Item::Acceptance { slot, sequence } => self.apply_acceptance(slot, sequence),
-            Item::Market { ref operation, .. } if self.check_schedule(operation).is_err() => {}
-            Item::Market { sequence, ref operation } => {
-                let (config, market) = (self.epoch.config(), &mut self.state.market);
-                if market.check_operation(config, &self.accounts, sequence, operation).is_ok() {
-                    market.apply_operation(config, &mut self.accounts, operation);
-                    self.update_schedule(operation);
-                }
+            Item::Market { sequence, ref operation } => self.apply_operation(sequence, operation),
+        }
+    }
+
+    fn apply_operation(&mut self, sequence: u64, operation: &MarketOperation) {
+        let result = self.check_new_operation(sequence, operation);
+        let (config, market) = (self.epoch.config(), &mut self.state.market);
+        match result {
+            Ok(()) => {
+                market.apply_operation(config, &mut self.accounts, operation);
+                self.update_schedule(operation);
             }
+            Err(reason) if reason.uses_sequence() && config.records_rejections => {
+                market.record_operation(config, operation, Some(reason));
+            }
+            Err(_) => {}
         }
     }
 

@@ -5,10 +5,10 @@ use std::mem::take;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::api::Rejection;
+use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin, ProtocolConfig,
-    ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
+    Amount, CustomerId, CustomerRecord, Digest, Limits, MarketOperation, OfferOrigin,
+    ProtocolConfig, ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
 };
 
 use crate::accounts::Accounts;
@@ -17,6 +17,8 @@ use crate::offers::OfferTable;
 
 /// An owner for each of some slots. `None` is a released slot.
 pub type SlotOwners = BTreeMap<SlotId, Option<ProviderId>>;
+
+pub type RecentRejections = BTreeMap<u64, Rejection>;
 
 /// Keys and slot contents are append-only. Owners and collateral change when a period opens.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -35,13 +37,27 @@ pub struct Market {
     /// Consecutive missing proofs by the current owner, in ascending order of slot.
     miss_counts: Vec<(SlotId, u8)>,
     next_sequence: u64,
+    /// The latest operations that have used a sequence number.
     recent_operations: VecDeque<MarketOperation>,
+    /// The rejected ones among them, by sequence. Snapshot format 4 appends it.
+    #[borsh(skip)]
+    recent_rejections: RecentRejections,
+    /// The references of the applied deposits among them.
+    #[borsh(skip)]
+    deposit_references: HashSet<Digest>,
     #[borsh(skip)]
     pub offers: OfferTable,
 }
 
 fn get_record<'a, T>(initial: &'a [T], added: &'a [T], index: usize) -> Option<&'a T> {
     initial.get(index).or_else(|| added.get(index - initial.len()))
+}
+
+fn get_deposit_reference(operation: &MarketOperation) -> Option<Digest> {
+    match *operation {
+        MarketOperation::Deposit { reference, .. } => Some(reference),
+        _ => None,
+    }
 }
 
 fn check_new_identifier(identifier: u32, count: u32, limit: u32) -> Result<(), Rejection> {
@@ -113,11 +129,53 @@ impl Market {
         })
     }
 
-    /// Returns whether `operation` was recently applied under `sequence`.
-    pub fn is_applied(&self, sequence: u64, operation: &MarketOperation) -> bool {
-        let first_sequence = self.next_sequence - self.recent_operations.len() as u64;
-        let offset = sequence.checked_sub(first_sequence);
-        offset.and_then(|offset| self.recent_operations.get(offset as usize)) == Some(operation)
+    pub fn recent_rejections(&self) -> &RecentRejections {
+        &self.recent_rejections
+    }
+
+    /// Completes a decoded snapshot.
+    pub fn restore_rejections(&mut self, rejections: RecentRejections) {
+        let operations = (self.get_first_retained_sequence()..).zip(&self.recent_operations);
+        let applied = operations.filter(|(sequence, _)| !rejections.contains_key(sequence));
+        self.deposit_references =
+            applied.filter_map(|(_, operation)| get_deposit_reference(operation)).collect();
+        self.recent_rejections = rejections;
+    }
+
+    fn get_first_retained_sequence(&self) -> u64 {
+        self.next_sequence - self.recent_operations.len() as u64
+    }
+
+    /// Returns the result of `operation`, if it has recently used `sequence`.
+    pub fn find_result(&self, sequence: u64, operation: &MarketOperation) -> Option<ItemResult> {
+        let offset = sequence.checked_sub(self.get_first_retained_sequence())?;
+        self.recent_operations.get(offset as usize).filter(|&recent| recent == operation)?;
+        let rejection = self.recent_rejections.get(&sequence);
+        Some(rejection.map_or(ItemResult::Applied, |&reason| ItemResult::Rejected { reason }))
+    }
+
+    /// Gives the next sequence number to `operation`, which is applied unless it has a `rejection`.
+    pub fn record_operation(
+        &mut self,
+        config: &ProtocolConfig,
+        operation: &MarketOperation,
+        rejection: Option<Rejection>,
+    ) {
+        if self.recent_operations.len() == config.retained_operation_count {
+            let sequence = self.get_first_retained_sequence();
+            let oldest = self.recent_operations.pop_front().expect("the count is not 0");
+            if self.recent_rejections.remove(&sequence).is_none()
+                && let Some(reference) = get_deposit_reference(&oldest)
+            {
+                self.deposit_references.remove(&reference);
+            }
+        }
+        match rejection {
+            Some(reason) => self.recent_rejections.extend([(self.next_sequence, reason)]),
+            None => self.deposit_references.extend(get_deposit_reference(operation)),
+        }
+        self.recent_operations.push_back(operation.clone());
+        self.next_sequence += 1;
     }
 
     pub fn check_operation(
@@ -151,7 +209,13 @@ impl Market {
                 check_unique(accounts.keys.get_registration(record.public_key).customer.is_some())?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
-            MarketOperation::AddCollateral { provider, amount } => {
+            MarketOperation::Deposit { reference, .. }
+                if self.deposit_references.contains(&reference) =>
+            {
+                Err(Rejection::DuplicateDeposit)
+            }
+            MarketOperation::AddCollateral { provider, amount }
+            | MarketOperation::Deposit { provider, amount, .. } => {
                 let pending = self.get_pending_deposit(provider);
                 let total = (get_account(provider)?.collateral + pending).checked_add(amount);
                 require(total.is_some(), Rejection::LimitExceeded)
@@ -190,7 +254,8 @@ impl Market {
                 accounts.keys.insert_customer(record.public_key, customer);
                 self.added_customers.push(record);
             }
-            MarketOperation::AddCollateral { provider, amount } => {
+            MarketOperation::AddCollateral { provider, amount }
+            | MarketOperation::Deposit { provider, amount, .. } => {
                 *self.pending_deposits.entry(provider).or_default() += amount;
                 // The status of a provider with offers shows the deposit.
                 accounts.edit_account(provider);
@@ -207,11 +272,7 @@ impl Market {
             | MarketOperation::CancelUpgrade
             | MarketOperation::AdoptCompactScheme(_) => {}
         }
-        if self.recent_operations.len() == config.retained_operation_count {
-            self.recent_operations.pop_front();
-        }
-        self.recent_operations.push_back(operation.clone());
-        self.next_sequence += 1;
+        self.record_operation(config, operation, None);
     }
 
     /// Under the rules of version 1 a move replaces the release or the eviction of its slot. Restores

@@ -8,6 +8,7 @@ use proofledger_types::{CompactAdoption, encode};
 use crate::challenges::ChallengeTimes;
 use crate::deadlines::Closure;
 use crate::ledger::State;
+use crate::market::RecentRejections;
 use crate::overload::{DelayedCounts, Overload};
 use crate::seed_chain::SeedSchedule;
 
@@ -77,14 +78,19 @@ impl StreamExtension {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Version4Extension {
     delayed_counts: DelayedCounts,
+    recent_rejections: RecentRejections,
 }
 
 impl Version4Extension {
     pub fn new(state: &State) -> Self {
-        Self { delayed_counts: state.overload.delayed_counts }
+        Self {
+            delayed_counts: state.overload.delayed_counts,
+            recent_rejections: state.market.recent_rejections().clone(),
+        }
     }
 
     pub fn restore_state(self, state: &mut State) {
         state.overload.delayed_counts = self.delayed_counts;
+        state.market.restore_rejections(self.recent_rejections);
     }
 }

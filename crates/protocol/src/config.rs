@@ -116,6 +116,11 @@ pub struct ProtocolConfig {
     pub max_slots: u32,
     /// A resubmission of one of this many latest market operations is recognized as applied.
     pub retained_operation_count: usize,
+    /// An operation that a later period or version could allow uses its sequence number when it is
+    /// rejected, so that the rejection is final.
+    pub records_rejections: bool,
+    /// The operation `deposit` exists.
+    pub has_deposit_references: bool,
     /// `assign_slot` and `move_slot` make an offer, which the provider must accept.
     pub requires_acceptance: bool,
     /// A period opens with only those slots that their provider's collateral covers.
@@ -191,6 +196,8 @@ impl ProtocolConfig {
             max_customers: 1 << 24,
             max_slots: 1 << 30,
             retained_operation_count: 1 << 16,
+            records_rejections: version >= 4,
+            has_deposit_references: version >= 4,
             requires_acceptance: version >= 2,
             requires_collateral: version >= 2,
             requires_unique_keys: version >= 2,

@@ -3,9 +3,9 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Amount, Chain, ChainIdentity, ChallengeId, CompactAdoption, CustomerId, CustomerRecord, Domain,
-    Evidence, Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round, Signature,
-    SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
+    Amount, Chain, ChainIdentity, ChallengeId, CompactAdoption, CustomerId, CustomerRecord, Digest,
+    Domain, Evidence, Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round,
+    Signature, SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -18,6 +18,7 @@ pub struct SlotProof {
 }
 
 /// A change to the registry. New identifiers are explicit, and must be the next unused ones.
+/// `deposit` is `add_collateral` with a `reference` that the ledger credits once.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketOperation {
@@ -30,6 +31,7 @@ pub enum MarketOperation {
     ScheduleUpgrade { protocol_version: ProtocolVersion, first_period: Period },
     CancelUpgrade,
     AdoptCompactScheme(CompactAdoption),
+    Deposit { provider: ProviderId, amount: Amount, reference: Digest },
 }
 
 impl MarketOperation {

@@ -144,9 +144,13 @@ impl Admission {
                 batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
             } else if let Err(reason) = signer_key {
                 // Shedding must not keep a customer from confirming the challenges that are filed.
-                let is_kept = |check: &ItemCheck| {
-                    reason == Rejection::Overloaded
-                        && matches!(check, ItemCheck::Decided(ItemResult::Filed { .. }))
+                let is_kept = |check: &ItemCheck| match reason {
+                    Rejection::Overloaded => {
+                        matches!(check, ItemCheck::Decided(ItemResult::Filed { .. }))
+                    }
+                    // No later version applies an operation whose sequence is used.
+                    Rejection::InactiveKind => *check == reject(Rejection::SequenceUsed),
+                    _ => false,
                 };
                 for check in checks.iter_mut().filter(|check| !is_kept(check)) {
                     *check = reject(reason);

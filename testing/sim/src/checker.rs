@@ -4,6 +4,7 @@ mod announcements;
 mod blocks;
 mod epochs;
 mod evidence;
+mod finality;
 mod lag;
 mod order;
 mod penalties;
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Commit};
-use proofledger_types::api::{ItemResult, Rejection, SubmitRequest, SubmitResponse};
+use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
 use proofledger_types::*;
 use proofledger_validator::{ArchiveCommand, CommitSummary};
 
@@ -22,6 +23,7 @@ use crate::violation::Checked;
 use crate::{Counter, Report, Schedule};
 use blocks::BlockChecker;
 pub use evidence::{Admitted, EvidenceChecker};
+use finality::ItemKey;
 pub use lag::Health;
 use lag::LagChecker;
 pub use order::{ReferenceOrder, ReferencePayload};
@@ -41,8 +43,8 @@ pub struct Checker<'a> {
     /// The encodings of the certificates that have passed verification.
     valid_certificates: BTreeSet<Vec<u8>>,
     penalties: PenaltyChecker,
-    /// The challenges that an honest validator has rejected for a final reason, by customer and nonce.
-    rejected_challenges: BTreeMap<(CustomerId, u64), Rejection>,
+    /// The items that an honest validator has rejected for a final reason.
+    rejected_items: BTreeMap<ItemKey, Rejection>,
     /// The round of the last leader that any validator has committed.
     pub leader_round: Round,
     pub order: ReferenceOrder,
@@ -69,7 +71,7 @@ impl<'a> Checker<'a> {
             ordered_positions: BTreeSet::new(),
             valid_certificates: BTreeSet::new(),
             penalties: PenaltyChecker::default(),
-            rejected_challenges: BTreeMap::new(),
+            rejected_items: BTreeMap::new(),
             leader_round: Round(0),
             ledger: ReferenceLedger::new(chain.clone(), registry),
             blocks: BlockChecker::default(),
@@ -320,37 +322,6 @@ impl<'a> Checker<'a> {
         );
         self.report.counters.add(Counter::ReceiptedObligations, receipt.obligations.len() as u64);
         self.penalties.check_receipt(receipt)
-    }
-
-    /// Records the final rejections of the challenges in `request`.
-    pub fn record_rejections(
-        &mut self,
-        validator: ValidatorIndex,
-        request: &SubmitRequest,
-        results: &[ItemResult],
-    ) {
-        let items = request.submissions.iter().flat_map(|Submission { body, .. }| {
-            (0..body.count_items()).map(|index| body.get_challenge(index))
-        });
-        for (item, &result) in items.zip(results).filter(|_| self.schedule.is_honest(validator)) {
-            if let (Some(request), ItemResult::Rejected { reason }) = (item, result)
-                && !reason.is_retryable()
-            {
-                let key = (request.customer, request.nonce);
-                // The ledger forgets a filed challenge long after its expiry.
-                let retention_rounds = self.ledger.epoch.config().challenge_retention_rounds;
-                if self.leader_round < request.expiry_round + retention_rounds {
-                    self.rejected_challenges.insert(key, reason);
-                }
-            }
-        }
-    }
-
-    fn check_finality(&self) -> Checked {
-        let is_filed = |(key, _): &(_, _)| self.ledger.filed_nonces.contains(*key);
-        let filed = self.rejected_challenges.iter().find(is_filed);
-        ensure!(Finality, filed.is_none(), "the rejected challenge {filed:?} is filed");
-        Ok(())
     }
 
     pub fn check_heap(&mut self, validator: ValidatorIndex, heap_bytes: u64) -> Checked {

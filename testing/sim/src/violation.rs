@@ -11,7 +11,7 @@ pub enum Property {
     Admission,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
-    /// No challenge with an honest validator's final rejection is filed.
+    /// No challenge, market operation or acceptance with an honest validator's final rejection takes effect.
     Finality,
     /// Every ordered fragment is on the disk of each honest validator that voted for it.
     Availability,

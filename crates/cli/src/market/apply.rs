@@ -107,7 +107,7 @@ fn describe_operation(operation: &MarketOperation) -> String {
     match operation {
         RegisterProvider { provider, .. } => format!("Registered provider {provider}"),
         RegisterCustomer { customer, .. } => format!("Registered customer {customer}"),
-        AddCollateral { provider, amount } => {
+        AddCollateral { provider, amount } | Deposit { provider, amount, .. } => {
             format!("Added {amount} to the collateral of provider {provider}")
         }
         AssignSlot { slot, record } => {

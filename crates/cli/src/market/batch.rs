@@ -1,7 +1,7 @@
 //! Brings the journal's batch to a final result.
 //!
-//! A signed operation stays valid until its sequence number is used, whatever validators have
-//! answered. So one counts as not applied only after a deposit of 0 has used that number.
+//! The operations after a rejected one stay valid until their sequence numbers are used. So they count
+//! as not applied only after deposits of 0 have used those numbers.
 
 use std::ops::Range;
 
@@ -42,6 +42,15 @@ fn find_rejection(results: &[ItemResult], expected: ItemResult) -> Option<(usize
     })
 }
 
+/// Returns the index and the reason of the first retryable rejection. Any other is final once the
+/// operation's sequence number is used.
+fn find_retryable(results: &[ItemResult]) -> Option<(usize, Rejection)> {
+    results.iter().enumerate().find_map(|(index, &result)| match result {
+        ItemResult::Rejected { reason } if reason.is_retryable() => Some((index, reason)),
+        _ => None,
+    })
+}
+
 impl Session {
     /// Signs each of `batch`, or `replacement` with its sequence number, and returns the results.
     async fn submit_operations(
@@ -63,7 +72,7 @@ impl Session {
     /// Returns whether the chain contains `planned`, whose sequence number must be used and retained.
     pub async fn is_applied(&self, planned: &PlannedOperation) -> Result<bool> {
         let results = self.submit_operations(std::slice::from_ref(planned), None).await?;
-        match find_rejection(&results, SEQUENCE_USED) {
+        match find_retryable(&results) {
             Some((_, reason)) => Err(report_unknown_result(planned, reason)),
             None => Ok(results == [ItemResult::Applied]),
         }
@@ -78,7 +87,8 @@ impl Session {
             self.record_results(&results);
             return Ok(());
         };
-        if reason.is_retryable() {
+        // Before protocol version 4, an operation that only a later period allows stays undecided.
+        if reason.is_retryable() && reason != Rejection::Undecided {
             return Err(report_unknown_result(&batch[index], reason));
         }
         let results = self.cancel_batch().await?;
@@ -89,6 +99,11 @@ impl Session {
         };
         let position = format_position(&batch[first_index]);
         let cause = match first_index == index {
+            true if reason == Rejection::Undecided => {
+                "was cancelled, because it got no result. The \
+                active protocol version may lack it, or it may exceed a limit"
+                    .into()
+            }
             true => format!("was rejected: {reason}"),
             false => "was cancelled, because an earlier one was refused at first".into(),
         };
@@ -136,20 +151,14 @@ impl Session {
             Some((_, Rejection::UnknownProvider)) => false,
             Some((index, reason)) => return Err(report_unknown_result(&batch[index], reason)),
         };
-        let mut results = self.submit_operations(&batch, None).await?;
-        // Validators check the kind before the sequence number.
-        let inactive_kind = ItemResult::Rejected { reason: Rejection::InactiveKind };
-        results
-            .iter_mut()
-            .filter(|result| **result == inactive_kind)
-            .for_each(|result| *result = SEQUENCE_USED);
+        let results = self.submit_operations(&batch, None).await?;
         if !is_cancelled {
             print_diagnostic!(
                 "warning: nothing can be cancelled before a provider is registered, so the \
                  operations up to {} stay valid until others use their sequence numbers",
                 format_position(&batch[batch.len() - 1])
             );
-        } else if let Some((index, reason)) = find_rejection(&results, SEQUENCE_USED) {
+        } else if let Some((index, reason)) = find_retryable(&results) {
             return Err(report_unknown_result(&batch[index], reason));
         }
         self.record_results(&results);

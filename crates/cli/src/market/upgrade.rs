@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
@@ -103,6 +103,13 @@ impl MarketArguments {
     pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
         let mut session = self.open_session().await?;
         let state = session.fetch_state().await?;
+        if let MarketOperation::ScheduleUpgrade { protocol_version, .. } = operation {
+            ensure!(
+                protocol_version == state.version + 1,
+                "--protocol-version {protocol_version} is not the successor of the active version {}",
+                state.version
+            );
+        }
         let shortfalls = match operation {
             MarketOperation::CancelUpgrade => Vec::new(),
             _ => (session.connection)

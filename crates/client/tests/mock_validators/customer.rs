@@ -335,8 +335,9 @@ async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
         (Rejection::Undecided, 3, false),
         (Rejection::Overloaded, 3, false),
         (Rejection::FutureSequence, 3, false),
-        // The cancellation is rejected too.
+        // These validators run a version before 4, in which the sequence stays unused.
         (Rejection::TooManyOffers, 3, false),
+        (Rejection::InactiveKind, 3, false),
         // The validators no longer know which operation has used sequence 3.
         (Rejection::SequenceUsed, 1_000_000, false),
     ] {
@@ -400,37 +401,35 @@ async fn batched_challenges_get_their_own_results_past_a_false_identifier() {
 }
 
 #[tokio::test]
-async fn market_operation_that_a_later_period_could_allow_is_cancelled_before_its_rejection() {
-    let [too_many, used] = [Rejection::TooManyOffers, Rejection::SequenceUsed]
-        .map(|reason| ItemResult::Rejected { reason });
-    for (cancellation_result, later_result, expected) in [
-        (ItemResult::Applied, used, None),
-        (used, used, None),
-        (used, ItemResult::Applied, Some(3)),
-    ] {
-        let is_cancelled = Arc::new(AtomicBool::new(false));
-        let flag = is_cancelled.clone();
-        let (_network, client) = Network::start(move |request| {
-            match request.submissions.first().map(|submission| &submission.body) {
-                Some(SubmissionBody::Market { sequence: 3, operation })
-                    if *operation == MarketOperation::CANCELLATION =>
-                {
-                    flag.store(true, Relaxed);
-                    request.answer_items(cancellation_result)
-                }
-                Some(_) if flag.load(Relaxed) => request.answer_items(later_result),
-                Some(_) => request.answer_items(too_many),
-                None => request.answer_status(3),
-            }
-        })
-        .await;
-        let operation = MarketOperation::MoveSlot { slot: SlotId(0), provider: ProviderId(0) };
-        let actual = match client.apply_market_operation(&derive_client_key(), operation).await {
-            Err(ClientError::Rejected(Rejection::TooManyOffers)) => None,
-            result => Some(result.unwrap()),
-        };
-        assert_eq!((actual, is_cancelled.load(Relaxed)), (expected, true));
+async fn version_4_gets_distinct_deposits_and_its_rejections_use_their_sequence() {
+    let bodies = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let received = bodies.clone();
+    let (_network, client) = Network::start(move |request| match request.submissions.first() {
+        Some(submission) => {
+            received.lock().unwrap().push(submission.body.clone());
+            request.reject_items(Rejection::LimitExceeded)
+        }
+        None => request.answer_versioned_status(3, Some(4)),
+    })
+    .await;
+    for _ in 0..2 {
+        let deposit = MarketOperation::AddCollateral { provider: ProviderId(0), amount: Amount(5) };
+        let result = client.apply_market_operation(&derive_client_key(), deposit).await;
+        assert!(
+            matches!(result, Err(ClientError::Rejected(Rejection::LimitExceeded))),
+            "{result:?}"
+        );
     }
+    let get_terms = |body: &SubmissionBody| match *body {
+        SubmissionBody::Market {
+            sequence,
+            operation: MarketOperation::Deposit { reference, .. },
+        } => (sequence, reference),
+        _ => panic!("expected a deposit, got {body:?}"),
+    };
+    let terms = std::collections::BTreeSet::from_iter(bodies.lock().unwrap().iter().map(get_terms));
+    let [(3, first), (4, second)] = Vec::from_iter(terms)[..] else { panic!("wrong sequences") };
+    assert_ne!(first, second);
 }
 
 #[tokio::test]

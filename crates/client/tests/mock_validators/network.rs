@@ -128,6 +128,14 @@ impl Request {
     }
 
     pub fn answer_status(&self, market_sequence: u64) -> Response {
+        self.answer_versioned_status(market_sequence, None)
+    }
+
+    pub fn answer_versioned_status(
+        &self,
+        market_sequence: u64,
+        version: Option<ProtocolVersion>,
+    ) -> Response {
         encode_response(&NodeStatus {
             chain_id: self.chain.id(),
             validator: self.validator,
@@ -137,7 +145,16 @@ impl Request {
             deadline_earliest_in_ms: 0,
             deadline_estimated_in_ms: 0,
             overloaded_item_count: 0,
-            protocol: None,
+            protocol: version.map(|version| ProtocolStatus {
+                epoch: EpochIndex(0),
+                version,
+                scheduled_upgrade: None,
+                supporting_validators: Vec::new(),
+                supporting_stake: Stake(0),
+                total_stake: Stake(4),
+                proof_scheme: None,
+                compact_adoption: None,
+            }),
         })
     }
 

@@ -125,7 +125,6 @@ fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
         (build_move(0, 2), Rejection::UnknownProvider),
         (build_move(3, 0), Rejection::UnknownSlot),
         (ReleaseSlot { slot: SlotId(3) }, Rejection::UnknownSlot),
-        (large_deposit, Rejection::LimitExceeded),
     ];
     for ((operation, reason), round) in cases.into_iter().zip(2..) {
         let bodies = harness.build_operations(&[operation]);
@@ -133,6 +132,56 @@ fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
         harness.commit_bodies(Round(round), &bodies);
     }
     assert_eq!(harness.get_status().market_sequence, 1);
+    harness.commit_rejected_operation(large_deposit, Rejection::LimitExceeded);
+    let upgrade =
+        ScheduleUpgrade { protocol_version: LATEST_PROTOCOL_VERSION + 2, first_period: 9 };
+    harness.commit_rejected_operation(upgrade, Rejection::UnexpectedVersion);
+    assert_eq!(harness.read_ledger().get_scheduled_upgrade(), None);
+}
+
+fn build_deposit(reference: u32) -> MarketOperation {
+    let reference = Digest::hash_value("reference", &reference);
+    Deposit { provider: ProviderId(0), amount: Amount(5), reference }
+}
+
+fn get_pending_deposit(harness: &Harness) -> Amount {
+    harness.read_ledger().get_provider(ProviderId(0)).unwrap().pending_deposit
+}
+
+/// Two holders of the market key deposit the same amount at once.
+#[test]
+fn only_one_of_two_equal_concurrent_deposits_is_reported_as_applied() {
+    let mut harness = Harness::start_announced();
+    let bodies =
+        [0, 1].map(|reference| harness.build_operations(&[build_deposit(reference)])).concat();
+    harness.commit_in_next_round(&bodies);
+    assert_eq!(harness.check_item(&bodies[0]), ItemCheck::Decided(ItemResult::Applied));
+    harness.assert_rejected(&bodies[1], Rejection::SequenceUsed);
+    assert_eq!(get_pending_deposit(&harness), Amount(5));
+    let old_ledger = Harness::with_version(3);
+    assert_eq!(old_ledger.read_ledger().check_kind(&bodies[0]), Err(Rejection::InactiveKind));
+}
+
+#[test]
+fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
+    let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
+    let mut harness = Harness::new(parameters, build_registry());
+    let bodies = harness.build_operations(&[0, 0, 1].map(build_deposit));
+    let output = harness.commit_bodies(Round(10), &bodies);
+    let mut replica = harness.start_replica();
+    replica.install_snapshot(&output.records[0].checkpoint, &output.snapshot.unwrap()).unwrap();
+    for validator in [&mut harness, &mut replica] {
+        validator.assert_rejected(&bodies[1], Rejection::DuplicateDeposit);
+        validator.commit_rejected_operation(build_deposit(1), Rejection::DuplicateDeposit);
+        assert_eq!(get_pending_deposit(validator), Amount(10));
+        // Only the first deposit leaves the retained operations.
+        let count = ProtocolConfig::default().retained_operation_count - 3;
+        for operations in vec![MarketOperation::CANCELLATION; count].chunks(1 << 14) {
+            validator.apply_operations(operations);
+        }
+        validator.apply_operations(&[0, 1, 0].map(build_deposit));
+        assert_eq!(get_pending_deposit(validator), Amount(15));
+    }
 }
 
 #[test]

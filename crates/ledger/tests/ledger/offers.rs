@@ -1,6 +1,5 @@
 //! Offers, their acceptance, and unique keys.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{Executor, ItemCheck};
 use proofledger_types::MarketOperation::*;
 use proofledger_types::api::{ItemResult, KeyRegistration, Rejection};
@@ -56,6 +55,22 @@ impl Harness {
     #[track_caller]
     fn assert_operation_rejected(&self, operation: MarketOperation, reason: Rejection) {
         self.assert_rejected(&self.build_operations(&[operation])[0], reason);
+    }
+
+    /// Asserts that `operation` has no result before its commit, which rejects it for `reason` and
+    /// uses its sequence number. Returns its body.
+    pub fn commit_rejected_operation(
+        &mut self,
+        operation: MarketOperation,
+        reason: Rejection,
+    ) -> SubmissionBody {
+        let (sequence, bodies) =
+            (self.get_status().market_sequence, self.build_operations(&[operation]));
+        assert!(self.check_item(&bodies[0]).is_admissible());
+        self.commit_in_next_round(&bodies);
+        self.assert_rejected(&bodies[0], reason);
+        assert_eq!(self.get_status().market_sequence, sequence + 1);
+        bodies[0].clone()
     }
 }
 
@@ -156,41 +171,41 @@ fn offers_are_limited_per_provider_and_in_total() {
     let mut harness =
         Harness::from_limits(Limits { offers_per_provider: 2, offers: 3, ..Limits::default() });
     harness.apply_operations(&[build_move(0, 1), build_move(2, 1)]);
-    harness.assert_operation_rejected(build_assignment(3, 1), Rejection::TooManyOffers);
+    harness.commit_rejected_operation(build_assignment(3, 1), Rejection::TooManyOffers);
     harness.apply_operations(&[build_move(0, 1), build_assignment(3, 0)]);
-    harness.assert_operation_rejected(build_move(1, 0), Rejection::TooManyOffers);
+    harness.commit_rejected_operation(build_move(1, 0), Rejection::TooManyOffers);
     harness.apply_operations(&[build_move(0, 0), build_move(1, 0)]);
-    assert_eq!(harness.get_status().market_sequence, 6);
+    assert_eq!(harness.get_status().market_sequence, 8);
+    assert_eq!(harness.get_offer(1).unwrap().provider, ProviderId(0));
 }
 
 #[test]
-fn known_issue_rejected_market_operation_applies_in_a_later_period() {
+fn operation_with_too_many_offers_does_not_apply_in_a_later_period() {
     let mut harness = Harness::from_limits(Limits { offers_per_provider: 1, ..Limits::default() });
     harness.apply_operations(&[build_assignment(3, 1)]);
     harness.accept_offers(&[3]);
-    let rejected = harness.build_operations(&[build_assignment(4, 1)]);
-    harness.assert_rejected(&rejected[0], Rejection::TooManyOffers);
+    let rejected =
+        harness.commit_rejected_operation(build_assignment(4, 1), Rejection::TooManyOffers);
     harness.prove_and_settle(&[0, 1, 2]);
-    harness.commit_in_next_round(&rejected);
-    expect_failure("the rejected operation is applied", || {
-        assert_eq!(harness.get_offer(4), None, "the rejected operation is applied");
-    });
+    harness.commit_in_next_round(std::slice::from_ref(&rejected));
+    assert_eq!(harness.get_offer(4), None);
+    harness.assert_rejected(&rejected, Rejection::TooManyOffers);
+    harness.apply_operations(&[build_assignment(4, 1)]);
+    assert!(harness.get_offer(4).is_some());
 }
 
-/// Two holders of the market key deposit the same amount at once.
 #[test]
-fn known_issue_equal_concurrent_deposits_both_get_applied_for_one_deposit() {
-    let mut harness = Harness::start_announced();
-    let deposit = AddCollateral { provider: ProviderId(0), amount: Amount(5) };
-    let bodies =
-        [(); 2].map(|()| harness.build_operations(std::slice::from_ref(&deposit))).concat();
+fn operation_with_too_many_offers_is_undecided_in_version_3() {
+    let Harness { chain, registry, .. } = Harness::with_version(3);
+    let limits = Limits { offers_per_provider: 1, ..Limits::default() };
+    let chain = chain.clone_at_genesis().with_limits(limits).unwrap();
+    let mut harness = Harness::from_genesis(chain.into(), registry);
+    harness.apply_operations(&[build_assignment(3, 1)]);
+    let bodies = harness.build_operations(&[build_assignment(4, 1)]);
     harness.commit_in_next_round(&bodies);
-    let is_applied = |body: &_| harness.check_item(body) == ItemCheck::Decided(ItemResult::Applied);
-    let reported_amount = Amount(5 * bodies.iter().filter(|body| is_applied(body)).count() as u64);
-    let actual = harness.read_ledger().get_provider(ProviderId(0)).unwrap().pending_deposit;
-    expect_failure("a reported deposit is lost", || {
-        assert_eq!(actual, reported_amount, "a reported deposit is lost");
-    });
+    harness.assert_rejected(&bodies[0], Rejection::Undecided);
+    harness.apply_operations(&[MarketOperation::CANCELLATION]);
+    harness.assert_rejected(&bodies[0], Rejection::SequenceUsed);
 }
 
 #[test]

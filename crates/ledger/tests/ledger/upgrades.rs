@@ -140,7 +140,7 @@ fn schedule_names_the_successor_of_the_active_version() {
     for protocol_version in [0, 2, 4] {
         let operation = MarketOperation::ScheduleUpgrade { protocol_version, first_period: 2 };
         let bodies = harness.build_operations(&[operation]);
-        harness.assert_rejected(&bodies[0], Rejection::UnexpectedVersion);
+        harness.assert_rejected(&bodies[0], Rejection::Undecided);
         harness.commit_support(1 + u64::from(protocol_version), QUORUM, &bodies);
     }
     assert_eq!((harness.get_first_period(), harness.get_status().market_sequence), (None, 0));

@@ -84,6 +84,8 @@ pub enum Rejection {
     TooManyOffers,
     #[error("new slots are compact already, or a sample count is not from 1 to 64")]
     InvalidAdoption,
+    #[error("an earlier deposit has this reference")]
+    DuplicateDeposit,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -108,11 +110,11 @@ impl Rejection {
         )
     }
 
-    /// Returns whether a market operation with this rejection can become valid at a period's opening,
-    /// unless another operation uses its sequence number first.
-    pub fn needs_cancellation(self) -> bool {
+    /// Returns whether a market operation with this rejection has used its sequence number, from
+    /// protocol version 4 on. Otherwise it could become valid later.
+    pub fn uses_sequence(self) -> bool {
         use Rejection::*;
-        matches!(self, TooManyOffers | LimitExceeded | InactiveKind | UnexpectedVersion)
+        matches!(self, TooManyOffers | LimitExceeded | UnexpectedVersion | DuplicateDeposit)
     }
 }
 

@@ -95,6 +95,13 @@ fn describe_compact() -> Value {
     })
 }
 
+fn describe_deposit(chain: &Chain) -> Value {
+    let (provider, amount, reference) = (ProviderId(2), Amount(500), Digest([9; 32]));
+    let operation = MarketOperation::Deposit { provider, amount, reference };
+    let key = SEED.derive_market_seed().to_signing_key();
+    describe_value(&SubmissionBody::Market { sequence: 7, operation }.sign(chain, &key))
+}
+
 fn describe_shared_opening() -> Value {
     let (terms, miss) = build_shared_challenge();
     let content = build_statement(&build_file(10)).content;
@@ -244,6 +251,7 @@ fn build_vectors() -> Value {
         "chain_id": chain.id(),
         "evidence": ([0, 10, 2500].map(describe_evidence)),
         "compact": describe_compact(),
+        "deposit": describe_deposit(&chain),
         "keyed_files": ([0, 2500].map(|size_bytes| describe_compact_file(size_bytes, true))),
         "submissions": submissions.collect::<Vec<_>>(),
         "receipt": describe_value(&receipt),

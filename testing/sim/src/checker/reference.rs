@@ -27,6 +27,8 @@ use super::announcements::Announcements;
 use crate::violation::Checked;
 use seeds::Seeds;
 
+use super::finality::ItemKey;
+
 /// The obligations that closed at one checkpoint without valid evidence in the agreed order.
 pub struct Uncounted {
     /// Those of a void period are included.
@@ -70,6 +72,8 @@ pub struct ReferenceLedger {
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
+    /// The applied market operations, and the acceptances that have given a slot a new owner.
+    pub effective_items: std::collections::BTreeSet<ItemKey>,
     pub upgrades: Upgrades,
 }
 
@@ -102,6 +106,7 @@ impl ReferenceLedger {
             period: 0,
             period_seed: chain.id(),
             market_sequence: 0,
+            effective_items: Default::default(),
             upgrades: Upgrades::default(),
             epoch: chain.genesis_epoch().clone(),
             chain,

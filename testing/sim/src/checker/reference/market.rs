@@ -2,7 +2,7 @@
 
 use proofledger_types::*;
 
-use super::ReferenceLedger;
+use super::{ItemKey, ReferenceLedger};
 
 pub struct Slot {
     pub content: SlotContent,
@@ -20,8 +20,20 @@ impl Slot {
 }
 
 impl ReferenceLedger {
+    /// Judges the `operation` that has the next sequence number.
+    pub(super) fn judge_operation(&mut self, operation: MarketOperation) {
+        // The other operations that simulated clients get rejected exceed a limit or name a version.
+        let uses_sequence_if_rejected =
+            self.epoch.config().version >= 4 && operation != MarketOperation::CancelUpgrade;
+        let is_applied = self.apply_operation(operation.clone());
+        if is_applied {
+            self.effective_items.insert(ItemKey::from_operation(self.market_sequence, &operation));
+        }
+        self.market_sequence += u64::from(is_applied || uses_sequence_if_rejected);
+    }
+
     /// Returns false if `operation` is rejected.
-    pub(super) fn apply_operation(&mut self, operation: MarketOperation) -> bool {
+    fn apply_operation(&mut self, operation: MarketOperation) -> bool {
         match operation {
             MarketOperation::RegisterProvider { record, .. } => {
                 self.provider_keys.push(record.public_key);
@@ -44,7 +56,9 @@ impl ReferenceLedger {
                 let request = ScheduledUpgrade { protocol_version, first_period };
                 return self.apply_schedule(Some(request));
             }
-            MarketOperation::AdoptCompactScheme(_) => unreachable!("no simulated client sends it"),
+            MarketOperation::AdoptCompactScheme(_) | MarketOperation::Deposit { .. } => {
+                unreachable!("no simulated client sends it")
+            }
             MarketOperation::CancelUpgrade => return self.apply_schedule(None),
             MarketOperation::MoveSlot { slot, provider } => {
                 return self.assign_slot(slot, Some(provider));

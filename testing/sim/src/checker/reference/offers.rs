@@ -163,6 +163,10 @@ impl ReferenceLedger {
             let slash_count = self.count_liabilities(provider) + *gained_count + 1;
             if offer.is_accepted && self.can_pay_slashes(provider, slash_count) {
                 *gained_count += 1;
+                if self.slots[slot.to_usize()].owner != Some(provider) {
+                    let (period, sequence) = (self.period, offer.sequence);
+                    self.effective_items.insert(super::ItemKey::Acceptance { period, sequence });
+                }
                 self.slots[slot.to_usize()].next_owner = Some(Some(provider));
             } else {
                 self.market.offers.insert(slot, Offer { is_accepted: false, ..offer });

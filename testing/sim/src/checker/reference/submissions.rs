@@ -72,7 +72,7 @@ impl ReferenceLedger {
                 }
             }
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
-                self.market_sequence += u64::from(self.apply_operation(operation));
+                self.judge_operation(operation);
             }
             SubmissionBody::Acceptances { period, acceptances, .. } if period == self.period => {
                 acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));

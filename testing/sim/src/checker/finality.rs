@@ -1,0 +1,77 @@
+//! No item with an honest validator's final rejection takes effect.
+
+use proofledger_types::api::{ItemResult, SubmitRequest};
+use proofledger_types::*;
+
+use super::Checker;
+use crate::violation::Checked;
+
+/// What identifies a challenge, a market operation or an acceptance.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ItemKey {
+    Challenge { customer: CustomerId, nonce: u64 },
+    Operation { sequence: u64, digest: Digest },
+    Acceptance { period: Period, sequence: u64 },
+}
+
+impl ItemKey {
+    pub fn from_operation(sequence: u64, operation: &MarketOperation) -> Self {
+        Self::Operation { sequence, digest: Digest::hash_value("operation", operation) }
+    }
+}
+
+impl Checker {
+    /// Records the final rejections of the items in `request`.
+    pub fn record_rejections(
+        &mut self,
+        validator: ValidatorIndex,
+        request: &SubmitRequest,
+        results: &[ItemResult],
+    ) {
+        let items = request.submissions.iter().flat_map(|Submission { body, .. }| {
+            (0..body.count_items()).map(move |index| (body, index))
+        });
+        for ((body, index), &result) in items.zip(results) {
+            if let ItemResult::Rejected { reason } = result
+                && !reason.is_retryable()
+                && self.schedule.is_honest(validator)
+                && let Some(key) = self.find_retained_key(body, index)
+            {
+                self.rejected_items.insert(key, reason);
+            }
+        }
+    }
+
+    /// Returns `None` for evidence, and for an item whose earlier result the ledger may have forgotten.
+    fn find_retained_key(&self, body: &SubmissionBody, index: usize) -> Option<ItemKey> {
+        match *body {
+            SubmissionBody::Market { sequence, ref operation } => {
+                Some(ItemKey::from_operation(sequence, operation))
+            }
+            SubmissionBody::Acceptances { period, ref acceptances, .. } => {
+                let sequence = acceptances[index].sequence;
+                (self.ledger.period <= period + 1)
+                    .then_some(ItemKey::Acceptance { period, sequence })
+            }
+            _ => {
+                let ChallengeRequest { customer, nonce, expiry_round, .. } =
+                    body.get_challenge(index)?;
+                let retention_rounds = self.ledger.epoch.config().challenge_retention_rounds;
+                (self.leader_round < expiry_round + retention_rounds)
+                    .then_some(ItemKey::Challenge { customer, nonce })
+            }
+        }
+    }
+
+    pub(super) fn check_finality(&self) -> Checked {
+        let has_effect = |(key, _): &(&ItemKey, _)| match **key {
+            ItemKey::Challenge { customer, nonce } => {
+                self.ledger.filed_nonces.contains(&(customer, nonce))
+            }
+            _ => self.ledger.effective_items.contains(key),
+        };
+        let item = self.rejected_items.iter().find(has_effect);
+        ensure!(Finality, item.is_none(), "the rejected item {item:?} has taken effect");
+        Ok(())
+    }
+}
