@@ -9,6 +9,9 @@ from .market_model import Accounts, OwnershipModel, is_committed
 from .scenario import AMPLE_COLLATERAL
 from .verdicts import Verdicts
 
+# A validator that stops also answers its open requests with an early `undecided`.
+MAX_INTERRUPTED_REQUESTS = 2
+
 
 def check_collateral(verdicts: Verdicts) -> Iterator[str]:
     accounts = Accounts(verdicts)
@@ -124,8 +127,11 @@ def check_acceptances(verdicts: Verdicts) -> Iterator[str]:
                 yield f"invalid evidence counted: {acceptance}"
             continue
         expected = {None, "applied", "too_late"}
-        if verdicts.market.collaterals[offer.provider] != AMPLE_COLLATERAL:
-            expected.add("insufficient_collateral")
+        if (
+            verdicts.market.collaterals[offer.provider] == AMPLE_COLLATERAL
+            and acceptance.refusal_count > MAX_INTERRUPTED_REQUESTS
+        ):
+            yield f"refused despite ample collateral: {acceptance}"
         if model.is_replaceable(offer.slot, offer.origin, period):
             expected.add("unknown_offer")
         if acceptance.result not in expected:
@@ -138,10 +144,18 @@ def check_acceptances(verdicts: Verdicts) -> Iterator[str]:
             yield f"rejected, but its provider owes the slot: {acceptance}"
 
 
+def check_operations(verdicts: Verdicts) -> Iterator[str]:
+    """No operation has a final rejection while a later version could still apply it."""
+    for rejected in verdicts.record.rejected_operations:
+        if rejected.reason != "undecided" and not rejected.is_sequence_used:
+            yield f"rejected, but its sequence is unused: {rejected}"
+
+
 MARKET_CHECKS = {
     "collateral": check_collateral,
     "debt": check_debt,
     "ownership": check_ownership,
     "offers": check_offers,
     "acceptances": check_acceptances,
+    "operations": check_operations,
 }

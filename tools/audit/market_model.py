@@ -138,15 +138,7 @@ class OwnershipModel:
                 offer.slot, offer.origin, period
             )
             # `too_late` can answer the resubmission of an acceptance that counted.
-            results = {"applied", "too_late", None}
-            before, after = (
-                self._accounts.sum_deposits(offer.provider, first_period)
-                for first_period in (period, closing.period)
-            )
-            # A copy of a rejected acceptance can be committed after a deposit.
-            if after > before:
-                results.add("insufficient_collateral")
-            if is_certain or (is_observed and result in results):
+            if is_certain or (is_observed and result in {"applied", "too_late", None}):
                 accepted[offer.slot] = offer.provider
         owed, selected = group_slots(owners), {}
         for provider, slots in group_slots(accepted).items():

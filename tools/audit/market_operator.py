@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from itertools import count
 
-from .client.chain import verify_condition
+from .client.chain import Submission, verify_condition
 from .client.operations import (
     AddCollateral,
     AdoptCompactScheme,
@@ -16,7 +16,7 @@ from .client.operations import (
     SlotRecord,
 )
 from .monitor import QUERY_TIMEOUT_SECONDS, Monitor
-from .record import SentOperation
+from .record import Record, RejectedOperation, SentOperation
 from .scenario import ADOPTED_SAMPLE_COUNTS, SLASH_AMOUNT
 
 
@@ -45,11 +45,45 @@ def generate_operations(
         yield ReleaseSlot(released)
 
 
+def get_next_sequence(record: Record) -> int:
+    used_count = sum(entry.is_sequence_used for entry in record.rejected_operations)
+    return len(record.operations) + used_count
+
+
+def sign_next_operation(monitor: Monitor, operation: Operation) -> Submission:
+    key = monitor.record.scenario.derive_key("market", 0)
+    sequence = get_next_sequence(monitor.record)
+    return monitor.chain.sign_operation(key, sequence, operation)
+
+
+async def send_premature_upgrade(monitor: Monitor) -> None:
+    """Schedules a version that does not follow the active one, and records the rejection."""
+    record, version = monitor.record, monitor.active_version
+    submission = sign_next_operation(monitor, ScheduleUpgrade(version + 2, 0))
+    while not record.rejected_operations:
+        client = monitor.choose_client(tuple(record.scenario.byzantine_validators))
+        async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
+            (result,), *_ = await client.submit_batch([submission])
+            is_refused = version < 4 and result.reason == "undecided"
+            if client.index in monitor.honest and (
+                is_refused or not result.is_retryable()
+            ):
+                status = await client.get_status()
+                if status.consensus.phase == "ready":
+                    verify_condition(
+                        is_refused or result.reason == "unexpected_version",
+                        f"{result} for version {version + 2}",
+                    )
+                    is_used = status.ledger.market_sequence > get_next_sequence(record)
+                    rejected = RejectedOperation(str(result.reason), is_used)
+                    record.rejected_operations.append(rejected)
+        await asyncio.sleep(0.1)
+
+
 async def apply_operation(monitor: Monitor, operation: Operation) -> None:
     """Sends `operation` until an honest validator has acknowledged it."""
     record = monitor.record
-    key = record.scenario.derive_key("market", 0)
-    submission = monitor.chain.sign_operation(key, len(record.operations), operation)
+    submission = sign_next_operation(monitor, operation)
     sent = SentOperation(operation, monitor.certified_period)
     record.operations.append(sent)
     while sent.latest_period is None:
@@ -75,6 +109,7 @@ async def operate_market(monitor: Monitor, genesis_owners: dict[int, int]) -> No
     )
     upgrades = dict(enumerate(scenario.upgrade_periods, scenario.protocol_version + 1))
     adoption_period = scenario.adoption_period
+    last_version = scenario.protocol_version + len(upgrades)
     while monitor.round < monitor.get_deadline(scenario.period_count - 1):
         if (version := monitor.supported_version) in upgrades:
             await apply_operation(
@@ -84,6 +119,8 @@ async def operate_market(monitor: Monitor, genesis_owners: dict[int, int]) -> No
             adoption = AdoptCompactScheme(adoption_period, *ADOPTED_SAMPLE_COUNTS)
             await apply_operation(monitor, adoption)
             adoption_period = None
+        elif not record.rejected_operations and monitor.active_version == last_version:
+            await send_premature_upgrade(monitor)
         elif len(record.operations) < monitor.round * operations_per_round:
             await apply_operation(monitor, next(operations))
         else:

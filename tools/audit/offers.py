@@ -1,6 +1,7 @@
 """A shard's providers accept their certified offers, once in each period."""
 
 import asyncio
+import time
 from functools import partial
 
 from .client.chain import compute_token
@@ -8,6 +9,9 @@ from .client.formats import Checkpoint, Digest, Offer, ProofId, ProviderStatus
 from .monitor import QUERY_TIMEOUT_SECONDS, Monitor
 from .record import Acceptance
 from .signers import Signers
+
+# An `undecided` answer that comes sooner is not that of `submit_timeout_ms`.
+MAX_REFUSAL_SECONDS = 2
 
 
 class Offers:
@@ -65,9 +69,13 @@ class Offers:
         while acceptance.evidence != "none" and acceptance.result is None:
             client = monitor.choose_client()
             async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
+                sent_at = time.monotonic()
                 (result,), *_ = await client.submit_batch([submission])
                 if client.index in monitor.honest:
-                    acceptance.was_undecided |= result.reason == "undecided"
+                    acceptance.refusal_count += (
+                        result.reason == "undecided"
+                        and time.monotonic() - sent_at < MAX_REFUSAL_SECONDS
+                    )
                     if not result.is_retryable():
                         acceptance.result = result.reason or result.status
             await asyncio.sleep(0.5)

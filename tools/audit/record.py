@@ -57,8 +57,8 @@ class Acceptance(Struct):
     evidence: EvidenceKind
     # "applied" or a final rejection, from an honest validator.
     result: str | None = None
-    # An honest validator answered `undecided`, as it does while collateral is lacking.
-    was_undecided: bool = False
+    # The honest `undecided` answers that came before any timeout, as while collateral is lacking.
+    refusal_count: int = 0
 
 
 class SentOperation(Struct):
@@ -68,6 +68,14 @@ class SentOperation(Struct):
     earliest_period: int
     # None until an honest validator has acknowledged it.
     latest_period: int | None = None
+
+
+class RejectedOperation(Struct):
+    """An honest validator's answer to an operation that only a later version can allow."""
+
+    reason: str
+    # That validator's `market_sequence` was above the operation's afterwards.
+    is_sequence_used: bool
 
 
 class Filing(Struct, array_like=True, gc=False):
@@ -151,8 +159,9 @@ class Record(Struct):
     # The certified offers that were seen, by period, then by sequence.
     offers: dict[int, dict[int, Offer]] = {}
     acceptances: list[Acceptance] = []
-    # By sequence; only shard 0 sends any.
+    # In order of sequence; only shard 0 sends any.
     operations: list[SentOperation] = []
+    rejected_operations: list[RejectedOperation] = []
     # By period, then by slot.
     proofs: dict[int, dict[int, Attempt]] = {}
     # By the first challenge of each opening.

@@ -99,9 +99,10 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
             >= header.round + OVERDUE_ROUNDS
         )
     counts["market_operations"] = len(record.operations)
+    counts["rejected_operations"] = len(record.rejected_operations)
     counts["uncovered_slots"] = sum(map(len, OwnershipModel(verdicts).uncovered))
     counts["undecided_acceptances"] = sum(
-        entry.was_undecided for entry in record.acceptances
+        entry.refusal_count > 0 for entry in record.acceptances
     )
     counts.update(
         f"acceptances_{entry.result}" for entry in record.acceptances if entry.result

@@ -51,6 +51,7 @@ class LedgerStatus(Struct):
     checkpoint_index: int
     settled_checkpoint_index: int
     period: int
+    market_sequence: int
     postponed_rounds: int = 0
 
 

@@ -616,3 +616,24 @@ def reject_counted_acceptance(record):
     for acceptance in record.acceptances:
         if acceptance.result == "applied":
             acceptance.result = "too_late"
+
+
+@register_mutation("acceptances")
+def reject_acceptance_that_counts_after_a_deposit(record):
+    acceptance = next(
+        entry
+        for entry in record.acceptances
+        if entry.refusal_count and entry.evidence == "valid"
+    )
+    acceptance.result = "insufficient_collateral"
+
+
+@register_mutation("acceptances")
+def refuse_acceptance_despite_ample_collateral(record):
+    for acceptance in record.acceptances:
+        acceptance.refusal_count = 3
+
+
+@register_mutation("operations")
+def keep_sequence_of_rejected_operation(record):
+    record.rejected_operations[0].is_sequence_used = False

@@ -37,6 +37,7 @@ COMMON_CASES = [
                 "forged_answers",
                 "compact_confirmations",
                 "covered_challenges",
+                "rejected_operations",
                 "shared_misses",
                 "acceptances_invalid_evidence",
             ],
