@@ -220,7 +220,12 @@ fn an_unknown_or_zero_setting_is_refused() {
 async fn a_certified_status_is_reserved_by_its_size_before_it_is_built() {
     // The status has 102 KB. Its JSON would fit, but the estimate of four times that does not.
     let setting = "max_buffered_bytes_per_client = 1_250_000";
-    let mut node = TestNode::start_in_version(setting, 3).await;
+    for rules in crate::node::UNLIMITED_OPENING_RULES {
+        check_status_reservation(TestNode::start_with_rules(setting, rules).await).await;
+    }
+}
+
+async fn check_status_reservation(mut node: TestNode) {
     node.commit_seeded_challenges((0..3000).step_by(3));
     node.advance_to_round(Round(20));
     let (connection, path) = (node.connect().await, "/v1/certified-status?providers=0");

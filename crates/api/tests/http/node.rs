@@ -95,17 +95,24 @@ pub struct TestNode {
     _directory: tempfile::TempDir,
 }
 
+/// The versions and response windows under which one customer can challenge all of a provider's slots
+/// at once. From version 4 on, the limit on its openings grows with the window.
+pub const UNLIMITED_OPENING_RULES: [(ProtocolVersion, u64); 2] =
+    [(3, 10), (LATEST_PROTOCOL_VERSION, 600)];
+
 impl TestNode {
     /// `settings` is the content of the `[api]` table.
     pub async fn start(settings: &str) -> Self {
-        Self::start_in_version(settings, LATEST_PROTOCOL_VERSION).await
+        Self::start_with_rules(settings, (LATEST_PROTOCOL_VERSION, 10)).await
     }
 
-    /// Protocol version 3 lets one customer challenge all of a provider's slots at once.
-    pub async fn start_in_version(settings: &str, version: ProtocolVersion) -> Self {
+    pub async fn start_with_rules(
+        settings: &str,
+        (version, response_window_rounds): (ProtocolVersion, u64),
+    ) -> Self {
         let parameters = Parameters {
             period_rounds: PERIOD_ROUNDS,
-            response_window_rounds: 10,
+            response_window_rounds,
             ..Parameters::default()
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));

@@ -2,7 +2,7 @@ use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{Round, Slash, SlotId};
 
 use crate::connection::{EventReader, build_request};
-use crate::node::{PERIOD_ROUNDS, SLOT_COUNT, TestNode};
+use crate::node::{PERIOD_ROUNDS, SLOT_COUNT, TestNode, UNLIMITED_OPENING_RULES};
 
 async fn assert_challenges(events: &mut EventReader, expected_ids: impl IntoIterator<Item = u64>) {
     for expected_id in expected_ids {
@@ -48,7 +48,12 @@ async fn a_stream_sends_one_event_per_opening_in_order_of_the_seeds() {
 
 #[tokio::test]
 async fn a_stalled_consumer_loses_nothing_and_delays_no_other() {
-    let mut node = TestNode::start_in_version("", 3).await;
+    for rules in UNLIMITED_OPENING_RULES {
+        check_stalled_consumer(TestNode::start_with_rules("", rules).await).await;
+    }
+}
+
+async fn check_stalled_consumer(mut node: TestNode) {
     let path = "/v1/challenges/stream?providers=0,1,2";
     let mut stalled = node.connect().await.send_get(path).await.into_events();
     let mut active = node.connect().await.send_get(path).await.into_events();
