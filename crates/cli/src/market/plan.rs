@@ -104,7 +104,8 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
         MarketOperation::RegisterCustomer { customer, .. } => {
             allocate_identifier("customer", &mut customer.0, customer_count)
         }
-        MarketOperation::AddCollateral { provider, .. } => {
+        MarketOperation::AddCollateral { provider, .. }
+        | MarketOperation::Deposit { provider, .. } => {
             check_identifier("provider", provider.0, *provider_count)
         }
         MarketOperation::AssignSlot { slot, record } => {

@@ -106,8 +106,9 @@ fn operation_applies_once_and_only_in_sequence() {
 }
 
 #[test]
-fn invalid_operations_are_rejected_with_their_cause_and_consume_no_sequence() {
-    let mut harness = Harness::default();
+fn invalid_operations_are_rejected_with_their_cause_and_use_a_sequence_only_if_they_could_apply_later()
+ {
+    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
     let large_deposit = AddCollateral { provider: ProviderId(0), amount: Amount::MAX / 2 };
     harness
         .commit_bodies(Round(1), &harness.build_operations(std::slice::from_ref(&large_deposit)));
@@ -151,7 +152,7 @@ fn get_pending_deposit(harness: &Harness) -> Amount {
 /// Two holders of the market key deposit the same amount at once.
 #[test]
 fn only_one_of_two_equal_concurrent_deposits_is_reported_as_applied() {
-    let mut harness = Harness::start_announced();
+    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
     let bodies =
         [0, 1].map(|reference| harness.build_operations(&[build_deposit(reference)])).concat();
     harness.commit_in_next_round(&bodies);
@@ -165,7 +166,7 @@ fn only_one_of_two_equal_concurrent_deposits_is_reported_as_applied() {
 #[test]
 fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
     let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
-    let mut harness = Harness::new(parameters, build_registry());
+    let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, build_registry());
     let bodies = harness.build_operations(&[0, 0, 1].map(build_deposit));
     let output = harness.commit_bodies(Round(10), &bodies);
     let mut replica = harness.start_replica();

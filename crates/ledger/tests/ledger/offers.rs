@@ -16,7 +16,11 @@ impl Harness {
     }
 
     fn from_limits(limits: Limits) -> Self {
-        let Self { chain, registry, .. } = Self::default();
+        Self::default().with_limits(limits)
+    }
+
+    fn with_limits(self, limits: Limits) -> Self {
+        let Self { chain, registry, .. } = self;
         Self::from_genesis(chain.clone_at_genesis().with_limits(limits).unwrap().into(), registry)
     }
 
@@ -168,8 +172,11 @@ fn move_undoes_neither_a_release_nor_an_eviction_without_acceptance() {
 
 #[test]
 fn offers_are_limited_per_provider_and_in_total() {
-    let mut harness =
-        Harness::from_limits(Limits { offers_per_provider: 2, offers: 3, ..Limits::default() });
+    let mut harness = Harness::with_version(4).with_limits(Limits {
+        offers_per_provider: 2,
+        offers: 3,
+        ..Limits::default()
+    });
     harness.apply_operations(&[build_move(0, 1), build_move(2, 1)]);
     harness.commit_rejected_operation(build_assignment(3, 1), Rejection::TooManyOffers);
     harness.apply_operations(&[build_move(0, 1), build_assignment(3, 0)]);
@@ -181,7 +188,8 @@ fn offers_are_limited_per_provider_and_in_total() {
 
 #[test]
 fn operation_with_too_many_offers_does_not_apply_in_a_later_period() {
-    let mut harness = Harness::from_limits(Limits { offers_per_provider: 1, ..Limits::default() });
+    let mut harness = Harness::with_version(4)
+        .with_limits(Limits { offers_per_provider: 1, ..Limits::default() });
     harness.apply_operations(&[build_assignment(3, 1)]);
     harness.accept_offers(&[3]);
     let rejected =
@@ -196,10 +204,8 @@ fn operation_with_too_many_offers_does_not_apply_in_a_later_period() {
 
 #[test]
 fn operation_with_too_many_offers_is_undecided_in_version_3() {
-    let Harness { chain, registry, .. } = Harness::with_version(3);
-    let limits = Limits { offers_per_provider: 1, ..Limits::default() };
-    let chain = chain.clone_at_genesis().with_limits(limits).unwrap();
-    let mut harness = Harness::from_genesis(chain.into(), registry);
+    let mut harness = Harness::with_version(3)
+        .with_limits(Limits { offers_per_provider: 1, ..Limits::default() });
     harness.apply_operations(&[build_assignment(3, 1)]);
     let bodies = harness.build_operations(&[build_assignment(4, 1)]);
     harness.commit_in_next_round(&bodies);

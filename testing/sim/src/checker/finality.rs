@@ -20,7 +20,7 @@ impl ItemKey {
     }
 }
 
-impl Checker {
+impl Checker<'_> {
     /// Records the final rejections of the items in `request`.
     pub fn record_rejections(
         &mut self,
