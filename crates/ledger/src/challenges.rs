@@ -248,11 +248,17 @@ impl ChallengeQueue {
         (accounts, seeds): (&Accounts, &SeedChain),
         (customer, customer_count): (CustomerId, u32),
         target: Target,
+        leader_round: Round,
     ) -> bool {
         let account = accounts.get_account(target.provider).expect("an owner is registered");
         let limit = config.compute_opening_limit(account.owed_slots.len());
-        self.unclosed_openings.has_capacity(target.provider, (customer, customer_count), limit)
-            || self.has_joinable_opening(config, seeds, target)
+        let window_index = leader_round.0 / config.parameters.response_window_rounds;
+        self.unclosed_openings.has_capacity(
+            target.provider,
+            (customer, customer_count),
+            limit,
+            window_index,
+        ) || self.has_joinable_opening(config, seeds, target)
     }
 
     /// Returns the provider and the customer of `id`, if it is the first of a shared opening.

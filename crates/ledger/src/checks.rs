@@ -277,18 +277,23 @@ impl Ledger {
             (self.epoch.config(), (request.customer, state.market.count_customers()));
         let has_capacity = state.challenges.has_capacity(config, &self.accounts, filer, provider);
         require(has_capacity && self.accepts_opening(request, provider), Rejection::LimitExceeded)?;
-        let is_limited =
-            config.limits_provider_openings && !self.has_provider_capacity(request, provider);
+        let is_limited = config.limits_provider_openings
+            && !self.has_provider_capacity(request, provider, leader_round);
         require(!is_limited, Rejection::LimitExceeded)?;
         Ok(provider)
     }
 
-    fn has_provider_capacity(&self, request: ChallengeRequest, provider: ProviderId) -> bool {
+    fn has_provider_capacity(
+        &self,
+        request: ChallengeRequest,
+        provider: ProviderId,
+        leader_round: Round,
+    ) -> bool {
         let state = &self.state;
         let target = Target { slot: request.slot, period: state.open_period.period, provider };
         let filer = (request.customer, state.market.count_customers());
         let (config, indexes) = (self.epoch.config(), (&self.accounts, &state.seeds));
-        state.challenges.has_provider_capacity(config, indexes, filer, target)
+        state.challenges.has_provider_capacity(config, indexes, filer, target, leader_round)
     }
 
     /// Returns whether the active protocol version would file a challenge of `body` that a later one
@@ -297,7 +302,8 @@ impl Ledger {
         let next_round = self.state.commit.leader_round + 1;
         let is_excess = |request| {
             let provider = self.check_request(request, next_round);
-            provider.is_ok_and(|provider| !self.has_provider_capacity(request, provider))
+            provider
+                .is_ok_and(|provider| !self.has_provider_capacity(request, provider, next_round))
                 && self.state.challenges.find_request(request).is_none()
         };
         let config = self.epoch.config();

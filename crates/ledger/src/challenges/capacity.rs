@@ -66,19 +66,29 @@ impl UnclosedOpenings {
     /// Returns whether `customer` may start another opening of `provider`.
     ///
     /// A reserve above `limit` goes to the customers that have started few, so that a provider
-    /// cannot have one customer fill the limit and so exclude the others.
+    /// cannot have one customer fill the limit and so exclude the others. Many customers can fill
+    /// that too, so a second reserve goes to one group of customers in each response window.
     pub fn has_capacity(
         &self,
         provider: ProviderId,
         (customer, customer_count): (CustomerId, u32),
         limit: usize,
+        window_index: u64,
     ) -> bool {
         let (total_count, reserved_count) =
             (self.by_provider.get_count(provider), limit / RESERVE_DIVISOR);
-        let reserved_share = (reserved_count / customer_count as usize).max(1);
-        total_count < limit
-            || total_count < limit + reserved_count
-                && self.by_creator.get_count((provider, customer)) < reserved_share
+        if total_count < limit {
+            return true;
+        }
+        let own_count = self.by_creator.get_count((provider, customer));
+        if total_count < limit + reserved_count {
+            return own_count < (reserved_count / customer_count as usize).max(1);
+        }
+        // The openings of the previous group are still unclosed, so a group gets half of the reserve.
+        let group_count = u64::from(customer_count).div_ceil((reserved_count as u64 / 2).max(1));
+        total_count < limit + 2 * reserved_count
+            && own_count == 0
+            && u64::from(customer.0) % group_count == window_index % group_count
     }
 
     pub fn add_opening(&mut self, provider: ProviderId, creator: CustomerId) {

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use proofledger_types::api::Rejection;
+use proofledger_ledger::ItemCheck;
+use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
 
 use crate::harness::*;
@@ -80,11 +81,36 @@ fn customer_that_fills_the_limit_leaves_each_other_its_share() {
 }
 
 #[test]
-fn any_number_of_customers_starts_at_most_a_quarter_more_than_the_limit() {
+fn any_number_of_customers_starts_at_most_a_quarter_and_one_group_more_than_the_limit() {
     let mut harness = start_market(4, 1000);
     let build_own = |customer| build_challenges(customer, 3 * customer..3 * customer + 3, 12);
     let bodies = Vec::from_iter((0..1000).flat_map(build_own));
-    assert_eq!(harness.file_challenges(Round(12), &bodies), LIMIT + LIMIT / 4);
+    // The first 357 customers fill the limit and its reserve. Every 14th of the others is in the group.
+    assert_eq!(harness.file_challenges(Round(12), &bodies), LIMIT + LIMIT / 4 + 46);
+}
+
+/// All customers but the last collude, and challenge the provider before it in every second round.
+#[test]
+fn colluding_customers_cannot_keep_another_from_challenging_a_provider() {
+    const COLLUDER_COUNT: u32 = 300;
+    let mut harness = start_market(4, COLLUDER_COUNT + 1);
+    let mut filed_count = 0;
+    for round in (12..212).step_by(2) {
+        let first_slot = 1000 * (round as u32 % 3);
+        let mut bodies = Vec::from(build_challenges(0, first_slot..first_slot + 700, round));
+        bodies.extend((1..COLLUDER_COUNT).flat_map(|customer| {
+            let slot = first_slot + 700 + customer;
+            build_challenges(customer, slot..slot + 1, round)
+        }));
+        let request = build_challenges(COLLUDER_COUNT, SLOT_COUNT - 1..SLOT_COUNT, round);
+        bodies.extend(request.clone());
+        let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
+        harness.commit_bodies(Round(round), &bodies);
+        harness.commit_payloads(Round(round + 1), &[harness.build_payload(Some(certificate), &[])]);
+        let result = harness.check_item(&request[0]);
+        filed_count += u32::from(matches!(result, ItemCheck::Decided(ItemResult::Filed { .. })));
+    }
+    assert!(filed_count > 0, "no challenge of the honest customer is filed");
 }
 
 #[test]

@@ -11,14 +11,18 @@ use proofledger_types::{CustomerId, Round};
 const NETWORK_CHALLENGES_PER_ROUND: usize = 4;
 /// The challenges that a customer may send at once.
 const BURST_CHALLENGE_COUNT: u64 = 16;
-/// All customers together get the allowance of this many.
+/// Up to this many customers get that rate each. More of them share the sum of those rates equally.
 const CUSTOMER_COUNT: u64 = 16;
+/// The total is limited to the rate of this many customers. It exceeds [`CUSTOMER_COUNT`], so that
+/// customers that use their whole share leave room for one that has used nothing.
+const TOTAL_CUSTOMER_COUNT: u64 = 20;
 
 /// Two token buckets, each kept as the time at which it is full (the generic cell rate algorithm).
-/// Times are in rounds multiplied by [`CUSTOMER_COUNT`].
+/// A customer's time is in rounds multiplied by [`CUSTOMER_COUNT`], and the total's in rounds
+/// multiplied by [`TOTAL_CUSTOMER_COUNT`].
 pub(super) struct ChallengeAllowance {
     rounds_per_challenge: u64,
-    /// The total's limit leaves at most 512 entries.
+    /// The registered customers whose bucket was not full at the last use.
     customer_times: HashMap<CustomerId, u64>,
     total_time: u64,
 }
@@ -30,34 +34,25 @@ impl ChallengeAllowance {
     }
 
     pub fn is_available(&self, round: Round, customer: CustomerId, challenge_count: usize) -> bool {
-        self.compute_times(round, customer, challenge_count).is_some()
+        let cost = challenge_count as u64 * self.rounds_per_challenge;
+        let burst = BURST_CHALLENGE_COUNT * self.rounds_per_challenge * CUSTOMER_COUNT;
+        let customer_time = self.customer_times.get(&customer).copied().unwrap_or(0);
+        customer_time.saturating_sub(round.0 * CUSTOMER_COUNT) + cost * CUSTOMER_COUNT <= burst
+            && self.total_time.saturating_sub(round.0 * TOTAL_CUSTOMER_COUNT) + cost <= burst
     }
 
     pub fn try_use(&mut self, round: Round, customer: CustomerId, challenge_count: usize) -> bool {
-        let Some([customer_time, total_time]) =
-            self.compute_times(round, customer, challenge_count)
-        else {
+        if !self.is_available(round, customer, challenge_count) {
             return false;
-        };
-        self.customer_times.retain(|_, time| *time > round.0 * CUSTOMER_COUNT);
-        self.customer_times.insert(customer, customer_time);
-        self.total_time = total_time;
+        }
+        let (now, cost) =
+            (round.0 * CUSTOMER_COUNT, challenge_count as u64 * self.rounds_per_challenge);
+        self.customer_times.retain(|_, time| *time > now);
+        let customer_time = self.customer_times.remove(&customer).unwrap_or(now);
+        let active_count = CUSTOMER_COUNT.max(self.customer_times.len() as u64 + 1);
+        self.customer_times.insert(customer, customer_time + cost * active_count);
+        self.total_time = self.total_time.max(round.0 * TOTAL_CUSTOMER_COUNT) + cost;
         true
-    }
-
-    /// Returns the customer's time and the total's after a use, unless it would overdraw either.
-    fn compute_times(
-        &self,
-        round: Round,
-        customer: CustomerId,
-        challenge_count: usize,
-    ) -> Option<[u64; 2]> {
-        let now = round.0 * CUSTOMER_COUNT;
-        let cost = challenge_count as u64 * self.rounds_per_challenge;
-        let customer_time = self.customer_times.get(&customer).map_or(now, |&time| time.max(now));
-        let times = [customer_time + cost * CUSTOMER_COUNT, self.total_time.max(now) + cost];
-        let max_time = now + BURST_CHALLENGE_COUNT * self.rounds_per_challenge * CUSTOMER_COUNT;
-        times.iter().all(|&time| time <= max_time).then_some(times)
     }
 }
 
@@ -81,7 +76,6 @@ mod tests {
                 counts[1] += usize::from(allowance.try_use(round, CustomerId(0), 1));
             }
         }
-        assert!(allowance.customer_times.len() <= 512);
         counts
     }
 
@@ -92,7 +86,12 @@ mod tests {
     }
 
     #[test]
-    fn more_flooders_get_no_more_challenges_through() {
-        assert_eq!(count_passed(4, 1000, 1), [16 * (16 + 999), 0]);
+    fn more_flooders_get_no_more_challenges_through_and_leave_a_share() {
+        for flooder_count in [16, 17, 100, 1000] {
+            let [flood_count, other_count] = count_passed(4, flooder_count, 1);
+            assert!(flood_count + other_count <= 16 * 16 + 20 * 999, "{flood_count}");
+            let share = 16 * 1000 / (flooder_count as usize + 1);
+            assert!(other_count >= share / 2, "{other_count} beside {flooder_count} flooders");
+        }
     }
 }

@@ -214,8 +214,11 @@ impl ReferenceLedger {
         let unclosed = self.challenges[self.closed_challenge_count..].iter().filter(is_counted);
         let own_count = unclosed.clone().filter(|each| each.customer == customer).count();
         let has_share = own_count < (limit / 4 / self.customer_keys.len()).max(1);
-        self.epoch.config().version < 4
-            || unclosed.count() < if has_share { limit + limit / 4 } else { limit }
+        let group_count = self.customer_keys.len().div_ceil((limit / 8).max(1));
+        let window_index = (self.last_commit.2.0 / parameters.response_window_rounds) as usize;
+        let is_in_group = customer.to_usize() % group_count == window_index % group_count;
+        let reserve_count = usize::from(has_share) + usize::from(is_in_group && own_count == 0);
+        self.epoch.config().version < 4 || unclosed.count() < limit + reserve_count * (limit / 4)
     }
 
     fn has_challenge_capacity(&self, customer: CustomerId, provider: ProviderId) -> bool {
