@@ -24,5 +24,5 @@ A daemon with 1,000 slots, whose reads took 10 ms each and ran one at a time, wa
 By calculation, the busiest provider of the `possession` workloads stays at 77% of its limit, and only `overload.toml` exceeds one. Those large workloads were not run.
 
 **Cost.** Challenges beyond the limit are refused: a customer that files 160 a second against 1,000 slots gets about 40 a second through. Once a provider's limit is full,
-another customer has only its reserved share, which can be one opening per response window. At least 128 customers together can use up the reserve.
+another customer has only its reserved share, which can be one opening per response window. At least 128 customers together could use up the reserve, which [turns](bug-colluding-customers-exclude-others.md) now prevent.
 A limited challenge delays the others of its SDK batch, and in version 3 they are shed with it. A provider whose disk cannot serve the stated rate is still not protected.

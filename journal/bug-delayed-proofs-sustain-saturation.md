@@ -23,4 +23,5 @@ saturated, and the late response gets `too_late`. In its control, no round is sa
 
 **Cost.** Snapshot format 4 adds ten counters. A backlog of responses that drains at less than 1,000 a second stops moving challenge deadlines after at most 50 rounds.
 
-**Not solved.** The bursts themselves still saturate validators, 16 customers still exhaust the allowances, and Byzantine validators can still admit challenges during a saturation.
+**Not solved.** The bursts themselves still saturate validators, and Byzantine validators can still admit challenges during a saturation. A burst is real, owed evidence that really
+waits, so it has the same inputs as an honest stampede, which must move deadlines. Each obligation can be spent once, and [every customer keeps an allowance](bug-colluding-customers-exclude-others.md) meanwhile.

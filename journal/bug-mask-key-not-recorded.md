@@ -1,23 +1,43 @@
 # A provider passed `compact` with leaves that nobody could unmask
 
-**Found by** a model that wrote none of the product, on the binary of 52d8e0b.
+**Found by** a model that wrote none of the product, on the binary of 52d8e0b. The two related faults below come from the project's own [design notes](compact-proofs.md).
 
 **How it showed.** A provider kept the masked leaves, and deleted the file and the mask key. It passed every proof and challenge, and the file was lost for good.
+A validator also sees every sample, so it soon has all masked leaves of a small file, and could prove it for a provider that had lost it.
 
-**Cause.** The mask key is a hash of the file, and nobody recorded it.
+**Cause.** Evidence showed only masked leaves. The mask key is a hash of the file, and nobody recorded it.
 
-**Fix.** `proofledger commitment` prints the key, the customer's guide says to keep it, and `proofledger unmask` restores the file from the leaves and checks it against
-the key. What a proof shows is then the file again. The ledger cannot tell whether a provider has the key, because evidence must not reveal it. So the finder's script, which
-expects such proofs to stop counting, still fails, and only a new scheme would change that. Released commitments stay valid, but an owner who has already
-given its file away must download it once to learn the key.
+**First fix.** `proofledger commitment` printed the key, and `proofledger unmask` restored the file from the leaves. That helps only an owner who keeps the key, and left small files open.
 
-The guides also had the marketplace assign the provider's own rows. Whoever builds a `compact` tree can find two files with one root in about 2^64 hashes, or simply commit to
-other data. They now take the commitment from the file's owner. Nothing in the software can enforce that.
+**Fix.** Version 4 has a second, *keyed* commitment: the salt, and a hash of the root and a public key whose secret scalar is the mask key. Its evidence ends with a signature of the
+token. Whoever passes thus has the leaves and the key, which is the file. Published evidence holds no signature for another seed. The ledger needs no flag per slot, because
+opening one kind of commitment as the other takes a preimage. The tree, the salt and the daemon's state files are the same for both kinds.
 
-**Test.** `output_of_commitment_restores_the_file_from_its_masked_leaves`.
+| Option | Why not |
+| --- | --- |
+| Use the mask key as an RFC 8032 seed | A provider could keep the hashed scalar and delete the key. The raw scalar leaves at most 16 candidates |
+| An all-or-nothing transform, so that the leaves yield the key | Challenges would publish the whole file: a file of 1 MB in about four days |
+| Require the provider's signature | A provider that has lost the file still has that key |
+| A new variant of `Evidence`, or a new scheme | A validator of 0.3.0 would refuse the whole request, with the valid proofs in it. A scheme needs an epoch, and every tree again |
 
-**Cost.** The output of `commitment` has a fourth column, which is secret.
+**Tests.** `keyed_commitment_is_opened_only_with_its_mask_key`, `published_samples_prove_no_keyed_commitment`, `key_proof_is_invalid_in_version_3`, and the Python client's
+`test_keyed_commitment_and_evidence`. The daemon's tests now run on keyed commitments. SCRIPT_RESULT
 
-**Not solved: small files.** A validator sees every sample, so it soon has all masked leaves of a small file, and can prove it for a provider that has lost it
-(`known_issue_published_samples_prove_a_small_file`). Requiring the provider's signature would cost 30% more CPU time per item ([compact-proofs.md](compact-proofs.md)), and a provider
-that colludes would sign anyway. It was not built.
+**Cost.** 112 bytes and one Ed25519 verification per proof or response, at admission, at execution and in a replay. COST_RESULT
+A Byzantine author can force single verifications with invalid key proofs, which unlike client signatures do not void its fragment. A file's default commitment has changed,
+and needs version 4. The simulator and the load generator still use unkeyed commitments, so the published figures do not include this cost.
+
+## What cannot be fixed
+
+**Released commitments.** Valid evidence for one is a function of the masked leaves and the salt, and the ledger knows nothing that depends on the key except through a hash of
+the whole file. A provider with only the leaves sends the same bytes as an honest one, and any key that it names later is unverifiable. Such a slot must be replaced, which needs no upload.
+`known_issue_masked_leaves_without_the_key_prove_an_unkeyed_commitment` shows it.
+
+**A commitment that only the provider has computed.** It can stand for any data under any scheme, and no collision is needed. The guides had the marketplace assign the provider's
+own rows; they now take the owner's.
+
+The notes said that a builder finds two files with one root in 2^64 hashes. That holds for two *sets of leaves* under a salt that the builder holds fixed. In a commitment that somebody
+computes from a file, the salt and the mask change with every byte of it. Two files then need a collision of all 32 bytes, and other leaves for one file need a second preimage of a
+salted 16-byte node. Both take 2^128 hashes. Wider nodes would double the evidence and protect nobody.
+
+One use of 128 bits remains, and has not been tried: the daemon names a tree by its salt. A customer that spends 2^64 hashes on two large files with one salt could make it rebuild that tree in turn.

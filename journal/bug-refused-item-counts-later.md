@@ -13,4 +13,7 @@ was sent and then shed or limited, with the refusal as its cause.
 **Tests.** `challenge_that_every_validator_sheds_or_limits_has_an_unknown_result`, and the ledger's test of collateral. Three tests of the SDK expected `Rejected(Overloaded)`, and now expect the
 unknown result with that cause. The audit's runs must contain an `undecided` acceptance instead of one with `insufficient_collateral`. Neither bug had a script.
 
-**Cost.** An API client learns of a lack of collateral only from its status. The audit no longer notices a false refusal of a provider with ample collateral, because a timeout looks the same.
+**Cost.** An API client learns of a lack of collateral only from its status.
+
+The audit first lost its check of a false refusal, because a timeout also gives `undecided`. It now counts the answers that come within 2 s, and reports more than two for a provider with ample
+collateral. It also no longer accepts a final `insufficient_collateral`. Each check has a doctored record that fails it.

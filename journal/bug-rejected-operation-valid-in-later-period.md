@@ -1,4 +1,4 @@
-# The SDK reported a market operation as rejected that a later period allowed
+# A market operation was reported as rejected, and a later period allowed it
 
 **Found by** a model that wrote none of the product, through the CLI of 52d8e0b. The SDK had the same fault.
 
@@ -7,14 +7,22 @@
 **Cause.** A rejection consumes no sequence number. Most reasons depend only on the applied operations, and so are final anyway. Four can change when a period opens: `too_many_offers`,
 `limit_exceeded`, `inactive_kind` and `unexpected_version`.
 
-**Fix.** For those four, `apply_market_operation` uses the number with a deposit of 0 before it reports the rejection, as the CLI does. The CLI's cancellation took a cancelled
-operation of an inactive kind for an unknown result, because validators check the kind before the sequence. It now reports the rejection.
+Two signers that sent equal deposits with one sequence number both got `applied`, because the bytes were the same.
 
-**Tests.** `market_operation_that_a_later_period_could_allow_is_cancelled_before_its_rejection` and `operation_of_a_later_version_is_cancelled_and_blocks_no_other_command`.
-The finder's four scripts for market operations pass, and so do their controls.
+**First fix.** The CLI and the SDK used the number with a deposit of 0 before they reported such a rejection. A program that used the HTTP API was not protected.
 
-**Cost.** One more commit per such rejection.
+**Fix.** In version 4 a commit decides these rejections, and records them under the operation's sequence number. A resubmission gets the same reason. Earlier versions cannot make
+them final, so validators answer `undecided` until the number is used. The new operation `deposit` has a reference, which tells two signers apart and is credited once among the
+latest 65,536 operations. The SDK's cancellation is deleted. The CLI still cancels the operations that follow a rejected one.
 
-**Not solved.** A program that uses the HTTP API must cancel by itself (`known_issue_rejected_market_operation_applies_in_a_later_period`). Answering `undecided` would hide the reason, and
-would never become final. Two signers that send equal operations with one sequence number both get `applied`
-(`known_issue_equal_concurrent_deposits_both_get_applied_for_one_deposit`), because the bytes are the same. A signed expiry and a nonce in a new kind of submission would close both. Neither was built.
+| Option | Why not |
+| --- | --- |
+| Remember the rejected bytes, and leave the number unused | The same operation could never be repeated in a later period |
+| A signed expiry | It needs a new kind of submission, so programs written for 0.3.0 would keep the fault |
+| A new retryable reason for earlier versions | A program that follows the list in the docs of 0.3.0 would take it as final |
+
+**Tests.** `operation_with_too_many_offers_does_not_apply_in_a_later_period` and `only_one_of_two_equal_concurrent_deposits_is_reported_as_applied` replace two expected failures.
+`operation_of_a_later_version_is_undecided_until_its_sequence_is_used` covers admission. The simulator's finality check now includes operations and acceptances, and the audit has `operations`. SCRIPT_RESULT
+
+**Cost.** Such a rejection takes a commit, and the next operation of the request then applies. Snapshot format 4 lists the retained rejections. Before version 4 the reason is hidden,
+and the SDK and the CLI retry for 30 s before they give up or cancel. Two equal `add_collateral` with one sequence remain one submission: no validator can tell them from a resubmission.

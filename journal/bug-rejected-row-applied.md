@@ -14,5 +14,7 @@ Deposits that would overflow a balance are now refused before signing.
 `only_a_deliberate_repetition_deposits_again`. The three scripts that showed the bug now pass, with and without their controls. Two of them
 pass because the file is refused before signing.
 
+From version 4 on, the [ledger itself](bug-rejected-operation-valid-in-later-period.md) makes the rejection final.
+
 **Cost.** A rejection uses up to 2,048 sequence numbers and two more commits. Before the first provider is registered, a deposit of 0 is
 invalid, so nothing can be cancelled; the command warns of that.

@@ -15,10 +15,6 @@ impl Harness {
         Self::from_genesis(chain.unwrap().into(), registry)
     }
 
-    fn from_limits(limits: Limits) -> Self {
-        Self::default().with_limits(limits)
-    }
-
     fn with_limits(self, limits: Limits) -> Self {
         let Self { chain, registry, .. } = self;
         Self::from_genesis(chain.clone_at_genesis().with_limits(limits).unwrap().into(), registry)

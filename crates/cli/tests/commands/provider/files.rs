@@ -65,10 +65,10 @@ fn file_names_are_not_spreadsheet_formulas() {
 fn commitment_keeps_the_order_of_its_files_and_stops_at_an_unreadable_one() {
     let directory = WorkingDirectory::new();
     let names: Vec<_> = (0..1000).map(|index| format!("file-{index}")).collect();
-    let mut expected = String::from("commitment,size_bytes,file,mask_key\n");
+    let mut expected = String::from("commitment,size_bytes,file,mask_key,unkeyed_commitment\n");
     for name in &names {
         directory.write_file(name, name);
-        expected += &format!("{},{},{name},\n", Digest::hash_bytes(name.as_bytes()), name.len());
+        expected += &format!("{},{},{name},,\n", Digest::hash_bytes(name.as_bytes()), name.len());
     }
     let command = format!("commitment --proof-scheme merkle {} absent file-0", names.join(" "));
     let output = directory.build_command(&command).output().unwrap();

@@ -36,7 +36,7 @@ fn daemon_proves_real_files_under_compact_with_certified_receipts_by_default() {
     assert_eq!(summarize_rows(&table), [":slots-0/new/large.tar"]);
     let owner_table =
         directory.run_command("commitment slots-0/new/large.tar --proof-scheme compact");
-    assert_contains(&table, owner_table.lines().nth(1).unwrap().rsplit_once(',').unwrap().0);
+    assert_contains(&table, owner_table.lines().nth(1).unwrap().rsplitn(3, ',').last().unwrap());
     directory.write_file("new.csv", table);
     directory.run_command("market assign --from-csv new.csv");
     agent.wait_for_output("proved_count=4");
