@@ -11,10 +11,14 @@ use crate::violation::Checked;
 pub enum ItemKey {
     Challenge { customer: CustomerId, nonce: u64 },
     Operation { sequence: u64, digest: Digest },
-    Acceptance { period: Period, sequence: u64 },
+    Acceptance { period: Period, digest: Digest },
 }
 
 impl ItemKey {
+    pub fn from_acceptance(period: Period, acceptance: &SlotAcceptance) -> Self {
+        Self::Acceptance { period, digest: Digest::hash_value("acceptance", acceptance) }
+    }
+
     pub fn from_operation(sequence: u64, operation: &MarketOperation) -> Self {
         Self::Operation { sequence, digest: Digest::hash_value("operation", operation) }
     }
@@ -48,11 +52,9 @@ impl Checker<'_> {
             SubmissionBody::Market { sequence, ref operation } => {
                 Some(ItemKey::from_operation(sequence, operation))
             }
-            SubmissionBody::Acceptances { period, ref acceptances, .. } => {
-                let sequence = acceptances[index].sequence;
-                (self.ledger.period <= period + 1)
-                    .then_some(ItemKey::Acceptance { period, sequence })
-            }
+            SubmissionBody::Acceptances { period, ref acceptances, .. } => (self.ledger.period
+                <= period + 1)
+                .then(|| ItemKey::from_acceptance(period, &acceptances[index])),
             _ => {
                 let ChallengeRequest { customer, nonce, expiry_round, .. } =
                     body.get_challenge(index)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_expected_failure::allow_failure;
 use proofledger_sim::*;
-use proofledger_types::{LATEST_PROTOCOL_VERSION, ProtocolVersion, Round, Stake};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Round, Stake};
 
 use crate::*;
 
@@ -94,6 +94,21 @@ fn deadline_passes_although_overdue_promises_fill_the_windows() {
     reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
 }
 
+/// Under the rankings of this version, a delayed proof can count late enough to move the deadline.
+#[test]
+fn moved_deadline_passes_although_overdue_promises_fill_the_windows_in_the_latest_version() {
+    let reports = run_with_filled_windows(4, LATEST_PROTOCOL_VERSION);
+    assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
+    for report in &reports {
+        let checkpoints = report.records.iter().map(|record| &record.checkpoint);
+        let last_open = checkpoints.take_while(|checkpoint| checkpoint.period == 0).last().unwrap();
+        let parameters = Parameters { period_rounds: LONG_DEADLINE.0, ..Parameters::default() };
+        let moved_rounds = last_open.get_deadline_round(&parameters) - LONG_DEADLINE;
+        assert!(moved_rounds <= 96, "the deadline moved by {moved_rounds} rounds");
+        assert_deadline_passed_within(report, moved_rounds + 10);
+    }
+}
+
 #[test]
 fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
     let reports = run_with_filled_windows(8, LATEST_PROTOCOL_VERSION);
@@ -146,6 +161,22 @@ fn add_distant_validators(schedule: &mut Schedule) {
 #[test]
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
     let reports = run_variants(2, add_distant_validators);
+    assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
+}
+
+/// A run may end only in the known issue below, and every other check applies to it until then.
+#[test]
+fn rounds_slow_down_for_distant_validators_in_the_latest_version() {
+    let run_seed = |seed| {
+        let mut schedule = Schedule::new(seed, 4);
+        add_distant_validators(&mut schedule);
+        schedule.genesis_version = LATEST_PROTOCOL_VERSION;
+        let mut report = None;
+        allow_failure("Liveness", || report = Some(run_checked(&schedule)));
+        report
+    };
+    let reports = Vec::from_iter((0..6).filter_map(run_seed));
+    assert!(reports.len() >= 2, "only {} of 6 runs closed their period in time", reports.len());
     assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
 }
 

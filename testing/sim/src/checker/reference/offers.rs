@@ -164,8 +164,11 @@ impl ReferenceLedger {
             if offer.is_accepted && self.can_pay_slashes(provider, slash_count) {
                 *gained_count += 1;
                 if self.slots[slot.to_usize()].owner != Some(provider) {
-                    let (period, sequence) = (self.period, offer.sequence);
-                    self.effective_items.insert(super::ItemKey::Acceptance { period, sequence });
+                    let key = super::ItemKey::from_acceptance(
+                        self.period,
+                        &self.build_acceptance(&offer),
+                    );
+                    self.effective_items.insert(key);
                 }
                 self.slots[slot.to_usize()].next_owner = Some(Some(provider));
             } else {
