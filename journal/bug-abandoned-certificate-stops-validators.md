@@ -11,3 +11,5 @@
 **Test.** `certificate_of_another_checkpoint_is_a_divergence_only_if_it_is_valid_and_attested`, which replaces the test of the old rule. The original scenario now passes.
 
 **Cost.** A diverged validator from which part of a quorum's votes is withheld stops at a later checkpoint.
+
+**Review of mixed committees.** The rule has no version gate, so a second model compared it with release 0.3.0. Only one return value differs: where this release ignores the block, that one stops with a divergence before the commit yields a checkpoint. So no two running validators compute different checkpoints, and no stored history of that release holds such a commit with a successor. A gate would only bring the halt back.

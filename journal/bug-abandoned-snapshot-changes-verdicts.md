@@ -8,7 +8,7 @@
 
 **Fix.** Records must join their stored neighbors, so such a validator stops and backfills again. A snapshot below the one that more than 1/3 of stake claimed is refused, which excludes an abandoned history once the chain has passed it.
 
-**Test.** `snapshot_of_an_abandoned_history_that_the_chain_has_passed_is_refused`. In the original scenario the faulty peer's checkpoint is refused in all six attempts, so it ends without reaching its comparison. `snapshot_of_an_abandoned_history_at_the_current_height_is_refused` is an expected failure.
+**Test.** `snapshot_of_an_abandoned_history_that_the_chain_has_passed_is_refused`. In the original scenario the faulty peer's checkpoint is refused in all six attempts, so it ends without reaching its comparison. `snapshot_of_an_abandoned_history_at_the_current_height_is_refused` was an expected failure until the [cutoff](bug-abandoned-blocks-halt-chain.md), which refuses an abandoned snapshot at any height in protocol version 4.
 
 **Cost.** An honest peer that lags by a snapshot is passed over.
 

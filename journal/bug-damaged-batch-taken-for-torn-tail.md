@@ -6,10 +6,10 @@
 
 **Cause.** The marker that proves a sync becomes durable only with the next one.
 
-**Fix.** None. The bug is open.
+**Fix.** After each sync of the log, its end is written to a second file and synced, before anything is acknowledged. Valid records that end before that position are corrupt. A second sync of the marker would cost the same, but would miss damage that covers the marker too, a truncated segment and a missing last one.
 
-**Test.** `damage_to_the_last_synced_batch_is_reported_after_a_power_loss` is an expected failure.
+**Test.** `damage_to_the_last_synced_batch_is_reported_after_a_power_loss` was an expected failure, and `truncated_or_missing_last_segment_is_an_error` is new. Two tests that cut a log after its sync to emulate a crash before it now also undo the new file. The original scenario passes, with and without its control.
 
-**Cost.** The validator counts toward the faulty third for about 70 rounds.
+**Cost.** Twice the syncs on the path of every block and receipt. The effect on latency with 100 validators on one disk is not measured. A copy of a running node's directory is refused more often.
 
-**Attempts and wrong guesses.** None was built. A lost sector of a synced batch and an unwritten sector of an unsynced one leave the same bytes, so no rule for reading can tell them apart. A second sync before each acknowledgement would, and doubles the syncs on the path of every block and receipt. Treating every torn tail as a lost disk would halt the chain after a common power loss.
+**Attempts and wrong guesses.** No rule for reading could do it: a lost sector of a synced batch and an unwritten sector of an unsynced one leave the same bytes. Treating every torn tail as a lost disk would halt the chain after a common power loss.

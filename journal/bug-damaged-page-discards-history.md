@@ -8,8 +8,6 @@
 
 **Fix.** The page checksums are kept under another name. The renamed file is opened through them, with its writes held in memory, and is opened again after each failed read. Every record that reads and verifies is copied, with its certificate, timing and customers.
 
-**Test.** `damaged_page_costs_only_the_records_that_need_it`. The other damage tests now follow a page's cursor into the gap, because a list can be partly present.
+**Test.** `damaged_page_costs_only_the_records_that_need_it`. A list can now be partly present, so the other damage tests check that its items are a prefix of the right ones, and that its cursor leads to an error. At first they discarded such a page unchecked, and counted a file that an earlier start had kept as a new repair.
 
 **Cost.** The start after damage takes as long as rewriting the history. Nothing is copied without checksums, or if a root page is damaged.
-
-**Attempts and wrong guesses.** Two related losses stay open, as expected failures. Deleting every disk before its backfill has ended loses the verdicts, and no program can prevent that: `verdicts_survive_disk_replacements_that_do_not_wait_for_the_backfill`. No certificate covers the customers of challenges, so a backfill would need a new message and the agreement of 1/3 of stake, which was not attempted: `backfill_restores_the_customers_of_challenges`.

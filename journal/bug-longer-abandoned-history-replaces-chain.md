@@ -10,6 +10,6 @@
 
 **Test.** `backup_of_a_longer_abandoned_history_does_not_disturb_the_other_validators` and `snapshot_of_an_abandoned_history_that_the_chain_has_not_reached_is_refused`. The original scenario now passes.
 
-**Still open.** A second review found that the others still halt about 100 rounds below the backup's round: they fetch its abandoned blocks, and their own then look like equivocation. The test above stops before that round. `chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history` is an expected failure.
+**Second fix.** A second review found that the others still halted about 100 rounds below the backup's round: they fetch its abandoned blocks, and their own then look like equivocation. The test above stops before that round. `chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history` shows it, and passes with the [cutoff](bug-abandoned-blocks-halt-chain.md).
 
 **Cost.** Up to one more round trip before a download. Survivors with at most 1/3 of stake can no longer supply a snapshot, so `recover` needs `--from` there, as documented.

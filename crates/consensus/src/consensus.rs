@@ -15,7 +15,7 @@ use crate::shared_floor::compute_announced_floor;
 use crate::verified_block::VerifiedBlock;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
-use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message};
+use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Cutoff, Event, Message};
 
 /// Above the longest round trip of a worldwide network.
 pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -106,6 +106,7 @@ impl Consensus {
             Message::Equivocation(proof) => {
                 let (author, round) = (proof.author(), proof.round());
                 if self.view.equivocators.needs_proof(author, round)
+                    && !proof.iter_headers().any(|header| self.view.is_abandoned(header))
                     && proof.is_valid(&self.view.epoch)
                 {
                     self.view.record_equivocation(author, round, || Some(*proof));
@@ -240,6 +241,38 @@ impl Consensus {
         self.view.has_abandoned_blocks = true;
     }
 
+    /// Refuses the blocks that `cutoffs` abandon. [`Self::holds_abandoned_data`] must be false for each.
+    pub fn set_cutoffs(&mut self, cutoffs: Vec<Cutoff>) {
+        self.view.cutoffs = cutoffs;
+        self.intake.discard_abandoned_blocks(&mut self.view);
+    }
+
+    pub fn is_abandoned(&self, block: &Block) -> bool {
+        self.view.is_abandoned(block.header())
+    }
+
+    /// Returns whether `cutoff` abandons the last commit, an accepted block or the unsynced proposal.
+    pub fn holds_abandoned_data(&self, cutoff: &Cutoff) -> bool {
+        let View { epoch, state, dag, .. } = &self.view;
+        let rounds = Round::iter(dag.lowest_round()..=dag.highest_round());
+        let accepted = rounds.flat_map(|round| dag.get_nodes(round)).filter_map(Node::get_block);
+        let unsynced = self.unsynced_proposal.iter().map(|proposal| &*proposal.envelope.block);
+        cutoff.abandons_commit(epoch.index(), state.leader_round(), state.time_ms())
+            || accepted
+                .chain(unsynced)
+                .any(|block| cutoff.abandons_block(epoch.index(), block.header()))
+    }
+
+    /// Returns for each validator the round of its last accepted block, or of the unsynced proposal.
+    pub fn list_held_rounds(&self) -> Vec<Round> {
+        let authors = self.view.epoch.committee().iter_validators();
+        let mut rounds: Vec<_> = authors.map(|author| self.get_accepted_round(author)).collect();
+        if let Some(proposal) = &self.unsynced_proposal {
+            rounds[self.view.own_index.to_usize()] = proposal.envelope.block.round();
+        }
+        rounds
+    }
+
     /// Returns the blocks that [`Self::propose`] would cite in `round`, without those that are known
     /// only from a snapshot. An uncommitted parent comes with its predecessor: the block of its own
     /// author that it cites in the previous round.
@@ -259,7 +292,9 @@ impl Consensus {
     /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `max_payload_bytes`.
     pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
-        let View { epoch, own_index, dag, .. } = &self.view;
+        let View { epoch, own_index, dag, cutoffs, .. } = &self.view;
+        let timestamp_ms =
+            cutoffs.iter().map(|cutoff| cutoff.start_ms).fold(timestamp_ms, u64::max);
         let parents = self.pacemaker.select_parents(&self.view, round);
         let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
         self.pacemaker.record_proposal(now, round, &parents);

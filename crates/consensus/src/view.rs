@@ -11,7 +11,7 @@ use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::equivocation::Equivocators;
 use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::verified_block::VerifiedBlock;
-use crate::{Commit, CommitState, EquivocationProof, Event};
+use crate::{BlockHeader, Commit, CommitState, Cutoff, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: u64 = 100;
@@ -42,6 +42,8 @@ pub(crate) struct View {
     pub commit_limit: Round,
     /// An own block that is not accepted is from an abandoned history, and binds no proposal.
     pub has_abandoned_blocks: bool,
+    /// No block that one of these abandons is accepted, or counts as signed.
+    pub cutoffs: Vec<Cutoff>,
     committer: Committer,
 }
 
@@ -55,6 +57,7 @@ impl View {
             events: VecDeque::new(),
             commit_limit: Round::MAX,
             has_abandoned_blocks: false,
+            cutoffs: Vec::new(),
             committer: Committer::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
             equivocators: Equivocators::new(&epoch),
@@ -99,6 +102,10 @@ impl View {
     /// Returns whether `author` is another validator that equivocated recently.
     pub fn is_excluded(&self, author: ValidatorIndex) -> bool {
         author != self.own_index && self.equivocators.is_excluded(author, self.get_shared_floor())
+    }
+
+    pub fn is_abandoned(&self, header: &BlockHeader) -> bool {
+        self.cutoffs.iter().any(|cutoff| cutoff.abandons_block(self.epoch.index(), header))
     }
 
     pub fn record_signed_block(&mut self, block: &VerifiedBlock) {

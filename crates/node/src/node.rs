@@ -11,7 +11,8 @@ use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, ValidatorIndex, ValidatorKeys, files};
 use proofledger_validator::{
-    Config, Evaluator, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer, restore,
+    Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer,
+    restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -126,6 +127,11 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
     let result = runtime.block_on(serve_api(config, api, supervisor));
+    if let Err(error) = &result
+        && let Some(FatalError::AbandonedHistory { .. }) = error.downcast_ref()
+    {
+        storage.mark_abandoned()?;
+    }
     // After a fork in the history, the next start must continue from the snapshot that revealed it.
     let deadline = Instant::now() + EXIT_SYNC_TIMEOUT;
     while storage.has_unsaved_snapshot() && Instant::now() < deadline {

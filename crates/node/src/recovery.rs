@@ -65,9 +65,19 @@ pub fn recover_directory(
             replay_log(identity, registry, &storage).with_context(describe_failure)?;
         if request.discards_unevaluated {
             let LogState { epoch, evaluated, reached_epoch, .. } = source_state;
-            storage = storage.discard_after(&identity.chain, (&epoch, evaluated), reached_epoch)?;
+            storage =
+                storage.discard_after(&own, &identity.chain, (&epoch, evaluated), reached_epoch)?;
             source_state = replay_log(identity, registry, &storage)?;
         }
+        ensure!(
+            !is_abandoned(&state, &storage)?,
+            "{own_name} holds a history that an earlier recovery abandoned; move it away"
+        );
+        ensure!(
+            !is_abandoned(&source_state, &own)?,
+            "{} holds a history that an earlier recovery abandoned",
+            path.display()
+        );
         let (commit_index, own_commit_index) = (source_state.logged, state.logged);
         ensure!(
             commit_index >= own_commit_index || request.discards_unevaluated,
@@ -139,6 +149,12 @@ pub fn recover_directory(
     );
     own.prepare_recovery(source, &plan)?;
     Ok(description)
+}
+
+/// Returns whether a cutoff of `other` abandons the newest certified checkpoint of `state`.
+fn is_abandoned(state: &LogState, other: &Storage) -> Result<bool> {
+    let Some(newest) = &state.newest else { return Ok(false) };
+    Ok(other.read_cutoffs()?.iter().any(|cutoff| cutoff.abandons_checkpoint(&newest.checkpoint)))
 }
 
 fn build_plan(

@@ -224,7 +224,7 @@ fn damaged_or_incomplete_copy_is_refused_and_left_unchanged() {
     for (path, bytes) in read_files(source.path()) {
         let (name, mut damaged) = (path.file_name().unwrap().to_str().unwrap(), bytes.clone());
         match name {
-            "history.checksums" => continue,
+            "history.checksums" | "0000000000.synced" => continue,
             "history.redb" => {
                 let windows = bytes.windows(32).enumerate();
                 let matches = windows.filter(|(_, window)| *window == checkpoint.previous_digest.0);
@@ -291,4 +291,54 @@ fn import_keeps_the_verdicts_that_only_the_own_directory_holds() {
         );
     }
     cluster.assert_chain_continues("");
+}
+
+#[test]
+fn second_recovery_joins_no_verdict_of_the_history_that_the_first_abandoned() {
+    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    cluster.stop_validator(SURVIVOR);
+    cluster.run_until(|cluster| cluster.get_ledger_status(1).settled_checkpoint_index > 6);
+    cluster.stop_validator(1);
+    let abandoned = cluster.take_backup(1);
+    let source = cluster.lose_other_disks();
+    (1..4).for_each(|index| _ = cluster.run_recover(index, &build_request(&source)).unwrap());
+    cluster.assert_chain_continues("");
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).settled_checkpoint_index > 16);
+    cluster.lose_other_disks();
+    std::fs::remove_file(cluster.get_directory(SURVIVOR).join("history.redb")).unwrap();
+    cluster.start_validator(SURVIVOR);
+    cluster.stop_validator(SURVIVOR);
+    let source = cluster.take_backup(SURVIVOR);
+
+    cluster.run_recover(2, &build_request(&source)).unwrap();
+    let refusal = cluster.run_recover(2, &build_request(&abandoned)).unwrap_err();
+    assert!(refusal.contains("an earlier recovery abandoned"), "{refusal}");
+    cluster.restore_backup(1, abandoned);
+    let request = RecoveryRequest { discards_unevaluated: true, ..build_request(&source) };
+    let refusal = cluster.run_recover(1, &request).unwrap_err();
+    assert!(refusal.contains("an earlier recovery abandoned; move it away"), "{refusal}");
+}
+
+#[test]
+fn survivor_that_discards_its_commits_keeps_its_own_promises() {
+    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period == 1);
+    cluster.run_until_round(Round(100));
+    cluster.stop_validator(SURVIVOR);
+    let source = cluster.take_backup(SURVIVOR);
+    // No block is delivered, so both survivors have evaluated the same commits.
+    cluster.drops_blocks = true;
+    cluster.obtain_receipt(1);
+    for index in 1..4 {
+        cluster.stop_validator(index);
+    }
+    (1..3).for_each(|index| cluster.erase_disk(index));
+    cluster.drops_blocks = false;
+
+    let request = RecoveryRequest { discards_unevaluated: true, ..build_request(&source) };
+    (0..4).for_each(|index| _ = cluster.run_recover(index, &request).unwrap());
+    cluster.assert_chain_continues("");
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period == 3);
+    let slashes = &cluster.get_validator(SURVIVOR).slashes;
+    assert_eq!(slashes.iter().find(|slash| slash.period == 1), None);
 }

@@ -43,6 +43,11 @@ pub struct ProtocolConfig {
     /// that it changes no round whose votes are already signed. With 0 it applies at once.
     pub ranking_delay_rounds: u64,
 
+    /// After `recover`, validators agree on a cutoff, and refuse the blocks that it abandons.
+    pub has_recovery_cutoffs: bool,
+    /// Validators attest and serve the customers of closed challenges to a backfill.
+    pub backfills_customers: bool,
+
     /// Submissions travel in fragments, and a deadline passes only when a quorum has cleared it.
     pub uses_streams: bool,
     /// The rounds in which a fragment can be listed, and again those in which it can collect votes.
@@ -162,6 +167,8 @@ impl ProtocolConfig {
             admission_margin_rounds: 20,
             postponement_rounds: 96,
             requires_drain_rate: version >= 4,
+            has_recovery_cutoffs: version >= 4,
+            backfills_customers: version >= 4,
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,

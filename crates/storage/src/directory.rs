@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
 
 use crate::StorageError;
+use crate::abandoned::move_abandoned_data;
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
 use crate::pacing::Pacing;
@@ -16,11 +17,13 @@ use crate::record_file::{RecordFile, RecordWriter};
 /// The highest format version that this release reads. The releases of protocol versions 1 and 2
 /// read only format version 1, so a directory keeps that while its validator can return to them.
 const MAX_FORMAT_VERSION: u32 = 4;
-const IDENTITY_FILE: &str = "identity";
+pub const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";
+pub const CUTOFFS_EXTENSION: &str = "cutoffs";
 pub const HANDOVER_EXTENSION: &str = "handover";
 pub const SEGMENT_EXTENSION: &str = "segment";
+pub const SYNCED_END_EXTENSION: &str = "synced";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
@@ -135,6 +138,7 @@ impl Directory {
             access_path(&path, || fs::remove_file(&path))?;
         }
         drop(STAGING_DIRECTORIES.map(|name| StagingGuard(directory.path.join(name))));
+        move_abandoned_data(&directory)?;
         directory.sync_entries()?;
         Ok((directory, is_new))
     }
@@ -171,7 +175,7 @@ impl Directory {
         Ok(directory)
     }
 
-    /// Moves the history, the snapshots and the handovers through `last_epoch` here from `source`.
+    /// Moves the history, the snapshots, the cutoffs and the handovers through `last_epoch` here from `source`.
     pub fn take_state_files(&self, source: &Self, last_epoch: EpochIndex) -> Result<()> {
         let handovers = source.list_files(HANDOVER_EXTENSION)?.into_iter();
         let later_paths: Vec<_> = handovers
@@ -180,7 +184,10 @@ impl Directory {
             .collect();
         let mut paths = source.list_data_paths()?;
         paths.retain(|path| {
-            path.extension() != Some(SEGMENT_EXTENSION.as_ref()) && !later_paths.contains(path)
+            let is_log = [SEGMENT_EXTENSION, SYNCED_END_EXTENSION]
+                .iter()
+                .any(|extension| path.extension() == Some(extension.as_ref()));
+            !is_log && !later_paths.contains(path)
         });
         self.move_files(paths)
     }
@@ -234,12 +241,17 @@ impl Directory {
         }
     }
 
-    fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
+    pub fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
         let mut paths =
             Vec::from_iter(self.contains_file(HISTORY_FILE)?.then(|| self.path.join(HISTORY_FILE)));
-        for extension in
-            [SEGMENT_EXTENSION, SNAPSHOT_EXTENSION, HANDOVER_EXTENSION, CHECKSUM_EXTENSION]
-        {
+        for extension in [
+            SEGMENT_EXTENSION,
+            SYNCED_END_EXTENSION,
+            SNAPSHOT_EXTENSION,
+            HANDOVER_EXTENSION,
+            CUTOFFS_EXTENSION,
+            CHECKSUM_EXTENSION,
+        ] {
             paths.extend(self.list_paths(extension)?);
         }
         Ok(paths)

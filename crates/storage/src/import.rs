@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, CheckpointIndex, CommitIndex, Epoch, EpochIndex, ValidatorId, decode,
+    Chain, CheckpointIndex, CommitIndex, Epoch, EpochIndex, Round, ValidatorId, decode,
 };
 use proofledger_validator::{
     ArchiveCommand, LoggedFragment, RecoveryPlan, Store, StoreError, StoreResult,
@@ -77,21 +77,30 @@ impl Storage {
         writer.commit()?;
         for gap in self.read_history_gaps()? {
             for index in (gap.first_index.0..=gap.last_index.0).rev().map(CheckpointIndex) {
-                let Some((_, certificate)) = other.read_checkpoint(index)? else { continue };
+                let Some((checkpoint, certificate)) = other.read_checkpoint(index)? else {
+                    continue;
+                };
                 let add_record = |record| ArchiveCommand::AddRecord(Box::new(record));
                 let add_certificate =
                     |certificate| ArchiveCommand::AddCertificate { certificate, timing: None };
                 let record = other.read_record(index)?.map(add_record);
-                self.archive(record.into_iter().chain(certificate.map(add_certificate)).collect())?;
+                let first = checkpoint.closed_challenge_start;
+                let customers = other.read_customers(first.0..checkpoint.closed_challenge_end.0)?;
+                let customers = customers
+                    .map(|customers| ArchiveCommand::AddChallengeCustomers { first, customers });
+                let commands = [record, certificate.map(add_certificate), customers];
+                self.archive(commands.into_iter().flatten().collect())?;
             }
         }
         Ok(self.archive(vec![ArchiveCommand::Sync])?)
     }
 
     /// Replaces a staged copy with one that ends at commit `last_index` of `epoch`: it has no later
-    /// commit, no uncommitted block and no handover after `last_epoch`. Promises stay.
+    /// commit, no uncommitted block and no handover after `last_epoch`. Its promises stay, and those
+    /// of `own`, the directory that it will replace, are added.
     pub fn discard_after(
         self,
+        own: &Self,
         chain: &Chain,
         (epoch, last_index): (&Epoch, CommitIndex),
         last_epoch: EpochIndex,
@@ -99,7 +108,10 @@ impl Storage {
         let directory = Arc::new(self.directory.stage_sibling()?);
         let log = Arc::new(Log::open(directory.clone(), u64::MAX)?);
         let mut appender = Appender::open(log, epoch.parameters().gc_depth)?;
-        self.copy_log(&mut appender, epoch, last_index)?;
+        let leader_round = self.copy_commits(&mut appender, epoch, last_index)?;
+        for storage in [&self, own] {
+            storage.copy_fragments(&mut appender, epoch, leader_round)?;
+        }
         appender.sync_records()?;
         drop(appender);
         directory.take_state_files(&self.into_directory(), last_epoch)?;
@@ -107,12 +119,13 @@ impl Storage {
         Ok(Self::open_verified(directory, chain)?)
     }
 
-    fn copy_log(
+    /// Returns the leader round of commit `last_index`.
+    fn copy_commits(
         &self,
         appender: &mut Appender,
         epoch: &Epoch,
         last_index: CommitIndex,
-    ) -> StoreResult<()> {
+    ) -> StoreResult<Round> {
         let snapshot = self.snapshots.get_latest_checkpoint();
         let snapshot = snapshot.map(|certified| certified.checkpoint).unwrap_or_default();
         let (snapshot_index, mut leader_round) = (snapshot.commit_index, snapshot.commit_round);
@@ -134,6 +147,16 @@ impl Storage {
             }
         }
         pending_epoch.map(|index| appender.start_epoch(index)).transpose()?;
+        Ok(leader_round)
+    }
+
+    /// Copies the promises of `epoch`, and the fragments that a commit after `leader_round` can order.
+    fn copy_fragments(
+        &self,
+        appender: &mut Appender,
+        epoch: &Epoch,
+        leader_round: Round,
+    ) -> StoreResult<()> {
         if self.log.get_epoch() != epoch.index() {
             return Ok(());
         }

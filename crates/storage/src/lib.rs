@@ -4,6 +4,8 @@
 //! its own, since each own block waits for its sync, and call [`Storage::archive`] from another.
 //! `docs/storage.md` describes the formats and recovery.
 
+mod abandoned;
+mod cutoffs;
 mod directory;
 mod error;
 mod handovers;

@@ -3,6 +3,7 @@
 
 mod format;
 mod recovery;
+mod synced_end;
 mod writer;
 
 use std::collections::VecDeque;

@@ -153,6 +153,12 @@ impl RecordWriter {
         self.file.access_file(File::sync_data)
     }
 
+    /// Makes the next record overwrite the first. The buffer must have been flushed.
+    pub fn reset_offset(&mut self) {
+        assert!(self.buffer.is_empty(), "buffered records have fixed offsets");
+        self.buffer_offset = 0;
+    }
+
     /// Moves the next record to a new sector, so that a torn write cannot damage a synced one. The
     /// buffer must have been flushed.
     pub fn align_offset(&mut self) {

@@ -1,21 +1,23 @@
 //! Joins the log, the snapshots and the history behind the validator's storage contract.
 
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use proofledger_consensus::BlockEnvelope;
+use proofledger_consensus::{BlockEnvelope, Cutoff};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, EpochDescriptor, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
-    ValidatorIndex,
+    CommitIndex, CustomerId, EpochDescriptor, EpochIndex, Fragment, FragmentRef, Handover, Round,
+    ValidatorId, ValidatorIndex,
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment,
     RecoveryPlan, Snapshot, Store, StoreError, StoreResult,
 };
 
+use crate::cutoffs::{read_cutoffs, save_cutoffs};
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
@@ -250,6 +252,9 @@ impl LogWriter {
                     self.storage.gc_depth.fetch_max(gc_depth, Ordering::Relaxed);
                     appender.raise_gc_depth(gc_depth);
                 }
+                LogCommand::SaveCutoffs(cutoffs) => {
+                    save_cutoffs(&self.storage.directory, &cutoffs)?
+                }
                 LogCommand::StartEpoch(epoch) => appender.start_epoch(epoch)?,
                 LogCommand::Sync => appender.sync_records()?,
                 LogCommand::InstallSnapshot(snapshot) => {
@@ -284,6 +289,10 @@ impl Store for Storage {
 
     fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
         Ok(read_plan(&self.directory)?)
+    }
+
+    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {
+        Ok(read_cutoffs(&self.directory)?)
     }
 
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {
@@ -363,6 +372,10 @@ impl Store for Storage {
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
         Ok(self.history.read_record(index)?)
+    }
+
+    fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>> {
+        Ok(self.history.read_customers(challenges)?)
     }
 
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {

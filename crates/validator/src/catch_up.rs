@@ -2,6 +2,7 @@
 
 mod backfill;
 mod commits;
+mod customers;
 mod downloader;
 mod round_trips;
 mod server;
@@ -28,6 +29,7 @@ use crate::{
 };
 use backfill::Backfill;
 use commits::CommitFetch;
+pub(crate) use customers::MAX_CUSTOMER_COUNT;
 use downloader::Downloader;
 use round_trips::{EMPTY_PAGE_START, RoundTrips};
 pub use server::serve_request;
@@ -134,9 +136,9 @@ impl CatchUp {
             network: PeerClaims::default(),
             round_trips: RoundTrips::new(validator_count),
             downloader: Downloader::new(epoch.committee(), limits.blob_chunk_bytes),
-            commits: CommitFetch::new(epoch),
+            commits: CommitFetch::new(epoch.clone()),
             snapshot: SnapshotFetch::default(),
-            backfill: Backfill::new(limits),
+            backfill: Backfill::new(limits, epoch.config().backfills_customers),
             progress: (CommitIndex(0), now),
             last_probe: (CommitIndex(0), now),
             next_log_at: now,
@@ -189,6 +191,7 @@ impl CatchUp {
 
     pub fn inherit_backfill(&mut self, previous: Self) {
         self.backfill = previous.backfill;
+        self.backfill.needs_customers = self.epoch.config().backfills_customers;
         self.backfill.cancel_search();
     }
 
@@ -197,11 +200,13 @@ impl CatchUp {
         self.snapshot.get_downloaded_epoch(commit_index)
     }
 
+    /// No snapshot is fetched whose checkpoint `is_refused`.
     pub fn handle_response(
         &mut self,
         now: Duration,
         peer: ValidatorIndex,
         response: CatchUpResponse,
+        is_refused: impl Fn(&Checkpoint) -> bool,
     ) {
         self.has_new_response = true;
         let (blob, offset, chunk) = match response {
@@ -210,6 +215,12 @@ impl CatchUp {
             }
             CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
             CatchUpResponse::Fragments(_) => return,
+            CatchUpResponse::Customers(response) => {
+                if let Some(fetch) = self.backfill.get_customer_fetch() {
+                    fetch.handle_response(self.epoch.committee(), peer, response);
+                }
+                return;
+            }
         };
         let is_refusal = chunk.is_none();
         let bytes = self.downloader.handle_chunk(now, peer, blob, offset, chunk);
@@ -220,7 +231,7 @@ impl CatchUp {
         let outcome = match blob {
             BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
             BlobId::SnapshotCheckpoint => {
-                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
+                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0, is_refused)
             }
             BlobId::Snapshot(_) => self
                 .snapshot
@@ -322,6 +333,7 @@ impl CatchUp {
             blobs.extend(self.commits.plan_blobs(link));
         }
         self.finish_backfill_search();
+        let customer_requests = self.plan_customer_requests(now, link.round_trip);
         blobs.extend(self.backfill.plan_blob());
         let (claims, asked_peers) = (&self.claims, self.backfill.asked_peers());
         let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
@@ -342,6 +354,7 @@ impl CatchUp {
                 self.backfill.record_request(*peer);
             }
         }
+        requests.extend(customer_requests);
         if self.downloader.take_snapshot_failure() {
             self.snapshot.forget_checkpoint();
             self.needs_commits_too = true;
@@ -373,6 +386,22 @@ impl CatchUp {
             _ => {}
         }
         requests
+    }
+
+    fn plan_customer_requests(
+        &mut self,
+        now: Duration,
+        round_trip: Duration,
+    ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
+        let Some(fetch) = self.backfill.get_customer_fetch() else { return Vec::new() };
+        let peers = Vec::from_iter(self.downloader.iter_connected_peers());
+        let requests =
+            fetch.plan_requests(now, round_trip, (self.epoch.committee(), self.own_index), &peers);
+        self.has_new_response |= self.backfill.release_records();
+        requests
+            .into_iter()
+            .map(|(peer, request)| (peer, CatchUpRequest::Customers(request)))
+            .collect()
     }
 
     /// Ends the search for the backfill's blob once it has reached every responsive peer, and no

@@ -24,6 +24,11 @@ pub enum FatalError {
          the chain has forked, or this data directory is from another run of it"
     )]
     ForkedCommit(CommitIndex),
+    #[error(
+        "this data directory holds a history that `proofledger recover` abandoned at Unix time \
+         {start_ms} ms; the next start moves it to a subdirectory, and catches up"
+    )]
+    AbandonedHistory { start_ms: u64 },
     #[error("the stored handover to epoch {0} is missing or invalid")]
     MissingHandover(EpochIndex),
     #[error(

@@ -16,6 +16,7 @@
 mod admission;
 mod backlog;
 mod catch_up;
+mod cutoffs;
 mod deadline_clock;
 mod error;
 mod evaluator;

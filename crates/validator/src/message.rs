@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, Message};
+use proofledger_consensus::{Block, Cutoff, Message};
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
-    Signature, ValidatorIndex, Vote,
+    ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, EpochIndex, Fragment,
+    FragmentRef, Handover, Round, Signature, ValidatorIndex, Vote,
 };
 
 use crate::{CommitSummary, PrefixFragment, ReplicationMessage};
@@ -39,6 +39,8 @@ pub enum PeerMessage {
     HandoverRequest(EpochIndex),
     Handover(Arc<Handover>),
     Stream(StreamMessage),
+    /// Sent only during and after a planned recovery, from protocol version 4 on.
+    Cutoffs(Box<CutoffReport>),
 }
 
 /// The messages that move fragments, from protocol version 3 on.
@@ -102,6 +104,7 @@ impl PeerMessage {
                 | Self::CatchUpResponse(_)
                 | Self::HandoverRequest(_)
                 | Self::Handover(_)
+                | Self::Cutoffs(_)
         )
     }
 }
@@ -132,6 +135,21 @@ pub struct RecoveryAnswer {
     pub fragments: Vec<(ValidatorIndex, PrefixFragment)>,
 }
 
+/// What a validator knows about the histories that `recover` has abandoned.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct CutoffReport {
+    /// The receiver answers with its own report.
+    pub is_request: bool,
+    /// The sender follows a recovery plan, and signs no block yet.
+    pub has_plan: bool,
+    /// In ascending order.
+    pub adopted: Vec<Cutoff>,
+    pub proposal: Option<Cutoff>,
+    /// For each validator, the round of its last block that the sender holds.
+    pub held_rounds: Vec<Round>,
+    pub commit_time_ms: u64,
+}
+
 /// Names stored data. A blob of several items is their concatenated encodings, and must be
 /// shorter than `Limits::blob_chunk_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -159,9 +177,34 @@ pub enum BlobId {
 /// A request that [`crate::serve_request`] can answer from disk.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatchUpRequest {
-    Summaries { start: CommitIndex },
-    Chunk { blob: BlobId, offset: u64 },
+    Summaries {
+        start: CommitIndex,
+    },
+    Chunk {
+        blob: BlobId,
+        offset: u64,
+    },
     Fragments(FragmentRequest),
+    /// Sent only from protocol version 4 on.
+    Customers(CustomerRequest),
+}
+
+/// Asks for the digest of the customers of `count` closed challenges from `first` on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CustomerRequest {
+    pub first: ChallengeId,
+    pub count: u32,
+    /// Asks for the customers too.
+    pub needs_values: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CustomerResponse {
+    pub request: CustomerRequest,
+    /// `None` if the sender lacks one of the customers.
+    pub digest: Option<Digest>,
+    /// Empty unless the request needs them.
+    pub customers: Vec<CustomerId>,
 }
 
 /// Asks for fragments that `commit` orders, as many as fit in the size of the largest fragment.
@@ -189,6 +232,7 @@ pub enum CatchUpResponse {
         bytes: Option<Vec<u8>>,
     },
     Fragments(FragmentResponse),
+    Customers(CustomerResponse),
 }
 
 /// What a validator can serve.

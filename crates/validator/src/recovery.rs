@@ -210,7 +210,7 @@ impl Recovery {
 
     /// Ends an active recovery if that is safe, and returns the round above which to sign.
     /// `settled_round` is that of the last evaluated commit, and `incomplete_index` the first commit
-    /// that waits for fragments.
+    /// that waits for fragments. `poll_cutoff` fails until the given peers have agreed on a cutoff.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
@@ -218,9 +218,15 @@ impl Recovery {
         settled_round: Round,
         incomplete_index: Option<CommitIndex>,
         is_connected: &[bool],
+        poll_cutoff: impl FnOnce(&[ValidatorIndex]) -> Result<(), RecoveryWait>,
     ) -> Option<Round> {
-        let outcome =
+        let mut outcome =
             self.find_signing_floor(now, consensus, settled_round, incomplete_index, is_connected);
+        if outcome.is_ok() && self.needs_cutoff() {
+            let peers = self.epoch.committee().iter_validators();
+            let participants: Vec<_> = peers.filter(|&peer| self.needs_answer(peer)).collect();
+            outcome = poll_cutoff(&participants).and(outcome);
+        }
         self.wait = outcome.err();
         match outcome {
             Ok(signing_floor) => {
@@ -236,6 +242,18 @@ impl Recovery {
             Err(_) => {}
         }
         outcome.ok()
+    }
+
+    /// Returns whether the validator follows a plan that ends with the agreement on a cutoff.
+    pub fn needs_cutoff(&self) -> bool {
+        self.plan.is_some() && self.epoch.config().has_recovery_cutoffs
+    }
+
+    /// Forgets the round of an own block that a new cutoff abandons. The answers bound all others.
+    pub fn forget_abandoned_rounds(&mut self, consensus: &Consensus) {
+        if self.disk_state == DiskState::Lost {
+            self.known_round = self.known_round.min(consensus.own_round());
+        }
     }
 
     /// Returns whether the validator lacks its own current disk, with or without a plan.

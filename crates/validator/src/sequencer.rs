@@ -140,6 +140,7 @@ impl<Ticket> Sequencer<Ticket> {
         let mut core = EpochCore::new(&config, epoch.clone(), state, blocks, now)?;
         core.order = evaluator.payload_order().clone();
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
+        core.cutoffs.restore_adopted(store.read_cutoffs()?, &mut core.consensus);
         core.recovery.restore_disk_state(
             &core.consensus,
             signing_floor,
@@ -218,6 +219,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.send_adopted_cutoffs(peer);
         self.send_recovery_query(peer);
         self.core.witness.repeat_limit(peer);
         self.core.consensus.handle_connected(now, peer);
@@ -264,7 +266,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.archive_bytes = byte_count;
     }
 
-    /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.
+    /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block or a cutoff.
     pub fn advance(&mut self, now: Duration, unix_time_ms: u64) {
         self.advance_budgets(now);
         self.advance_consensus(now);
@@ -281,7 +283,7 @@ impl<Ticket> Sequencer<Ticket> {
         }
         self.advance_assembler(now);
         self.advance_promises(now);
-        let has_recovered = self.advance_recovery(now);
+        let has_recovered = self.advance_recovery(now, unix_time_ms);
         if has_recovered {
             self.catch_up_target = None;
         }

@@ -1,9 +1,10 @@
 //! What a validator writes to its disk and reads back.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{BlockEnvelope, Commit};
+use proofledger_consensus::{BlockEnvelope, Commit, Cutoff};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
@@ -81,6 +82,8 @@ pub enum LogCommand {
     SetSigningFloor(Option<Round>),
     /// Saves the next handover for ever. It must be durable before any later command is.
     SaveHandover(Arc<Handover>),
+    /// Replaces the value of [`Store::read_cutoffs`]. It must be durable before any later command is.
+    SaveCutoffs(Vec<Cutoff>),
     /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
     /// floor and a signing floor other than `None` become 0.
     StartEpoch(EpochIndex),
@@ -155,6 +158,9 @@ pub trait Store {
         Ok(None)
     }
 
+    /// Returns the cutoffs of the latest recoveries, in ascending order.
+    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>>;
+
     /// Returns the saved handovers, in the order of their epochs.
     fn read_handovers(&self) -> StoreResult<Vec<Handover>>;
 
@@ -221,6 +227,9 @@ pub trait Store {
     ) -> StoreResult<Option<(Checkpoint, Option<Certificate>)>>;
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>>;
+
+    /// Returns the customer of each of the closed `challenges`, or `None` if one is not stored.
+    fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>>;
 
     /// Returns the gaps among the records from 1 through the latest snapshot's checkpoint.
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>>;

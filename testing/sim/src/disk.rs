@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
-use proofledger_consensus::{Block, BlockEnvelope, Commit};
+use proofledger_consensus::{Block, BlockEnvelope, Commit, Cutoff};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
     Digest, EpochIndex, Fragment, FragmentRef, Handover, ProtocolConfig, Round, ValidatorIndex,
@@ -96,6 +96,7 @@ pub struct Disk {
     signing_floor: Option<Round>,
     log_epoch: EpochIndex,
     handovers: Vec<Arc<Handover>>,
+    cutoffs: Vec<Cutoff>,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
     /// The snapshots before `previous_snapshot` that were pinned at the last save.
@@ -172,6 +173,7 @@ impl Disk {
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
+                LogCommand::SaveCutoffs(cutoffs) => self.cutoffs = cutoffs,
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
                     (self.log_epoch, self.promise_floor) = (epoch, Round(0));
@@ -341,6 +343,10 @@ impl Store for Disk {
         Ok(self.signing_floor)
     }
 
+    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {
+        Ok(self.cutoffs.clone())
+    }
+
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {
         Ok(self.handovers.iter().map(|handover| Handover::clone(handover)).collect())
     }
@@ -456,6 +462,14 @@ impl Store for Disk {
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
         Ok(self.records.get(&index).map(|record| CheckpointRecord::clone(record)))
+    }
+
+    /// The simulated archive stores no customers.
+    fn read_customers(
+        &self,
+        _: std::ops::Range<u64>,
+    ) -> StoreResult<Option<Vec<proofledger_types::CustomerId>>> {
+        Ok(None)
     }
 
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {

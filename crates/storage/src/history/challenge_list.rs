@@ -42,6 +42,13 @@ impl HistoryWriter<'_> {
 }
 
 impl History {
+    /// Returns the customer of each of `challenges`, or `None` if one is not stored.
+    pub fn read_customers(&self, challenges: Range<u64>) -> Result<Option<Vec<CustomerId>>> {
+        let customers =
+            self.begin_read()?.read_challenge_values(CHALLENGE_CUSTOMERS, challenges)?;
+        Ok(customers.into_iter().collect())
+    }
+
     /// Lists certified challenges from `cursor` on, where 0 stands for the oldest retained one. A
     /// page ends after a bounded scan, so it can be empty and yet have a `next_cursor`.
     pub fn list_challenges(

@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use proofledger_types::CheckpointIndex;
 use redb::{Database, ReadableDatabase};
@@ -34,22 +34,7 @@ pub fn open_database(path: &Path) -> Result<Database> {
         }
     }
     match check_database(path) {
-        Err(cause) if cause.is_damage() => {
-            let kept_path = quarantine_database(path, &cause)?;
-            let history = History::from_database(create_database(path)?, path).create_tables()?;
-            let first_index = match cause {
-                // Every page has passed the check, which may have rewritten some.
-                HistoryError::Fork(index) => {
-                    write_checksums(&kept_path, File::create(get_suspect_path(path))?)?;
-                    index + 1
-                }
-                _ => CheckpointIndex(1),
-            };
-            let record_count =
-                salvage_records(&kept_path, &get_suspect_path(path), first_index, &history)?;
-            info!(record_count, "copied the intact records of the damaged history");
-            Ok(history.database.close()?)
-        }
+        Err(cause) if cause.is_damage() => replace_database(path, &cause),
         result => result,
     }?;
     let checksum_path = get_checksum_path(path);
@@ -62,6 +47,31 @@ pub fn open_database(path: &Path) -> Result<Database> {
     let _ = fs::remove_file(get_suspect_path(path));
     File::open(path.with_file_name("."))?.sync_all()?;
     open_checksummed(path)
+}
+
+/// The damaged file stays at `path` until its copy is complete, so the next start repeats an
+/// interrupted copy.
+fn replace_database(path: &Path, cause: &HistoryError) -> Result<()> {
+    let first_index = match *cause {
+        // Every page has passed the check, which may have rewritten some.
+        HistoryError::Fork(index) => {
+            write_checksums(path, File::create(get_suspect_path(path))?)?;
+            index + 1
+        }
+        _ => CheckpointIndex(1),
+    };
+    let partial_path = path.with_added_extension("partial");
+    File::create(&partial_path)?;
+    let history =
+        History::from_database(create_database(&partial_path)?, &partial_path).create_tables()?;
+    let record_count = salvage_records(path, &get_suspect_path(path), first_index, &history)?;
+    history.database.close()?;
+    keep_database(path, cause, |kept_path| fs::hard_link(path, kept_path))?;
+    fs::rename(partial_path, path)?;
+    // The checksums of the copy must not become durable beside the damaged file.
+    File::open(path.with_file_name("."))?.sync_all()?;
+    info!(record_count, "copied the intact records of the damaged history");
+    Ok(())
 }
 
 fn create_database(path: &Path) -> Result<Database> {
@@ -110,17 +120,26 @@ pub fn check_database(path: &Path) -> Result<()> {
 }
 
 /// Renames the file and keeps it, because no other validator may have its records.
-pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<PathBuf> {
+pub fn quarantine_database(path: &Path, cause: &HistoryError) -> io::Result<()> {
+    keep_database(path, cause, |kept_path| fs::rename(path, kept_path))
+}
+
+/// Calls `create_entry` with the next free name for a damaged file, and syncs the directory.
+fn keep_database(
+    path: &Path,
+    cause: &HistoryError,
+    create_entry: impl FnOnce(&Path) -> io::Result<()>,
+) -> io::Result<()> {
     let mut candidates = (1..).map(|number| path.with_added_extension(format!("damaged-{number}")));
     let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
-    fs::rename(path, &kept_path)?;
+    create_entry(&kept_path)?;
     File::open(path.with_file_name("."))?.sync_all()?;
     error!(
         %cause,
         kept_path = %kept_path.display(),
         "the history database is damaged; rebuilding it from the log and the other validators"
     );
-    Ok(kept_path)
+    Ok(())
 }
 
 impl HistoryError {

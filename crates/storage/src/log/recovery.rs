@@ -2,6 +2,7 @@
 
 use super::Catalog;
 use super::format::{Record, SegmentContents, scan_segment};
+use super::synced_end::check_synced_end;
 use crate::directory::{Directory, SEGMENT_EXTENSION};
 use crate::error::{Result, report_corruption};
 
@@ -14,7 +15,10 @@ pub(super) fn read_catalog(directory: &Directory) -> Result<Catalog> {
     }
     let Some(&last) = numbers.last() else { return Ok(Catalog::default()) };
     let active = match scan_contents(directory, last)? {
-        Some(contents) => contents,
+        Some(contents) => {
+            check_synced_end(directory, &contents.state)?;
+            contents
+        }
         // A crash interrupted the creation of this segment, so the previous one is the last.
         None => {
             numbers.pop();
@@ -24,6 +28,7 @@ pub(super) fn read_catalog(directory: &Directory) -> Result<Catalog> {
             };
             let cause = format!("neither log segment {last} nor its predecessor has a valid start");
             let previous = previous.ok_or_else(|| report_corruption(directory.path(), cause))?;
+            check_synced_end(directory, &previous.state)?;
             directory.remove_file(last, SEGMENT_EXTENSION)?;
             previous
         }

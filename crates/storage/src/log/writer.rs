@@ -9,8 +9,8 @@ use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, Valida
 use proofledger_validator::{CommitSummary, PrefixFragment};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
-use super::Log;
 use super::format::{Location, Record, SegmentContents};
+use super::{Log, synced_end};
 use crate::directory::SEGMENT_EXTENSION;
 use crate::error::{Result, report_corruption};
 use crate::record_file::RecordWriter;
@@ -24,6 +24,7 @@ pub struct Appender {
     log: Arc<Log>,
     gc_depth: u64,
     writer: RecordWriter,
+    synced_end_writer: RecordWriter,
     /// The state after the last record, and the index entries since the last sync.
     pending: SegmentContents,
     /// The blocks that a later commit can contain.
@@ -38,9 +39,17 @@ impl Appender {
         let pending = mem::take(&mut log.catalog.lock().active);
         let state = pending.state;
         let writer = open_segment_writer(&log, state.segment.max(1), state.end_offset)?;
+        let synced_end_writer = synced_end::open_writer(&log.directory)?;
         let (uncommitted_blocks, unordered_fragments) = Default::default();
-        let mut appender =
-            Self { log, gc_depth, writer, pending, uncommitted_blocks, unordered_fragments };
+        let mut appender = Self {
+            log,
+            gc_depth,
+            writer,
+            synced_end_writer,
+            pending,
+            uncommitted_blocks,
+            unordered_fragments,
+        };
         if state.segment == 0 {
             appender.start_segment()?;
         }
@@ -194,6 +203,7 @@ impl Appender {
         if synced.segment != state.segment {
             self.log.directory.sync_entries()?;
         }
+        synced_end::write_synced_end(&mut self.synced_end_writer, &state)?;
         self.log.catalog.lock().add_synced(&mut self.pending);
         self.writer.align_offset();
         self.log.directory.add_written_bytes(self.writer.get_offset() - state.end_offset);

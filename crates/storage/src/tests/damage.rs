@@ -22,7 +22,7 @@ fn archive_records(storage: &Storage, records: &[CheckpointRecord]) {
 }
 
 /// Returns what a killed process leaves after a snapshot of all `RECORDS`, and its answers.
-fn create_directory() -> (DataDirectory, Vec<Option<Vec<u8>>>) {
+fn create_directory() -> (DataDirectory, Vec<Answer>) {
     let directory = DataDirectory::new();
     let storage = directory.open_storage().unwrap().0;
     archive_records(&storage, &RECORDS);
@@ -31,18 +31,29 @@ fn create_directory() -> (DataDirectory, Vec<Option<Vec<u8>>>) {
     (directory.copy_files(), collect_answers(&storage))
 }
 
-/// Queries every table. An error gives `None`.
-fn collect_answers(storage: &Storage) -> Vec<Option<Vec<u8>>> {
-    fn encode_answer<E>(result: Result<impl borsh::BorshSerialize, E>) -> Option<Vec<u8>> {
-        result.ok().as_ref().map(encode)
+/// What a query has returned before its end or its error.
+#[derive(Default)]
+struct Answer {
+    bytes: Vec<u8>,
+    is_complete: bool,
+}
+
+/// Queries every table.
+fn collect_answers(storage: &Storage) -> Vec<Answer> {
+    fn encode_answer<E>(result: Result<impl borsh::BorshSerialize, E>) -> Answer {
+        result
+            .map_or(Answer::default(), |value| Answer { bytes: encode(&value), is_complete: true })
     }
-    /// Each list fits in one page, so a second one can only be the error of a gap.
+    /// Each list fits in one page, so a second one must be the error of a gap.
     fn encode_list<T: borsh::BorshSerialize, E>(
         get_page: impl Fn(u64) -> Result<api::Page<T>, E>,
-    ) -> Option<Vec<u8>> {
-        let page = get_page(0).ok()?;
-        page.next_cursor.map(get_page).transpose().ok()?;
-        Some(encode(&page))
+    ) -> Answer {
+        let Ok(page) = get_page(0) else { return Answer::default() };
+        assert!(page.next_cursor.is_none_or(|cursor| get_page(cursor).is_err()), "a second page");
+        Answer {
+            bytes: page.items.iter().flat_map(encode).collect(),
+            is_complete: page.next_cursor.is_none(),
+        }
     }
     let history = storage.history();
     let mut answers = vec![
@@ -90,17 +101,25 @@ fn write_fault(directory: &DataDirectory, (offset, bytes): &(usize, Vec<u8>)) {
     file.unwrap().write_all_at(bytes, *offset as u64).unwrap();
 }
 
-/// Returns the number of errors among the answers, and asserts that the others are right.
+/// Returns the number of errors among the answers, and asserts that all returned items are right.
 #[track_caller]
-fn count_errors(storage: &Storage, expected: &[Option<Vec<u8>>]) -> usize {
+fn count_errors(storage: &Storage, expected: &[Answer]) -> usize {
     let answers = collect_answers(storage);
-    let mut pairs = answers.iter().zip(expected);
-    assert!(pairs.all(|(answer, expected)| answer.is_none() || answer == expected), "wrong answer");
-    answers.iter().filter(|answer| answer.is_none()).count()
+    for (answer, expected) in answers.iter().zip(expected) {
+        assert!(expected.is_complete && expected.bytes.starts_with(&answer.bytes), "wrong answer");
+        assert!(!answer.is_complete || answer.bytes == expected.bytes, "short answer");
+    }
+    answers.iter().filter(|answer| !answer.is_complete).count()
 }
 
-/// Opens `directory`, backfills its gaps, and returns whether its database has been replaced.
-fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bool {
+/// Opens `directory`, backfills its gaps, and returns whether this start has replaced its database.
+fn repair_history(directory: &DataDirectory, expected: &[Answer]) -> bool {
+    let count_kept_files = || {
+        (1..)
+            .take_while(|number| !directory.list_files(&format!("damaged-{number}")).is_empty())
+            .count()
+    };
+    let kept_count = count_kept_files();
     let storage = directory.open_storage().unwrap().0;
     let gaps = storage.read_history_gaps().unwrap();
     assert_eq!(count_errors(&storage, expected) == 0, gaps.is_empty());
@@ -111,7 +130,9 @@ fn repair_history(directory: &DataDirectory, expected: &[Option<Vec<u8>>]) -> bo
         );
     }
     assert_eq!(count_errors(&storage, expected), 0);
-    !gaps.is_empty() || !directory.list_files("damaged-1").is_empty()
+    let is_replaced = count_kept_files() > kept_count;
+    assert!(is_replaced || gaps.is_empty(), "records are lost without a kept file");
+    is_replaced
 }
 
 #[test]
@@ -162,6 +183,36 @@ fn damaged_page_costs_only_the_records_that_need_it() {
     }
     let record_count = damaged_count * RECORDS.len();
     assert!(2 * (lost_count as usize) < record_count, "{lost_count} of {record_count} are lost");
+}
+
+/// A directory at the path of the copy makes the first start fail during the salvage.
+#[test]
+fn interrupted_salvage_is_repeated() {
+    let (original, expected) = create_directory();
+    let count_lost = |directory: &DataDirectory| {
+        let storage = directory.open_storage().unwrap().0;
+        count_errors(&storage, &expected);
+        let gaps = storage.read_history_gaps().unwrap();
+        gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index).sum::<u64>()
+    };
+    let copy_with_fault = |fault| {
+        let directory = original.copy_files();
+        write_fault(&directory, fault);
+        directory
+    };
+    let faults = list_faults(&original);
+    let mut results = faults.iter().map(|fault| (fault, count_lost(&copy_with_fault(fault))));
+    let (fault, lost_count) =
+        results.find(|(_, count)| (1..RECORDS.len() as u64).contains(count)).unwrap();
+
+    let directory = copy_with_fault(fault);
+    let path = directory.path().join(HISTORY_FILE);
+    let partial_path = path.with_added_extension("partial");
+    fs::create_dir(&partial_path).unwrap();
+    assert!(crate::History::open(&path).is_err());
+    fs::remove_dir(&partial_path).unwrap();
+    fs::write(&partial_path, [1; 5000]).unwrap();
+    assert_eq!(count_lost(&directory), lost_count);
 }
 
 #[test]

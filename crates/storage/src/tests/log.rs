@@ -57,6 +57,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             | LogCommand::AppendPayload(..)
             | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
+            | LogCommand::SaveCutoffs(_)
             | LogCommand::InstallSnapshot(_)
             | LogCommand::Sync => {}
         }
@@ -238,6 +239,8 @@ fn truncation_at_any_offset_leaves_a_prefix_of_the_commands() {
     execute_commands(&directory, &commands);
     let locked = lock_directory(&directory);
     let file = File::options().write(true).open(&directory.list_files("segment")[0]).unwrap();
+    // Without this file, as after an earlier release, nothing shows how much was synced.
+    fs::remove_file(&directory.list_files("synced")[0]).unwrap();
     let mut prefixes = Vec::new();
     for length in (100..file.metadata().unwrap().len()).rev() {
         file.set_len(length).unwrap();
@@ -311,9 +314,13 @@ proptest! {
         let mut writer = directory.open_storage().unwrap().1;
         writer.execute(commands[..synced_count].to_vec()).unwrap();
         let old_segments = read_segments(&directory);
+        let synced_end_path = &directory.list_files("synced")[0];
+        let old_synced_end = fs::read(synced_end_path).unwrap();
         writer.execute(commands[synced_count..][..5].to_vec()).unwrap();
         drop(writer);
         cut_power(&directory, &old_segments, &outcomes);
+        // It is written only after the sync of the segment has returned.
+        fs::write(synced_end_path, old_synced_end).unwrap();
 
         execute_commands(&directory, &[]);
         let prefix = find_prefix(&commands, &read_contents(&lock_directory(&directory)).unwrap());
@@ -459,8 +466,19 @@ fn damage_to_the_last_synced_batch_is_reported_after_a_power_loss() {
     // The power loss drops the marker, which no sync has covered yet.
     bytes[offset + encoding.len()..].fill(0);
     std::fs::write(path, bytes).unwrap();
-    let is_corrupt = matches!(directory.open_storage(), Err(StorageError::Corrupt { .. }));
-    proofledger_expected_failure::expect_failure("torn tail", || {
-        assert!(is_corrupt, "the damaged batch is discarded as a torn tail")
-    });
+    assert!(matches!(directory.open_storage(), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
+fn truncated_or_missing_last_segment_is_an_error() {
+    let directory = DataDirectory::new();
+    execute_commands(&directory, &build_log_commands(Round(1)..=Round(9), 10));
+    let (locked, (path, bytes)) = (lock_directory(&directory), &read_segments(&directory)[1]);
+    for length in [Some(4096), Some(10), None] {
+        length
+            .map_or_else(|| fs::remove_file(path), |length| fs::write(path, &bytes[..length]))
+            .unwrap();
+        let message = read_contents(&locked).unwrap_err().to_string();
+        assert!(message.contains("0000000002.segment is corrupt"), "{message}");
+    }
 }

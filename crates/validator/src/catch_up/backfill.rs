@@ -15,6 +15,7 @@ use proofledger_types::{
 };
 use tracing::info;
 
+use super::customers::CustomerFetch;
 use super::{BlobRequest, decode_items, measure_blob};
 use crate::{ArchiveCommand, BlobId, HistoryGap, RETAINED_CHALLENGE_COUNT};
 
@@ -42,8 +43,18 @@ struct UnsyncedGroup {
     byte_count: usize,
 }
 
+/// Records that are archived together with the customers of their challenges.
+struct PendingGroup {
+    record_count: u64,
+    commands: Vec<ArchiveCommand>,
+    customers: CustomerFetch,
+}
+
 pub(super) struct Backfill {
     limits: Limits,
+    /// The peers' protocol version serves the customers of challenges.
+    pub needs_customers: bool,
+    pending_group: Option<PendingGroup>,
     /// The first gap is being filled, from its end. There is one per snapshot install.
     gaps: Vec<HistoryGap>,
     /// The last checkpoints of the first gap, in ascending order.
@@ -65,9 +76,11 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(limits: Limits, needs_customers: bool) -> Self {
         Self {
             limits,
+            needs_customers,
+            pending_group: None,
             gaps: Vec::new(),
             headers: Vec::new(),
             certified_index: None,
@@ -100,7 +113,11 @@ impl Backfill {
     /// Returns the number of records that are not yet durable.
     pub fn count_missing_records(&self) -> u64 {
         let unfetched = self.gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index);
-        unfetched.chain(self.unsynced_groups.iter().map(|group| group.record_count)).sum()
+        let pending = self.pending_group.iter().map(|group| group.record_count);
+        unfetched
+            .chain(pending)
+            .chain(self.unsynced_groups.iter().map(|group| group.record_count))
+            .sum()
     }
 
     pub fn take_commands(&mut self) -> Vec<ArchiveCommand> {
@@ -123,7 +140,10 @@ impl Backfill {
     pub fn plan_blob(&self) -> Option<BlobRequest> {
         let unsynced_bytes: usize = self.unsynced_groups.iter().map(|group| group.byte_count).sum();
         let max_bytes = MAX_UNSYNCED_CHUNKS * self.limits.blob_chunk_bytes;
-        let gap = self.gaps.first().filter(|_| unsynced_bytes < max_bytes)?;
+        let gap = self
+            .gaps
+            .first()
+            .filter(|_| unsynced_bytes < max_bytes && self.pending_group.is_none())?;
         if self.headers.is_empty() {
             // The checkpoint before the batch gives the slash count of the batch's first record.
             let start = gap
@@ -210,6 +230,9 @@ impl Backfill {
     pub fn cancel_search(&mut self) {
         self.forget_peers();
         self.fallback = None;
+        if let Some(fetch) = self.get_customer_fetch() {
+            fetch.clear_answers();
+        }
     }
 
     /// The checkpoint after a gap counts as certified.
@@ -325,8 +348,32 @@ impl Backfill {
         Some(headers)
     }
 
+    pub fn get_customer_fetch(&mut self) -> Option<&mut CustomerFetch> {
+        self.pending_group.as_mut().map(|group| &mut group.customers)
+    }
+
+    /// Archives the pending records if the fetch of their customers has ended, and returns whether it has.
+    pub fn release_records(&mut self) -> bool {
+        let Some(mut commands) = self.get_customer_fetch().and_then(CustomerFetch::take_commands)
+        else {
+            return false;
+        };
+        let group = self.pending_group.take().expect("the fetch belongs to the group");
+        commands.extend(group.commands);
+        let byte_count = commands.iter().map(ArchiveCommand::count_history_bytes).sum();
+        self.unsynced_groups
+            .push_back(UnsyncedGroup { record_count: group.record_count, byte_count });
+        self.commands.extend(commands.into_iter().chain([ArchiveCommand::Sync]));
+        true
+    }
+
     fn add_records(&mut self, records: Vec<CheckpointRecord>) {
         let (start, record_count) = (self.headers.len() - records.len(), records.len() as u64);
+        let first_challenge =
+            records[0].checkpoint.closed_challenge_start.0.max(self.first_retained_challenge);
+        let challenges =
+            first_challenge..records[records.len() - 1].checkpoint.closed_challenge_end.0;
+        let customers = CustomerFetch::new(if self.needs_customers { challenges } else { 0..0 });
         let mut commands = Vec::new();
         // Newest first, so that a crash leaves a single gap that ends at a trusted digest.
         for (record, header) in records.into_iter().zip(self.headers.drain(start..)).rev() {
@@ -338,9 +385,8 @@ impl Backfill {
                 |certificate| ArchiveCommand::AddCertificate { certificate, timing: None };
             commands.extend(header.certificate.map(add_certificate));
         }
-        let byte_count = commands.iter().map(ArchiveCommand::count_history_bytes).sum();
-        self.unsynced_groups.push_back(UnsyncedGroup { record_count, byte_count });
-        self.commands.extend(commands.into_iter().chain([ArchiveCommand::Sync]));
+        self.pending_group = Some(PendingGroup { record_count, commands, customers });
+        self.release_records();
         self.batch_size = (2 * self.batch_size).clamp(1, self.limits.backfill_checkpoints as u64);
         if self.gaps[0].last_index < self.gaps[0].first_index {
             self.gaps.remove(0);
@@ -356,7 +402,7 @@ fn adjacent_gaps_are_fetched_from_the_digest_of_the_newer_snapshot() {
         last_index: CheckpointIndex(last),
         last_digest: proofledger_types::Digest([last as u8; 32]),
     };
-    let mut backfill = Backfill::new(Limits::default());
+    let mut backfill = Backfill::new(Limits::default(), true);
     for gap in [build_gap(1, 40), build_gap(41, 80), build_gap(82, 100)] {
         backfill.add_gap(gap, ChallengeId(0));
     }

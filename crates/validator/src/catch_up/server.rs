@@ -2,9 +2,10 @@
 
 use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorIndex, encode};
 
+use super::customers::{MAX_CUSTOMER_COUNT, hash_customers};
 use crate::{
-    BlobId, CatchUpRequest, CatchUpResponse, CommitSummary, MAX_PEER_MESSAGE_BYTES, PeerMessage,
-    Store, StoreResult, SummaryPage,
+    BlobId, CatchUpRequest, CatchUpResponse, CommitSummary, CustomerResponse,
+    MAX_PEER_MESSAGE_BYTES, PeerMessage, Store, StoreResult, SummaryPage,
 };
 
 /// The summaries of a page that has more than one.
@@ -37,6 +38,16 @@ pub fn serve_request(
                 store.set_snapshot_pin(peer, has_more.then_some(index));
             }
             CatchUpResponse::Chunk { blob, offset, bytes }
+        }
+        CatchUpRequest::Customers(request) => {
+            let end = request.first.0.checked_add(request.count.into());
+            let customers = match end.filter(|_| request.count <= MAX_CUSTOMER_COUNT) {
+                Some(end) => store.read_customers(request.first.0..end)?,
+                None => None,
+            };
+            let digest = customers.as_deref().map(hash_customers);
+            let customers = customers.filter(|_| request.needs_values).unwrap_or_default();
+            CatchUpResponse::Customers(CustomerResponse { request, digest, customers })
         }
         CatchUpRequest::Fragments(ref request) => {
             CatchUpResponse::Fragments(request.read_response(store, limits)?)

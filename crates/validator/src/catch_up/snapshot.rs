@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_ledger::read_consensus_state;
-use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, EpochIndex, decode};
+use proofledger_types::{
+    CertifiedCheckpoint, Chain, Checkpoint, CommitIndex, Digest, EpochIndex, decode,
+};
 
 use super::BlobRequest;
 use crate::sequence_state::SequenceState;
@@ -98,8 +100,10 @@ impl SnapshotFetch {
         chain: &Chain,
         bytes: &[u8],
         commit_index: CommitIndex,
+        is_refused: impl Fn(&Checkpoint) -> bool,
     ) -> Option<()> {
         let certified: CertifiedCheckpoint = decode(bytes).ok()?;
+        (!is_refused(&certified.checkpoint)).then_some(())?;
         certified
             .checkpoint
             .snapshot

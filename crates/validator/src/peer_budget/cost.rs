@@ -3,8 +3,9 @@
 //! Estimates keep the budget deterministic, and a descheduled thread does not inflate them.
 
 use proofledger_consensus::Message;
-use proofledger_types::{Epoch, Limits};
+use proofledger_types::{CustomerId, Epoch, Limits};
 
+use crate::catch_up::MAX_CUSTOMER_COUNT;
 use crate::streams::get_reopening_rate;
 use crate::{
     CatchUpRequest, CatchUpResponse, FragmentResponse, PeerMessage, ReplicationMessage,
@@ -86,7 +87,10 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         | PeerMessage::Consensus(Message::ProbeResponse(_)) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
-        PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(_)) => LOOKUP_COST + field_cost,
+        PeerMessage::CatchUpResponse(
+            CatchUpResponse::Summaries(_) | CatchUpResponse::Customers(_),
+        )
+        | PeerMessage::Cutoffs(_) => LOOKUP_COST + field_cost,
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }) => LOOKUP_COST,
         PeerMessage::Consensus(
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
@@ -107,7 +111,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
         ) | PeerMessage::RecoveryQuery
             | PeerMessage::HandoverRequest(_)
             | PeerMessage::CatchUpRequest(_)
-    )
+    ) || matches!(message, PeerMessage::Cutoffs(report) if report.is_request)
 }
 
 /// The cost of building and sending an answer, or of receiving a requested one.
@@ -119,6 +123,9 @@ pub(crate) fn estimate_answer(byte_count: usize) -> Cost {
 pub fn estimate_answer_bytes(limits: &Limits, request: &CatchUpRequest) -> usize {
     match request {
         CatchUpRequest::Summaries { .. } => limits.catch_up_items * SUMMARY_BYTES,
+        CatchUpRequest::Customers(request) => {
+            size_of::<CustomerId>() * request.count.min(MAX_CUSTOMER_COUNT) as usize
+        }
         CatchUpRequest::Chunk { .. } => limits.blob_chunk_bytes,
         CatchUpRequest::Fragments(request) => request.count_answer_bytes(limits),
     }

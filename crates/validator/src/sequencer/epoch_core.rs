@@ -9,6 +9,7 @@ use proofledger_types::{Epoch, Round, Stake, ValidatorIndex};
 use super::boundary::Boundary;
 use super::extract_votes;
 use crate::catch_up::CatchUp;
+use crate::cutoffs::Cutoffs;
 use crate::peer_budget::PeerBudgets;
 use crate::recovery::Recovery;
 use crate::replication::PromisedPrefixes;
@@ -31,6 +32,7 @@ pub(super) struct EpochCore {
     pub recent_payloads: RecentPayloads,
     pub catch_up: CatchUp,
     pub recovery: Recovery,
+    pub cutoffs: Cutoffs,
     pub boundary: Boundary,
     pub is_connected: Vec<bool>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
@@ -68,6 +70,7 @@ impl EpochCore {
             recent_payloads: RecentPayloads::default(),
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
+            cutoffs: Cutoffs::new(epoch.clone(), own_index),
             boundary: Boundary::new(committee.size()),
             is_connected: committee.iter_validators().map(|peer| peer == own_index).collect(),
             new_votes,
@@ -75,7 +78,7 @@ impl EpochCore {
         })
     }
 
-    /// Takes over what outlives an epoch: the state of the disk, the backfill, and the connection
+    /// Takes over what outlives an epoch: the state of the disk, the cutoffs, the backfill, and the connection
     /// and the debt of each validator that stays.
     pub fn inherit_state(&mut self, now: Duration, mut previous: Self) {
         for peer in self.epoch.clone().committee().iter_validators() {
@@ -89,6 +92,7 @@ impl EpochCore {
             }
             self.budgets.inherit_account(peer, &mut previous.budgets, previous_index);
         }
+        self.cutoffs.restore_adopted(previous.cutoffs.adopted().to_vec(), &mut self.consensus);
         self.recovery.inherit_disk_state(previous.recovery);
         self.catch_up.inherit_backfill(previous.catch_up);
     }

@@ -7,7 +7,7 @@ use proofledger_consensus::Message;
 use proofledger_types::{ValidatorIndex, decode};
 use tracing::debug;
 
-use super::{Effect, Sequencer};
+use super::{Effect, EpochCore, Sequencer};
 use crate::peer_budget::cost;
 use crate::{CatchUpRequest, CatchUpResponse, LogCommand, PeerEnvelope, PeerMessage, PeerUsage};
 
@@ -81,6 +81,7 @@ impl<Ticket> Sequencer<Ticket> {
         match message {
             PeerMessage::Consensus(Message::FetchResponse(_))
             | PeerMessage::RecoveryAnswer(_)
+            | PeerMessage::Cutoffs(_)
             | PeerMessage::Handover(_) => {
                 self.charge_answer(to, cost::count_bytes(&message));
             }
@@ -126,10 +127,17 @@ impl<Ticket> Sequencer<Ticket> {
 
     fn route_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
         let PeerEnvelope { epoch, message } = envelope;
+        self.core.cutoffs.record_contact(from);
         match message {
             _ if epoch != self.core.epoch.index() && message.is_bound_to_epoch() => {}
             PeerMessage::ClosingVote(vote) => self.handle_closing_vote(from, vote),
             PeerMessage::HandoverRequest(epoch) => self.answer_handover_request(from, epoch),
+            PeerMessage::Handover(handover)
+                if self.core.cutoffs.refuses_checkpoint(
+                    &handover.certified.checkpoint,
+                    self.core.recovery.is_disk_lost(),
+                ) => {}
+            PeerMessage::Cutoffs(report) => self.handle_cutoff_report(from, *report),
             PeerMessage::Handover(handover) => self.handle_handover(now, from, handover),
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
@@ -148,7 +156,10 @@ impl<Ticket> Sequencer<Ticket> {
                 self.core.assembler.handle_response(now, from, response);
             }
             PeerMessage::CatchUpResponse(response) => {
-                self.core.catch_up.handle_response(now, from, response);
+                let EpochCore { catch_up, cutoffs, recovery, .. } = &mut self.core;
+                catch_up.handle_response(now, from, response, |checkpoint| {
+                    cutoffs.refuses_checkpoint(checkpoint, recovery.is_disk_lost())
+                });
             }
         }
         self.observe_peer_epoch(now, from, epoch);

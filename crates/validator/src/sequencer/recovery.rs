@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use proofledger_consensus::{Commit, Message, get_securing_distance};
 use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, decode};
+use tracing::info;
 
 use super::{Effect, EpochCore, Sequencer};
 use crate::{
-    Evaluator, FatalError, LogCommand, PeerMessage, RecoveryAnswer, RecoveryObstacle, Store,
+    CutoffReport, Evaluator, FatalError, LogCommand, PeerMessage, RecoveryAnswer, RecoveryObstacle,
+    Store,
 };
 
 impl<Ticket> Sequencer<Ticket> {
@@ -59,6 +61,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn answer_recovery_query(&mut self, peer: ValidatorIndex) {
+        self.send_adopted_cutoffs(peer);
         let answer = RecoveryAnswer {
             disk_state: self.core.recovery.disk_state(),
             round: self.core.consensus.highest_round().max(self.core.consensus.own_round()),
@@ -78,13 +81,50 @@ impl<Ticket> Sequencer<Ticket> {
         if !self.core.recovery.needs_answer(peer) {
             return;
         }
-        if let Some(block) =
-            answer.latest_block.take_if(|block| self.core.recovery.is_forgotten(block))
-        {
+        if let Some(block) = answer.latest_block.take_if(|block| {
+            !self.core.consensus.is_abandoned(block) && self.core.recovery.is_forgotten(block)
+        }) {
             self.observe_own_round(now, block.round());
             self.core.consensus.handle_message(now, peer, Message::Block(block.into()));
         }
         self.core.recovery.record_answer(peer, answer);
+    }
+
+    pub(super) fn send_adopted_cutoffs(&mut self, peer: ValidatorIndex) {
+        if !self.core.cutoffs.adopted().is_empty() {
+            self.send_message(peer, self.build_cutoff_message(false));
+        }
+    }
+
+    fn build_cutoff_message(&self, is_request: bool) -> PeerMessage {
+        let report =
+            self.core.cutoffs.build_report(&self.core.consensus, self.core.recovery.needs_cutoff());
+        PeerMessage::Cutoffs(Box::new(CutoffReport { is_request, ..report }))
+    }
+
+    pub(super) fn handle_cutoff_report(&mut self, peer: ValidatorIndex, report: CutoffReport) {
+        let is_request = report.is_request;
+        self.core.cutoffs.record_report(peer, report);
+        self.adopt_cutoffs();
+        if is_request {
+            self.send_message(peer, self.build_cutoff_message(false));
+        }
+    }
+
+    fn adopt_cutoffs(&mut self) {
+        let EpochCore { cutoffs, consensus, recovery, .. } = &mut self.core;
+        let handover = self.config.chain.iter_handovers().next_back();
+        let closing_checkpoint = handover.map(|handover| &handover.certified.checkpoint);
+        match cutoffs.adopt_supported(consensus, recovery.needs_cutoff(), closing_checkpoint) {
+            Ok(false) => {}
+            Ok(true) => {
+                info!(cutoff = ?cutoffs.adopted().last(), "adopted the cutoff of a recovery");
+                recovery.forget_abandoned_rounds(consensus);
+                self.effects
+                    .push_back(Effect::Log(LogCommand::SaveCutoffs(cutoffs.adopted().to_vec())));
+            }
+            Err(error) => self.effects.push_back(Effect::Stop(error)),
+        }
     }
 
     /// Marks the disk as stale if consensus has received an own block that it lacked. The mark must
@@ -102,7 +142,11 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Returns whether recovery ended in this call.
-    pub(super) fn advance_recovery(&mut self, now: Duration) -> bool {
+    pub(super) fn advance_recovery(&mut self, now: Duration, unix_time_ms: u64) -> bool {
+        if self.core.cutoffs.take_due_request(now, self.core.recovery.needs_cutoff()) {
+            self.adopt_cutoffs();
+            self.broadcast_message(self.build_cutoff_message(true));
+        }
         if self.is_superseded() {
             return false;
         }
@@ -119,6 +163,9 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.witness.promises.settled_round(),
             self.core.assembler.get_first_index(),
             &self.core.is_connected,
+            |participants| {
+                self.core.cutoffs.poll_agreement(unix_time_ms, &self.core.consensus, participants)
+            },
         ) else {
             return false;
         };

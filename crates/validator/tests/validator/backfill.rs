@@ -50,6 +50,10 @@ fn omit_challenged_slots(message: &mut PeerMessage) {
 
 /// Nobody proves the `slot_count` slots.
 fn start_cluster(slot_count: usize) -> Cluster {
+    start_cluster_in_version(slot_count, LATEST_PROTOCOL_VERSION)
+}
+
+fn start_cluster_in_version(slot_count: usize, version: ProtocolVersion) -> Cluster {
     let parameters = Parameters {
         period_rounds: 80,
         min_round_interval_ms: 20,
@@ -59,7 +63,9 @@ fn start_cluster(slot_count: usize) -> Cluster {
         ..Parameters::default()
     };
     let registry = SEED.build_registry(2, 1, vec![ProviderId(0); slot_count]);
-    let mut cluster = Cluster::start_with_registry(parameters, registry, &[Stake(1); 4], 4);
+    let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(1); 4], &registry) };
+    let mut cluster = Cluster::new(genesis, registry);
+    cluster.initialize_validators(4);
     cluster.snapshot_threshold_commits = 1;
     cluster
 }
@@ -83,7 +89,11 @@ impl Cluster {
     }
 
     /// Validator 3 loses its disk. Validator 0 answers it one step sooner than the others.
-    fn backfill_from_omitting_peers(&mut self, peers: Range<usize>, omit: fn(&mut PeerMessage)) {
+    fn backfill_from_omitting_peers(
+        &mut self,
+        peers: Range<usize>,
+        omit: impl Fn(&mut PeerMessage),
+    ) {
         self.restart_with_empty_disk(3);
         let mut delayed = Vec::new();
         self.run_until(|cluster| {
@@ -257,7 +267,15 @@ fn records_that_no_peer_holds_do_not_block_the_backfill_of_others() {
 
 #[test]
 fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
-    let mut cluster = start_cluster(1);
+    // Version 3 has no cutoff, so only the hash chain reveals the backup.
+    for (version, kept_name) in [(3, "history.redb.damaged-1"), (4, "abandoned-1/history.redb")] {
+        let cluster = restore_abandoned_backup(version);
+        assert!(cluster.get_directory(3).join(kept_name).exists(), "version {version}");
+    }
+}
+
+fn restore_abandoned_backup(version: ProtocolVersion) -> Cluster {
+    let mut cluster = start_cluster_in_version(1, version);
     cluster.run_until_checkpoint(0, 10);
     cluster.stop_validator(0);
     cluster.run_until_checkpoint(3, 25);
@@ -278,17 +296,50 @@ fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
             [0, 3].map(|other| cluster.get_validator(other).storage.read_record(index).unwrap());
         assert_eq!(actual, expected);
     }
+    cluster
+}
+
+/// Returns the number of challenges that validator 3 lists for customer 0, after a backfill in
+/// which `alter` has changed each answer about customers that one of `peers` sent.
+fn count_backfilled_challenges(
+    peers: Range<usize>,
+    alter: fn(&mut CustomerResponse),
+) -> Option<usize> {
+    let mut cluster = start_cluster_with_closed_challenge();
+    cluster.backfill_from_omitting_peers(peers, |message| {
+        if let PeerMessage::CatchUpResponse(CatchUpResponse::Customers(response)) = message {
+            alter(response);
+        }
+    });
+    let filter = ChallengeFilter { slot: None, customer: Some(CustomerId(0)) };
+    let page = cluster.get_validator(3).storage.history().list_challenges(filter, 0, 10);
+    page.ok().map(|page| page.items.len())
 }
 
 #[test]
 fn backfill_restores_the_customers_of_challenges() {
-    let mut cluster = start_cluster_with_closed_challenge();
-    cluster.backfill_from_omitting_peers(0..0, |_| {});
-    let filter = ChallengeFilter { slot: None, customer: Some(CustomerId(0)) };
-    let [peer_page, page] = [0, 3]
-        .map(|index| cluster.get_validator(index).storage.history().list_challenges(filter, 0, 10));
-    assert_eq!(peer_page.unwrap().items.len(), 1);
-    expect_failure("ChallengeNotRecorded", || assert_eq!(page.unwrap().items.len(), 1));
+    assert_eq!(count_backfilled_challenges(0..0, |_| {}), Some(1));
+}
+
+#[test]
+fn one_peer_cannot_replace_or_withhold_the_customers_of_challenges() {
+    let alterations: [fn(&mut CustomerResponse); 3] = [
+        |response| response.customers.fill(CustomerId(7)),
+        |response| {
+            response.customers.fill(CustomerId(7));
+            response.digest =
+                Some(Digest::hash_value("proofledger/v4/customers", &[CustomerId(7)][..]));
+        },
+        |response| (response.digest, response.customers) = (None, Vec::new()),
+    ];
+    for (alter, peer) in alterations.into_iter().flat_map(|alter| [(alter, 0), (alter, 1)]) {
+        assert_eq!(count_backfilled_challenges(peer..peer + 1, alter), Some(1));
+    }
+}
+
+#[test]
+fn customers_that_too_few_peers_hold_do_not_block_the_backfill() {
+    assert_eq!(count_backfilled_challenges(1..3, |response| response.digest = None), None);
 }
 
 #[test]

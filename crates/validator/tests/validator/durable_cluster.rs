@@ -50,6 +50,8 @@ pub struct Cluster {
     pub now: Duration,
     /// The messages that the next step delivers.
     pub packets: Vec<Packet>,
+    /// While it is set, no consensus message is delivered.
+    pub drops_blocks: bool,
     /// These two apply to the validators that start later.
     pub max_protocol_version: ProtocolVersion,
     pub snapshot_threshold_commits: u64,
@@ -99,6 +101,7 @@ impl Cluster {
             directories: indexes.map(|_| TempDir::new().unwrap()).collect(),
             now: Duration::ZERO,
             packets: Vec::new(),
+            drops_blocks: false,
             chain,
             registry: Arc::new(registry),
         }
@@ -210,6 +213,9 @@ impl Cluster {
 
     pub fn run_step(&mut self) {
         self.now += STEP_DURATION;
+        self.packets.retain(|packet| {
+            !self.drops_blocks || !matches!(packet.message, PeerMessage::Consensus(_))
+        });
         for Packet { from, to, epoch, message } in std::mem::take(&mut self.packets) {
             if let Some(validator) = &mut self.validators[to] {
                 validator.sequencer.handle_message(
@@ -228,6 +234,9 @@ impl Cluster {
         let mut send_message = |to, PeerEnvelope { epoch, message }| {
             self.packets.push(Packet { from, to, epoch, message })
         };
+        if matches!(validator.error, Some(FatalError::AbandonedHistory { .. })) {
+            return;
+        }
         validator.sequencer.advance(now, now.as_millis() as u64);
         while self.remaining_durable_writes != Some(0)
             && let Some(effect) = validator.sequencer.poll_effect()
@@ -245,6 +254,10 @@ impl Cluster {
                     .filter(|&to| to != from)
                     .for_each(|to| send_message(to, envelope.clone())),
                 Effect::StartEpoch(_) => {}
+                Effect::Stop(error @ FatalError::AbandonedHistory { .. }) => {
+                    validator.error = Some(error);
+                    return validator.storage.mark_abandoned().unwrap();
+                }
                 Effect::Stop(error) => validator.error = Some(error),
                 Effect::Serve { peer, request } => {
                     let response =

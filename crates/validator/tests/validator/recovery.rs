@@ -1,12 +1,13 @@
 //! Lost and rolled-back disks cause no second block for a round and break no receipt.
 
-use proofledger_consensus::{BlockEnvelope, MAX_SECURING_ROUNDS, Message};
+use proofledger_consensus::{BlockEnvelope, Cutoff, MAX_SECURING_ROUNDS, Message};
 use proofledger_expected_failure::expect_failure;
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
 use proofledger_validator::{
-    BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, RecoveryPlan, Store, serve_request,
+    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, FatalError, PeerMessage, RecoveryPlan,
+    Store, serve_request,
 };
 use tempfile::TempDir;
 
@@ -416,8 +417,7 @@ fn abandoned_own_blocks_do_not_halt_the_recovered_chain_after_a_restart() {
         cluster.start_validator(index);
         cluster.run_until_ready(index);
     }
-    let has_continued = cluster.replay_abandoned_blocks(blocks);
-    expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
+    assert!(cluster.replay_abandoned_blocks(blocks));
 }
 
 impl Cluster {
@@ -468,10 +468,7 @@ fn snapshot_of_an_abandoned_history_that_the_chain_has_not_reached_is_refused() 
 
 #[test]
 fn snapshot_of_an_abandoned_history_at_the_current_height_is_refused() {
-    let is_installed = start_cluster(4).offer_abandoned_snapshot(Round(260));
-    expect_failure("is installed", || {
-        assert!(!is_installed, "the abandoned snapshot is installed")
-    });
+    assert!(!start_cluster(4).offer_abandoned_snapshot(Round(260)));
 }
 
 #[test]
@@ -510,5 +507,101 @@ fn chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history() {
     let has_passed = cluster.run_with_timeout(60, |cluster| {
         cluster.get_consensus(3).commit_state().leader_round() > 310
     });
-    expect_failure("has halted", || assert!(has_passed, "the recovered chain has halted"));
+    assert!(has_passed, "the recovered chain has halted");
+    let error = &cluster.get_validator(0).error;
+    assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+    cluster.stop_validator(0);
+    cluster.start_validator(0);
+    cluster.run_until_ready(0);
+    cluster.assert_no_equivocation();
+}
+
+/// Returns every block of validator 0 before a recovery from validator 3, which misses the rounds until `last_round`.
+fn recover_and_list_abandoned_blocks(
+    cluster: &mut Cluster,
+    last_round: Round,
+) -> Vec<BlockEnvelope> {
+    cluster.stop_validator(3);
+    cluster.run_until_round(last_round);
+    let blocks = cluster.get_validator(0).storage.read_blocks(Round(0)).unwrap();
+    let survivor = cluster.take_backup(3);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    cluster.start_validator(3);
+    (0..3).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+    cluster.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+    blocks
+}
+
+impl Cluster {
+    /// Until `round`, validator 3 sends every peer those of `blocks` that are near the current round.
+    fn replay_near_blocks(&mut self, blocks: &[BlockEnvelope], round: Round) {
+        let mut last_round = Round(0);
+        self.run_until(|cluster| {
+            let current = cluster.get_consensus(3).highest_round();
+            let rounds = current.saturating_sub(25)..current + 5;
+            if current >= last_round + 3 {
+                last_round = current;
+                let near =
+                    blocks.iter().filter(|envelope| rounds.contains(&envelope.block.round()));
+                let message =
+                    PeerMessage::Consensus(Message::FetchResponse(near.cloned().collect()));
+                let build_packet =
+                    |to| Packet { from: 3, to, epoch: EpochIndex(0), message: message.clone() };
+                cluster.packets.extend((0..3).map(build_packet));
+            }
+            (0..4).all(|index| cluster.get_consensus(index).commit_state().leader_round() > round)
+        });
+        self.assert_no_equivocation();
+    }
+}
+
+#[test]
+fn blocks_of_both_abandoned_histories_are_refused_after_a_second_recovery() {
+    let mut cluster = start_cluster(4);
+    let mut blocks = recover_and_list_abandoned_blocks(&mut cluster, Round(120));
+    cluster.replay_near_blocks(&blocks, Round(60));
+    blocks.extend(recover_and_list_abandoned_blocks(&mut cluster, Round(100)));
+    cluster.replay_near_blocks(&blocks, Round(130));
+}
+
+#[test]
+fn replaced_disk_learns_the_cutoff_from_its_peers() {
+    let mut cluster = start_cluster(4);
+    let blocks = recover_and_list_abandoned_blocks(&mut cluster, Round(150));
+    cluster.restart_with_empty_disk(1);
+    cluster.run_step();
+    cluster.replay_near_blocks(&blocks, Round(140));
+    assert!(cluster.is_ready(1));
+    let [expected, actual] =
+        [0, 1].map(|index| cluster.get_validator(index).storage.read_cutoffs().unwrap());
+    assert!(expected.len() == 1 && actual == expected, "{actual:?} and {expected:?}");
+}
+
+#[test]
+fn one_validator_cannot_impose_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    let cutoff =
+        Cutoff { start_ms: u64::MAX, epoch: EpochIndex(0), last_rounds: vec![Round(25); 4] };
+    let (adopted, proposal) = (vec![cutoff.clone()], Some(cutoff));
+    let report = CutoffReport {
+        has_plan: true,
+        adopted,
+        proposal,
+        commit_time_ms: u64::MAX,
+        ..CutoffReport::default()
+    };
+    cluster.restart_with_empty_disk(1);
+    cluster.run_until(|cluster| {
+        let message = PeerMessage::Cutoffs(Box::new(report.clone()));
+        cluster.packets.extend((0..3).map(|to| Packet {
+            from: 3,
+            to,
+            epoch: EpochIndex(0),
+            message: message.clone(),
+        }));
+        cluster.is_ready(1)
+    });
+    for validator in cluster.validators.iter().flatten() {
+        assert!(validator.error.is_none() && validator.storage.read_cutoffs().unwrap().is_empty());
+    }
 }

@@ -1,0 +1,225 @@
+//! Agrees on a [`Cutoff`] during a planned recovery, and learns the earlier ones from the peers.
+//!
+//! `docs/recovery.md` has the argument.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{Consensus, Cutoff};
+use proofledger_types::api::RecoveryWait;
+use proofledger_types::{Checkpoint, Epoch, MAX_VALIDATORS, Stake, ValidatorIndex};
+
+use crate::{CutoffReport, FatalError};
+
+/// Only the cutoffs of this many latest recoveries are kept.
+const MAX_CUTOFF_COUNT: usize = 16;
+/// An unchanged request is repeated at this interval.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+
+pub(crate) struct Cutoffs {
+    epoch: Arc<Epoch>,
+    own_index: ValidatorIndex,
+    /// In ascending order.
+    adopted: Vec<Cutoff>,
+    proposal: Option<Cutoff>,
+    /// The latest report of each peer.
+    reports: BTreeMap<ValidatorIndex, CutoffReport>,
+    /// Whether each peer has sent any message. Its report, if it has a cutoff, is the first one.
+    has_contact: Vec<bool>,
+    /// This validator holds data that a cutoff of more than 1/3 of stake abandons.
+    has_conflict: bool,
+    next_request_at: Duration,
+}
+
+impl Cutoffs {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
+        Self {
+            own_index,
+            adopted: Vec::new(),
+            proposal: None,
+            reports: BTreeMap::new(),
+            has_contact: vec![false; epoch.committee().size()],
+            has_conflict: false,
+            next_request_at: Duration::ZERO,
+            epoch,
+        }
+    }
+
+    pub fn adopted(&self) -> &[Cutoff] {
+        &self.adopted
+    }
+
+    /// Replaces the adopted cutoffs with stored ones, or with those of the previous epoch.
+    pub fn restore_adopted(&mut self, adopted: Vec<Cutoff>, consensus: &mut Consensus) {
+        consensus.set_cutoffs(adopted.clone());
+        self.adopted = adopted;
+    }
+
+    pub fn record_contact(&mut self, peer: ValidatorIndex) {
+        self.has_contact[peer.to_usize()] = true;
+    }
+
+    /// Ignores a report that exceeds `MAX_CUTOFF_COUNT` or has more rounds than `MAX_VALIDATORS`.
+    pub fn record_report(&mut self, peer: ValidatorIndex, report: CutoffReport) {
+        let cutoffs = report.adopted.iter().chain(&report.proposal);
+        let round_counts = cutoffs.map(|cutoff| cutoff.last_rounds.len());
+        if report.adopted.len() <= MAX_CUTOFF_COUNT
+            && report.adopted.is_sorted_by(|earlier, later| earlier < later)
+            && round_counts.fold(report.held_rounds.len(), usize::max) <= MAX_VALIDATORS
+        {
+            self.reports.insert(peer, report);
+        }
+    }
+
+    pub fn build_report(&self, consensus: &Consensus, has_plan: bool) -> CutoffReport {
+        CutoffReport {
+            is_request: false,
+            has_plan,
+            adopted: self.adopted.clone(),
+            proposal: self.proposal.clone().filter(|_| has_plan),
+            held_rounds: consensus.list_held_rounds(),
+            commit_time_ms: consensus.commit_state().time_ms(),
+        }
+    }
+
+    /// Returns whether to ask every peer for its report now.
+    pub fn take_due_request(&mut self, now: Duration, has_plan: bool) -> bool {
+        let is_due = (has_plan || self.has_conflict) && now >= self.next_request_at;
+        if is_due {
+            self.next_request_at = now + REQUEST_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Adopts each newer cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
+    /// own data. Returns whether there was one, and fails if the chain has continued from such a cutoff.
+    /// `closing_checkpoint` is that of the latest known handover.
+    pub fn adopt_supported(
+        &mut self,
+        consensus: &mut Consensus,
+        has_plan: bool,
+        closing_checkpoint: Option<&Checkpoint>,
+    ) -> Result<bool, FatalError> {
+        let own_report = self.build_report(consensus, has_plan);
+        let mut supporters = BTreeMap::<&Cutoff, Vec<_>>::new();
+        for (&validator, report) in self.reports.iter().chain([(&self.own_index, &own_report)]) {
+            let proposal =
+                report.proposal.iter().filter(|&cutoff| Some(cutoff) > report.adopted.last());
+            for cutoff in report.adopted.iter().chain(proposal) {
+                if Some(cutoff) > self.adopted.last() {
+                    supporters.entry(cutoff).or_default().push((validator, report));
+                }
+            }
+        }
+        self.has_conflict = false;
+        for (cutoff, mut supporters) in supporters {
+            if !self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator)) {
+                continue;
+            }
+            let is_proposed =
+                supporters.iter().any(|(_, report)| report.proposal.as_ref() == Some(cutoff));
+            supporters.retain(|(_, report)| report.commit_time_ms >= cutoff.start_ms);
+            let is_in_use =
+                self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator));
+            if consensus.holds_abandoned_data(cutoff)
+                || closing_checkpoint
+                    .is_some_and(|checkpoint| cutoff.abandons_checkpoint(checkpoint))
+            {
+                if is_in_use {
+                    return Err(FatalError::AbandonedHistory { start_ms: cutoff.start_ms });
+                }
+                self.has_conflict = true;
+                continue;
+            }
+            // An earlier proposal, from which no commit has followed, can abandon a surviving block.
+            if is_proposed && !is_in_use {
+                self.adopted.pop_if(|earlier| earlier.start_ms > own_report.commit_time_ms);
+            }
+            self.adopted.push(cutoff.clone());
+        }
+        if self.adopted == own_report.adopted {
+            return Ok(false);
+        }
+        self.adopted.drain(..self.adopted.len().saturating_sub(MAX_CUTOFF_COUNT));
+        consensus.set_cutoffs(self.adopted.clone());
+        self.next_request_at = Duration::ZERO;
+        Ok(true)
+    }
+
+    /// Raises the own proposal to what `participants` hold and propose, and fails until all have adopted
+    /// it. They are the peers that the plan does not exclude. `consensus` must hold their newest state.
+    pub fn poll_agreement(
+        &mut self,
+        unix_time_ms: u64,
+        consensus: &Consensus,
+        participants: &[ValidatorIndex],
+    ) -> Result<(), RecoveryWait> {
+        let find_report = |&validator| match self.reports.get(&validator) {
+            Some(report) => Ok((validator, report)),
+            None => Err(RecoveryWait::Answer { validator }),
+        };
+        let reports = participants.iter().map(find_report).collect::<Result<Vec<_>, _>>()?;
+        let planners = reports.iter().filter(|(_, report)| report.has_plan);
+        // The quorum that advanced an abandoned history has more than 1/3 of stake with a plan.
+        if !self.exceeds_one_third(planners.map(|&(peer, _)| peer).chain([self.own_index])) {
+            return Ok(());
+        }
+        let max_start_ms = unix_time_ms.max(consensus.commit_state().time_ms().saturating_add(1));
+        let max_start_ms =
+            self.adopted.iter().map(|cutoff| cutoff.start_ms + 1).fold(max_start_ms, u64::max);
+        let held_rounds = consensus.list_held_rounds();
+        let mut proposal = self.proposal.clone().unwrap_or_else(|| Cutoff {
+            start_ms: max_start_ms,
+            epoch: self.epoch.index(),
+            last_rounds: held_rounds.clone(),
+        });
+        let mut round_lists = Vec::new();
+        // A validator that has adopted the proposal may already hold blocks of the new history.
+        round_lists.extend((self.adopted.last() != Some(&proposal)).then_some(&held_rounds));
+        for (_, report) in &reports {
+            let is_adopted = report.adopted.last() == Some(&proposal);
+            round_lists.extend((!is_adopted).then_some(&report.held_rounds));
+        }
+        let peer_proposals = reports.iter().filter_map(|(_, report)| report.proposal.as_ref());
+        for cutoff in peer_proposals.filter(|cutoff| cutoff.start_ms <= max_start_ms) {
+            proposal.start_ms = proposal.start_ms.max(cutoff.start_ms);
+            round_lists.push(&cutoff.last_rounds);
+        }
+        let max_round = consensus.highest_round() + 1;
+        for rounds in round_lists {
+            for (last_round, &round) in proposal.last_rounds.iter_mut().zip(rounds) {
+                *last_round = round.min(max_round).max(*last_round);
+            }
+        }
+        let pending = reports.iter().find(|(_, report)| {
+            report.adopted.last() != Some(&proposal)
+                || (report.has_plan && report.proposal.as_ref() != Some(&proposal))
+        });
+        let own_pending = (self.adopted.last() != Some(&proposal)).then_some(self.own_index);
+        let pending = pending.map(|&(validator, _)| validator).or(own_pending);
+        if self.proposal.as_ref() != Some(&proposal) {
+            (self.proposal, self.next_request_at) = (Some(proposal), Duration::ZERO);
+        }
+        pending.map_or(Ok(()), |validator| Err(RecoveryWait::Answer { validator }))
+    }
+
+    /// Returns whether an adopted cutoff abandons `checkpoint`. A lost disk may not know the cutoffs yet,
+    /// so it also refuses until more than 1/3 of stake has made contact without such a cutoff.
+    pub fn refuses_checkpoint(&self, checkpoint: &Checkpoint, is_disk_lost: bool) -> bool {
+        let is_abandoned = |cutoffs: &[Cutoff]| {
+            cutoffs.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint))
+        };
+        let peers = self.epoch.committee().iter_validators().filter(|peer| {
+            self.has_contact[peer.to_usize()]
+                && self.reports.get(peer).is_none_or(|report| !is_abandoned(&report.adopted))
+        });
+        is_abandoned(&self.adopted) || (is_disk_lost && !self.exceeds_one_third(peers))
+    }
+
+    fn exceeds_one_third(&self, validators: impl Iterator<Item = ValidatorIndex>) -> bool {
+        let committee = self.epoch.committee();
+        let stake: Stake = validators.map(|validator| committee.get_stake(validator)).sum();
+        committee.exceeds_one_third(stake)
+    }
+}

@@ -1,0 +1,17 @@
+# A restored backup can forget a promise unnoticed (open)
+
+**Found by** the project's own records.
+
+**How it showed.** A validator promises a fragment, and is restored from a backup that lacks that promise but none of its blocks. It trusts the disk, and counts toward the faulty third until the promise is settled.
+
+**Cause.** Only the fragment's author receives a promise.
+
+**Why no complete fix is possible.** Take two runs in which that author is unreachable. In one the validator crashes before the fragment arrives. In the other it promises, and its machine is then restored to the same moment. Its disk and all reachable peers can be identical in both. The first run must resume, because any number of validators may crash, so the second does too.
+
+**Attempts and wrong guesses.** None was built.
+
+- A counter beside the key, or the inode of a file, reveals a copied directory but no restored machine. It would also turn a move of all directories into a halt that needs `recover`.
+- Asking a reachable author gains nothing, because it still holds the fragment and has it ordered.
+- Adopting the peers' promises, as version 2 did, is no guarantee either: two quorums can share only this validator and faulty ones. Without faulty ones, the other witnesses forward the fragment anyway, and a restarted validator clears nothing for 20 blocks.
+
+**Test.** `backup_that_lacks_only_a_promise_is_found_stale` is an expected failure. `receipt_survives_successive_rollbacks_that_no_block_reveals` shows what holds.
