@@ -10,4 +10,4 @@
 
 **Test.** `records_that_no_peer_holds_do_not_block_the_backfill_of_others`. The original scenario now passes, like its control.
 
-**Cost.** Records below a hole that nobody holds are still not fetched, because no hash chain leads to them.
+**Cost.** None. Records below a range that nobody holds needed [another fix](bug-lost-range-blocks-older-records.md).

@@ -1,6 +1,7 @@
 //! Catch-up: fetches attested commits or a certified snapshot, and backfills the verdict history.
 
 mod backfill;
+mod backfill_probe;
 mod commits;
 mod customers;
 mod downloader;
@@ -238,7 +239,7 @@ impl CatchUp {
                 .handle_state(&self.chain, bytes)
                 .inspect(|()| self.downloader.reset_latencies()),
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.chain, blob, &bytes)
+                self.backfill.handle_blob(&self.chain, (self.epoch.committee(), peer), blob, &bytes)
             }
         };
         if outcome.is_none() {

@@ -6,16 +6,20 @@
 //! A peer can omit two things undetected: certificates, which lengthens the evidence for a verdict,
 //! and the slots of challenges. Honest peers can lack them too. So an answer with such an omission
 //! is used only after every other peer has been asked for a better one.
+//!
+//! No hash chain leads below a range that no peer holds. A [`Probe`] finds a trusted digest there.
 
 use std::collections::{BTreeSet, VecDeque};
 
 use proofledger_types::{
-    Certificate, Chain, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, Limits,
-    MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId, ValidatorIndex, VerdictDetails,
+    Certificate, Chain, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, Committee,
+    Digest, Limits, MAX_CHECKPOINT_BYTES, MissedChallenge, Slash, SlotId, ValidatorIndex,
+    VerdictDetails,
 };
 use tracing::info;
 
 use super::customers::CustomerFetch;
+use super::backfill_probe::Probe;
 use super::{BlobRequest, decode_items, measure_blob};
 use crate::{ArchiveCommand, BlobId, HistoryGap, RETAINED_CHALLENGE_COUNT};
 
@@ -64,6 +68,7 @@ pub(super) struct Backfill {
     /// How many checkpoints below the last of the gap a request names. It shrinks while no peer
     /// answers, because peers refuse a range that they hold only in part.
     batch_size: u64,
+    probe: Probe,
     /// The peers that have been asked for the planned blob.
     asked_peers: BTreeSet<ValidatorIndex>,
     /// Those of them whose answer, or refusal, has arrived.
@@ -85,6 +90,7 @@ impl Backfill {
             headers: Vec::new(),
             certified_index: None,
             batch_size: limits.backfill_checkpoints as u64,
+            probe: Probe::default(),
             asked_peers: BTreeSet::new(),
             answered_peers: BTreeSet::new(),
             fallback: None,
@@ -144,6 +150,9 @@ impl Backfill {
             .gaps
             .first()
             .filter(|_| unsynced_bytes < max_bytes && self.pending_group.is_none())?;
+        if let Some(start) = self.probe.get_index() {
+            return Some((BlobId::Checkpoints { start, count: 1 }, MAX_CHECKPOINT_BYTES as u64));
+        }
         if self.headers.is_empty() {
             // The checkpoint before the batch gives the slash count of the batch's first record.
             let start = gap
@@ -190,7 +199,7 @@ impl Backfill {
 
     /// Ends a search in which no peer gave a complete answer. The best answer is used only if
     /// `has_quorum_answered`, and otherwise the silent peers are asked again. Without any,
-    /// a shorter range is next, and after the shortest another gap.
+    /// a shorter range is next, and after the shortest a probe and then another gap.
     pub fn finish_search(&mut self, has_quorum_answered: bool) {
         if self.fallback.is_some() {
             return match has_quorum_answered {
@@ -202,13 +211,23 @@ impl Backfill {
         if !self.headers.is_empty() {
             (self.headers, self.certified_index) = (Vec::new(), None);
         }
-        match self.batch_size {
-            0 => {
-                self.gaps.rotate_left(1);
-                self.certified_index = None;
-            }
-            _ => self.batch_size /= 4,
+        if self.batch_size > 0 {
+            self.batch_size /= 4;
+        } else if !self.probe.advance(&self.gaps[0], self.limits.backfill_checkpoints) {
+            self.gaps.rotate_left(1);
+            self.certified_index = None;
         }
+    }
+
+    /// Continues below the range that no peer holds, from the probed checkpoint with `last_digest`.
+    fn split_gap(&mut self, last_index: CheckpointIndex, last_digest: Digest) {
+        let lower_gap = HistoryGap { last_index, last_digest, ..self.gaps[0] };
+        self.gaps[0].first_index = last_index + 1;
+        self.gaps.insert(0, lower_gap);
+        self.batch_size = self.limits.backfill_checkpoints as u64;
+        // No later certificate covers these records, so an answer without one is only a fallback.
+        self.certified_index = Some(last_index + self.batch_size + 1);
+        self.cancel_search();
     }
 
     fn accept_fallback(&mut self) {
@@ -233,6 +252,7 @@ impl Backfill {
         if let Some(fetch) = self.get_customer_fetch() {
             fetch.clear_answers();
         }
+        self.probe.cancel();
     }
 
     /// The checkpoint after a gap counts as certified.
@@ -278,8 +298,22 @@ impl Backfill {
     }
 
     /// Returns `None` if `bytes` do not belong to the hash chain.
-    pub fn handle_blob(&mut self, chain: &Chain, blob: BlobId, bytes: &[u8]) -> Option<()> {
+    pub fn handle_blob(
+        &mut self,
+        chain: &Chain,
+        (committee, peer): (&Committee, ValidatorIndex),
+        blob: BlobId,
+        bytes: &[u8],
+    ) -> Option<()> {
         match self.plan_blob().map(|(planned, _)| planned).filter(|&planned| planned == blob) {
+            Some(BlobId::Checkpoints { start, .. }) if self.probe.get_index().is_some() => {
+                let entries: Vec<(Checkpoint, Option<Certificate>)> = decode_items(bytes, 1)?;
+                let digest = entries[0].0.compute_digest();
+                if self.probe.add_answer(committee, peer, digest) {
+                    self.split_gap(start, digest);
+                }
+                Some(())
+            }
             Some(BlobId::Checkpoints { count, .. }) => {
                 let headers = self.verify_headers(chain, decode_items(bytes, count as usize)?)?;
                 self.offer_headers(headers);
@@ -389,7 +423,7 @@ impl Backfill {
         self.release_records();
         self.batch_size = (2 * self.batch_size).clamp(1, self.limits.backfill_checkpoints as u64);
         if self.gaps[0].last_index < self.gaps[0].first_index {
-            self.gaps.remove(0);
+            self.probe.forget_gap(&self.gaps.remove(0));
             self.certified_index = None;
         }
     }

@@ -265,6 +265,59 @@ fn records_that_no_peer_holds_do_not_block_the_backfill_of_others() {
     assert!((41..=100).all(|index| cluster.has_record(3, index)));
 }
 
+/// Every validator holds the first 21 or more records, and lacks the others through 60.
+fn start_cluster_with_lost_range() -> Cluster {
+    let mut cluster = start_cluster(1);
+    let mut histories = Vec::new();
+    for checkpoint_index in [25, 65] {
+        cluster.run_until_checkpoint(0, checkpoint_index);
+        (0..4).for_each(|index| cluster.stop_validator(index));
+        for index in 0..4 {
+            let path = cluster.get_directory(index).join("history.redb");
+            match histories.get(index) {
+                Some(bytes) => std::fs::write(path, bytes).unwrap(),
+                None => histories.push(std::fs::read(path).unwrap()),
+            }
+            cluster.start_validator(index);
+        }
+    }
+    cluster.run_until_checkpoint(0, 85);
+    assert!((0..4).all(|index| cluster.has_record(index, 21) && !cluster.has_record(index, 50)));
+    cluster
+}
+
+#[test]
+fn range_that_no_peer_holds_does_not_block_the_backfill_of_older_records() {
+    let mut cluster = start_cluster_with_lost_range();
+    cluster.restart_with_empty_disk(3);
+    cluster.run_until(|cluster| (1..=21).chain(61..=80).all(|index| cluster.has_record(3, index)));
+    assert_ne!(cluster.get_readiness(3).1, 0);
+}
+
+#[test]
+fn one_peer_cannot_invent_the_checkpoint_below_a_lost_range() {
+    let mut cluster = start_cluster_with_lost_range();
+    cluster.restart_with_empty_disk(3);
+    let mut forgery_count = 0;
+    cluster.run_until(|cluster| {
+        for packet in cluster.packets.iter_mut().filter(|packet| packet.from == 0) {
+            if let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk {
+                blob: BlobId::Checkpoints { start, count: 1 },
+                bytes: bytes @ None,
+                ..
+            }) = &mut packet.message
+            {
+                let checkpoint = Checkpoint { index: *start, ..Checkpoint::default() };
+                *bytes = Some(encode(&(checkpoint, None::<Certificate>)));
+                forgery_count += usize::from(*start < 60);
+            }
+        }
+        (1..=21).all(|index| cluster.has_record(3, index))
+    });
+    assert_ne!(forgery_count, 0);
+    assert!(!cluster.has_record(3, 50));
+}
+
 #[test]
 fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
     // Version 3 has no cutoff, so only the hash chain reveals the backup.
