@@ -8,6 +8,7 @@ mod plan;
 mod preconditions;
 mod request;
 mod scheme;
+mod send_window;
 mod session;
 mod upgrade;
 

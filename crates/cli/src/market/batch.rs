@@ -4,6 +4,7 @@
 //! as not applied only after deposits of 0 have used those numbers.
 
 use std::ops::Range;
+use std::time::Instant;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use proofledger_types::api::{ItemResult, Rejection};
@@ -59,14 +60,29 @@ impl Session {
         replacement: Option<&MarketOperation>,
     ) -> Result<Vec<ItemResult>> {
         let client = &self.connection.client;
-        let submissions =
-            batch.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
-                let operation = replacement.unwrap_or(operation).clone();
-                SubmissionBody::Market { sequence, operation }.sign(client.chain(), &self.key)
-            });
-        let outcomes = client.submit(submissions.collect()).await;
-        let outcomes = outcomes.map_err(|error| report_unknown_result(&batch[0], error))?;
-        Ok(outcomes.into_iter().map(|outcome| outcome.result).collect())
+        let mut results = Vec::with_capacity(batch.len());
+        while results.len() < batch.len() {
+            let (window, unsent) = (self.send_window.get(), &batch[results.len()..]);
+            let operations = &unsent[..window.operation_count.min(unsent.len())];
+            let submissions =
+                operations.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
+                    let operation = replacement.unwrap_or(operation).clone();
+                    SubmissionBody::Market { sequence, operation }.sign(client.chain(), &self.key)
+                });
+            let (submissions, sent_at) = (submissions.collect(), Instant::now());
+            let outcomes = client.submit(submissions).await;
+            let outcomes = outcomes.map_err(|error| report_unknown_result(&unsent[0], error))?;
+            results.extend(outcomes.into_iter().map(|outcome| outcome.result));
+            if matches!(results.last(), Some(ItemResult::Rejected { reason }) if reason.is_retryable())
+            {
+                // The others would wait for that sequence number until their own timeouts.
+                let reason = Rejection::FutureSequence;
+                results.resize(batch.len(), ItemResult::Rejected { reason });
+            } else if operations.len() == window.operation_count {
+                self.send_window.set(window.adjust_to_latency(sent_at.elapsed()));
+            }
+        }
+        Ok(results)
     }
 
     /// Returns whether the chain contains `planned`, whose sequence number must be used and retained.

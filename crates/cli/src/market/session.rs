@@ -1,5 +1,6 @@
 //! Applies a request exactly once, however often its command is interrupted and repeated.
 
+use std::cell::Cell;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +16,7 @@ use super::batch::format_position;
 use super::journal::{Journal, PlannedOperation, Run};
 use super::plan::plan_operations;
 use super::request::Request;
+use super::send_window::SendWindow;
 use crate::connection::{Connection, SurveyTimeouts};
 use crate::output::is_pipe_closed;
 
@@ -26,6 +28,7 @@ pub struct Session {
     pub connection: Connection,
     pub key: SigningKey,
     pub journal: Journal,
+    pub send_window: Cell<SendWindow>,
     idempotency_key: Option<String>,
 }
 
@@ -61,7 +64,13 @@ impl MarketArguments {
             true => "nothing was applied",
             false => "nothing was sent, and the result of the previous command is still unknown",
         })?;
-        Ok(Session { connection, key, journal, idempotency_key: self.idempotency_key.clone() })
+        Ok(Session {
+            connection,
+            key,
+            journal,
+            send_window: Cell::default(),
+            idempotency_key: self.idempotency_key.clone(),
+        })
     }
 }
 

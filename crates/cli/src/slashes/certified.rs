@@ -6,14 +6,12 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
 use proofledger_types::api::MAX_PAGE_ITEMS;
 use proofledger_types::{Checkpoint, CheckpointIndex, Slash, VerificationError};
 
 use crate::connection::Connection;
 
-const CONCURRENT_PAGE_COUNT: usize = 8;
 /// Pages of checkpoints double from this length, so that a short list needs a short download.
 const MIN_CHECKPOINT_PAGE_ITEMS: usize = 16;
 
@@ -84,13 +82,12 @@ impl<'a> CertifiedSlashReader<'a> {
         };
         let first_sequence = self.last_checkpoint.slash_count;
         let count = (checkpoint.slash_count - first_sequence) as usize;
-        let (mut slashes, client) = (std::mem::take(&mut self.slashes), self.client.clone());
+        let mut slashes = std::mem::take(&mut self.slashes);
         let cursors = first_sequence + slashes.len() as u64..checkpoint.slash_count;
-        let mut pages = stream::iter(cursors.step_by(MAX_PAGE_ITEMS))
-            .map(async |cursor| client.list_slashes(None).with_cursor(cursor).fetch_page().await)
-            .buffered(CONCURRENT_PAGE_COUNT);
-        while let Some(page) = pages.try_next().await? {
-            slashes.extend(page.items);
+        // A query limits its own copies. Those of concurrent pages would starve each other on a slow link.
+        for cursor in cursors.step_by(MAX_PAGE_ITEMS) {
+            let pager = self.client.list_slashes(None).with_cursor(cursor);
+            slashes.extend(pager.fetch_page().await?.items);
         }
         ensure!(
             slashes.get(..count).map(|slashes| checkpoint.hash_slashes(slashes))

@@ -1,7 +1,7 @@
 //! Challenges that share an opening.
 
 mod full_uplink;
-mod proxy;
+pub mod proxy;
 
 use futures::{StreamExt, stream};
 use proofledger_client::{Client, ClientConfig};

@@ -14,6 +14,7 @@ mod queries;
 mod recover;
 mod rewriting_proxy;
 mod slashes;
+mod slow_link;
 mod unmask;
 mod upgrade;
 mod verify;

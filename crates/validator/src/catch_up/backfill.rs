@@ -18,8 +18,8 @@ use proofledger_types::{
 };
 use tracing::info;
 
-use super::customers::CustomerFetch;
 use super::backfill_probe::Probe;
+use super::customers::CustomerFetch;
 use super::{BlobRequest, decode_items, measure_blob};
 use crate::{ArchiveCommand, BlobId, HistoryGap, RETAINED_CHALLENGE_COUNT};
 

@@ -1,0 +1,66 @@
+//! Commands with large transfers do not fill a slow link with competing copies.
+
+use std::collections::BTreeSet;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use proofledger_types::{ProofScheme, ProviderId, files};
+
+use crate::challenges::proxy::Link;
+use crate::harness::wait_until;
+use crate::network::Network;
+use crate::rewriting_proxy::{RewritingProxy, get_api_address};
+
+#[test]
+fn market_file_is_applied_over_a_slow_uplink() {
+    const ROW_COUNT: u64 = 2048;
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
+    let (runtime, link) = (tokio::runtime::Runtime::new().unwrap(), Link::new(200_000));
+    let mut genesis = network.devnet.chain().genesis().clone();
+    for validator in 0..genesis.validators.len() {
+        let proxy = link.clone().start_proxy(get_api_address(&genesis, validator));
+        genesis.validators[validator].api_url = format!("http://{}", runtime.block_on(proxy));
+    }
+    files::write_json(&network.directory.get_path("proxied.json"), &genesis).unwrap();
+    let rows = "0,1\n".repeat(ROW_COUNT as usize);
+    network.directory.write_file("deposits.csv", format!("provider,amount\n{rows}"));
+    let command = "market add-collateral --from-csv deposits.csv --genesis proxied.json";
+    network.directory.run_command(command);
+    let account = network.directory.query_json("provider list --limit 1");
+    assert_eq!(account["pending_deposit"], ROW_COUNT);
+}
+
+#[test]
+fn pages_of_slashes_are_fetched_one_at_a_time() {
+    const SLOT_COUNT: usize = 10_001;
+    let files = (0..SLOT_COUNT).map(|_| (ProviderId(0), "file".to_owned(), vec![0]));
+    let network = Network::start_with_files(ProofScheme::Token, files, |_| {});
+    let command = format!("slashes --csv --limit {SLOT_COUNT}");
+    let is_complete = |output: String| output.lines().count() == 1 + SLOT_COUNT;
+    wait_until(|| network.directory.try_command(&command).is_ok_and(is_complete));
+
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    // Whether each request is for the first page, and whether that page had been answered by then.
+    let requests = Arc::new(Mutex::new((BTreeSet::new(), false)));
+    proxy.set_rewrite({
+        let requests = requests.clone();
+        move |request| {
+            let Some(query) = request.path.strip_prefix("/v1/slashes?") else {
+                return request.forward();
+            };
+            let is_first_page = query.starts_with("cursor=0&");
+            let is_answered = requests.lock().unwrap().1;
+            requests.lock().unwrap().0.insert((is_first_page, is_answered));
+            std::thread::sleep(Duration::from_millis(200));
+            let response = request.forward();
+            requests.lock().unwrap().1 |= is_first_page;
+            response
+        }
+    });
+    let output = network.directory.run_command(&format!("{command} --genesis proxied.json"));
+    assert!(is_complete(output));
+    let requests = &requests.lock().unwrap().0;
+    assert!(!requests.contains(&(false, false)), "a later page competed with the first");
+    assert!(requests.contains(&(false, true)), "{requests:?}");
+}
