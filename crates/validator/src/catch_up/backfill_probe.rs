@@ -33,7 +33,7 @@ impl Probe {
         if *position <= gap.first_index {
             self.forget_gap(gap);
         } else if remaining_count > 0 {
-            *position = *position - 1;
+            *position -= 1;
             self.target = Some((*position, remaining_count - 1));
         }
         self.target.is_some()
