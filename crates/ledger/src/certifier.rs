@@ -1,7 +1,7 @@
 //! Aggregation of votes into certificates.
 //!
 //! A pairing costs 1.5 ms, so shares are summed unverified and only the sum is checked. A failed sum
-//! exposes at least one offender, whose shares are never again summed unverified.
+//! exposes at least one offender, whose shares are not summed unverified for a number of checkpoints.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +15,9 @@ use crate::Divergence;
 
 /// The pairings per checkpoint that are spent on offenders' shares while certification progresses.
 const OFFENDER_PAIRING_BUDGET: usize = 3;
+/// The checkpoints for which a first offender is distrusted. Each relapse doubles that number, so a
+/// repaired validator is trusted again, and a faulty one rarely causes a failed sum.
+const MIN_DISTRUST_CHECKPOINTS: u64 = 32;
 
 /// One validator's collection of votes. It is not part of the replicated state.
 pub struct Certifier {
@@ -28,7 +31,19 @@ pub struct Certifier {
 #[derive(Clone, Default)]
 struct Voter {
     shares: BTreeMap<CheckpointIndex, Share>,
-    is_offender: bool,
+    /// Its shares below this index are suspect.
+    trusted_index: CheckpointIndex,
+    /// The length of its last distrust, or 0.
+    distrust_checkpoints: u64,
+}
+
+impl Voter {
+    fn record_offense(&mut self, index: CheckpointIndex) {
+        if index >= self.trusted_index {
+            self.distrust_checkpoints = MIN_DISTRUST_CHECKPOINTS.max(2 * self.distrust_checkpoints);
+        }
+        self.trusted_index = index + self.distrust_checkpoints;
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -123,7 +138,7 @@ impl Certifier {
         loop {
             let shares = self.find_agreeing_shares(index)?;
             let (trusted, suspect): (Vec<Share>, Vec<Share>) = shares.iter().partition(|share| {
-                share.is_verified || !self.voters[share.author.to_usize()].is_offender
+                share.is_verified || index >= self.voters[share.author.to_usize()].trusted_index
             });
             if let Some(quorum) = self.find_quorum_prefix(&trusted) {
                 if let Some(certified) = self.certify_shares(quorum) {
@@ -185,7 +200,7 @@ impl Certifier {
             voter.shares.insert(share.vote.index, Share { is_verified: true, ..share });
         } else {
             voter.shares.remove(&share.vote.index);
-            voter.is_offender = true;
+            voter.record_offense(share.vote.index);
         }
     }
 

@@ -127,6 +127,23 @@ fn repaired_offenders_complete_a_quorum() {
     assert!(fixture.add_valid_votes(1..14, CheckpointIndex(4)));
 }
 
+/// Validators 1 to 5 offend once, and validator 0 always. The quorum needs the five.
+#[test]
+fn distrust_of_an_offender_expires() {
+    let mut fixture = Fixture::new(Simulated, &[Stake(1); 19]);
+    fixture.certifier.add_checkpoint(CheckpointIndex(1), DIGEST);
+    (0..6).for_each(|author| fixture.add_invalid_vote(author, CheckpointIndex(1)));
+    assert!(fixture.add_valid_votes(6..19, CheckpointIndex(1)));
+    let expensive_indexes = (33..=300).filter(|&index| {
+        let (index, previous_count) = (CheckpointIndex(index), fixture.certifier.pairing_count());
+        fixture.certifier.add_checkpoint(index, DIGEST);
+        fixture.add_invalid_vote(0, index);
+        assert!(fixture.add_valid_votes(1..14, index), "checkpoint {index} is not certified");
+        fixture.certifier.pairing_count() - previous_count > 4
+    });
+    assert_eq!(Vec::from_iter(expensive_indexes), [33]);
+}
+
 #[test]
 fn flood_of_future_votes_displaces_no_other_author() {
     let mut fixture = Fixture::new(Simulated, &[Stake(1); 4]);
