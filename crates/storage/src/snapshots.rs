@@ -79,7 +79,7 @@ impl Snapshots {
             stored.sort_by_key(|certified| certified.checkpoint.index);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
             let mut pins = self.pins.lock();
-            pins.record_save(stored[obsolete_count].checkpoint.index);
+            pins.record_save(stored[obsolete_count].checkpoint.index, snapshot.bytes.len());
             let obsolete = stored.extract_if(..obsolete_count, |certified| {
                 !pins.is_pinned(certified.checkpoint.index)
             });

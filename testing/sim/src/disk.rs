@@ -255,11 +255,15 @@ impl Disk {
     fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
         let index = snapshot.certified.checkpoint.index;
         if self.get_snapshot_checkpoint().is_none_or(|stored| stored.index < index) {
+            let byte_count = snapshot.bytes.len();
             self.pinned_snapshots.extend(self.previous_snapshot.take());
             self.previous_snapshot = self.snapshot.replace(snapshot);
             let pins = self.snapshot_pins.get_mut();
             let previous = self.previous_snapshot.as_ref();
-            pins.record_save(previous.map_or(index, |old| old.certified.checkpoint.index));
+            pins.record_save(
+                previous.map_or(index, |old| old.certified.checkpoint.index),
+                byte_count,
+            );
             self.pinned_snapshots.retain(|old| pins.is_pinned(old.certified.checkpoint.index));
         }
     }

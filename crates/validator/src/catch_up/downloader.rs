@@ -296,7 +296,12 @@ impl Downloader {
         };
         let grace_period = MAX_CHUNK_TIMEOUT + 2 * link.round_trip;
         let elapsed = (now - download.started_at).saturating_sub(grace_period);
-        self.snapshot_source.abandon_if_slow(link, elapsed, download.bytes.len() / self.chunk_bytes)
+        self.snapshot_source.abandon_if_slow(
+            now,
+            link,
+            elapsed,
+            download.bytes.len() / self.chunk_bytes,
+        )
     }
 
     fn choose_source(

@@ -1,7 +1,7 @@
 //! The snapshots that peers are downloading, which a store must not remove.
 //!
-//! Faulty peers could pin one snapshot each, so the total is limited. Any order of eviction that
-//! they can predict or influence would let them end every long download. Each snapshot therefore
+//! Faulty peers could pin one snapshot each, so the total is limited in bytes. Past that, any order of
+//! eviction that they can predict or influence would let them end every long download. Each snapshot
 //! has a secret random *level*, as in a skip list, and only a newer one of its level evicts it. One
 //! snapshot in 4^k has at least level k, and then outlasts about 4^k saves whatever other peers pin.
 
@@ -11,8 +11,11 @@ use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex, encode};
 
 /// A pin expires once this many snapshots have been saved since its peer's last request.
 const MAX_IDLE_SAVE_COUNT: u32 = 64;
-/// The snapshots that only pins retain. It is also the number of levels.
-const MAX_PINNED_COUNT: usize = 4;
+/// The snapshots that only pins retain. It covers a pin by each of 33 faulty peers and by an honest
+/// one, up to 120 MiB a snapshot.
+const MAX_PINNED_BYTES: usize = 4 << 30;
+/// This many snapshots can be pinned whatever their size.
+const LEVEL_COUNT: usize = 4;
 
 /// Each peer has at most one pin.
 #[derive(Clone, Default)]
@@ -36,31 +39,37 @@ impl SnapshotPins {
     }
 
     /// Call it for each new snapshot, to remove the expired and the excess pins. The store retains
-    /// the snapshots from `first_retained` on without a pin.
-    pub fn record_save(&mut self, first_retained: CheckpointIndex) {
+    /// the snapshots from `first_retained` on without a pin. Each counts as `snapshot_bytes`, the size
+    /// of the new one.
+    pub fn record_save(&mut self, first_retained: CheckpointIndex, snapshot_bytes: usize) {
+        let max_count = LEVEL_COUNT.max(MAX_PINNED_BYTES / snapshot_bytes.max(1));
         self.pins.retain(|_, (_, save_count)| {
             *save_count += 1;
             *save_count < MAX_IDLE_SAVE_COUNT
         });
-        while let Some(evicted) = self.find_excess_snapshot(first_retained) {
+        while let Some(evicted) = self.find_excess_snapshot(first_retained, max_count) {
             self.pins.retain(|_, (index, _)| *index != evicted);
         }
     }
 
-    /// Returns the oldest snapshot of the lowest level that has two, if too many are pinned.
-    fn find_excess_snapshot(&self, first_retained: CheckpointIndex) -> Option<CheckpointIndex> {
+    /// Returns the oldest snapshot of the lowest level that has two, if more than `max_count` are pinned.
+    fn find_excess_snapshot(
+        &self,
+        first_retained: CheckpointIndex,
+        max_count: usize,
+    ) -> Option<CheckpointIndex> {
         let indexes = self.pins.values().map(|&(index, _)| index);
         let pinned: BTreeSet<_> = (indexes.filter(|&index| index < first_retained))
             .map(|index| (self.compute_level(index), index))
             .collect();
         let mut pairs = pinned.iter().zip(pinned.iter().skip(1));
         let (older, _) = pairs.find(|(older, newer)| older.0 == newer.0)?;
-        (pinned.len() > MAX_PINNED_COUNT).then_some(older.1)
+        (pinned.len() > max_count).then_some(older.1)
     }
 
     fn compute_level(&self, index: CheckpointIndex) -> usize {
         let random_byte = Digest::hash_bytes(&encode(&(self.secret_seed, index))).0[0];
-        (random_byte.trailing_zeros() as usize / 2).min(MAX_PINNED_COUNT - 1)
+        (random_byte.trailing_zeros() as usize / 2).min(LEVEL_COUNT - 1)
     }
 
     pub fn is_pinned(&self, index: CheckpointIndex) -> bool {
@@ -72,6 +81,9 @@ impl SnapshotPins {
 mod tests {
     use super::*;
 
+    /// The size at ten times the market of 2 million slots.
+    const LARGE_SNAPSHOT_BYTES: usize = 74_000_000;
+
     #[test]
     fn pin_expires_unless_it_is_renewed() {
         let mut pins = SnapshotPins::default();
@@ -79,21 +91,28 @@ mod tests {
         for _ in 0..MAX_IDLE_SAVE_COUNT {
             assert!(pins.is_pinned(CheckpointIndex(1)));
             pins.set_pin(ValidatorIndex(1), Some(CheckpointIndex(2)));
-            pins.record_save(CheckpointIndex(3));
+            pins.record_save(CheckpointIndex(3), 1);
         }
         assert_eq!([1, 2].map(|index| pins.is_pinned(CheckpointIndex(index))), [false, true]);
     }
 
     /// Returns the number of saves until a download that lasts for `download_save_count` saves ends.
     /// Each new snapshot is also pinned by one of 33 faulty peers, which renew their pins.
-    fn count_saves_under_attack(secret_seed: u64, download_save_count: u64) -> u64 {
+    fn count_saves_under_attack(
+        secret_seed: u64,
+        download_save_count: u64,
+        snapshot_bytes: usize,
+    ) -> u64 {
         let (mut pins, honest_peer) = (SnapshotPins::new(secret_seed), ValidatorIndex(33));
         let mut download_index = CheckpointIndex(0);
         for latest in (1..10_000).map(CheckpointIndex) {
-            pins.record_save(latest - 1);
+            pins.record_save(latest - 1, snapshot_bytes);
             let old_indexes = (latest.0.saturating_sub(1000)..latest.0 - 1).map(CheckpointIndex);
             let pinned_count = old_indexes.filter(|&index| pins.is_pinned(index)).count();
-            assert!(pinned_count <= MAX_PINNED_COUNT, "{pinned_count} old snapshots are pinned");
+            assert!(
+                pinned_count * snapshot_bytes <= MAX_PINNED_BYTES,
+                "{pinned_count} old snapshots are pinned"
+            );
             if !pins.is_pinned(download_index) {
                 download_index = latest;
             } else if latest >= download_index + download_save_count {
@@ -107,8 +126,16 @@ mod tests {
     }
 
     #[test]
-    fn known_issue_faulty_peers_restart_a_long_download_by_pinning_other_snapshots() {
-        let mean_count = (0..10).map(|seed| count_saves_under_attack(seed, 48)).sum::<u64>() / 10;
+    fn faulty_peers_do_not_restart_a_long_download_by_pinning_other_snapshots() {
+        for seed in 0..10 {
+            assert_eq!(count_saves_under_attack(seed, 48, LARGE_SNAPSHOT_BYTES), 1 + 48);
+        }
+    }
+
+    #[test]
+    fn known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte() {
+        let mean_count =
+            (0..10).map(|seed| count_saves_under_attack(seed, 48, 1 << 30)).sum::<u64>() / 10;
         proofledger_expected_failure::expect_failure("a download of 48 saves takes", || {
             assert!(mean_count <= 2 * 48, "a download of 48 saves takes {mean_count}");
         });
@@ -117,8 +144,9 @@ mod tests {
     #[test]
     fn faulty_peers_neither_exceed_the_limit_nor_prevent_a_long_download() {
         for (download_save_count, max_mean) in [(4, 20), (16, 160), (48, 800)] {
-            let total: u64 =
-                (0..50).map(|seed| count_saves_under_attack(seed, download_save_count)).sum();
+            let total: u64 = (0..50)
+                .map(|seed| count_saves_under_attack(seed, download_save_count, 1 << 30))
+                .sum();
             println!("{download_save_count} saves take {} on average", total / 50);
             assert!(total / 50 <= max_mean, "{download_save_count} saves take {}", total / 50);
         }

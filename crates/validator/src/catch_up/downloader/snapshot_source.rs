@@ -12,6 +12,9 @@ use crate::catch_up::draw_by_stake;
 
 /// The average time per chunk, without round trips, above which a download is first abandoned.
 const INITIAL_CHUNK_TIME: Duration = Duration::from_millis(500);
+/// That time applies again after this long without a download. Otherwise faulty peers would double it
+/// in one catch-up after another.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub(super) struct SnapshotSource {
     committee: Committee,
@@ -19,6 +22,8 @@ pub(super) struct SnapshotSource {
     pub peer: Option<ValidatorIndex>,
     max_chunk_time: Duration,
     next_draw_at: Duration,
+    /// When a download was last in progress.
+    checked_at: Duration,
 }
 
 impl SnapshotSource {
@@ -28,6 +33,7 @@ impl SnapshotSource {
             peer: None,
             max_chunk_time: INITIAL_CHUNK_TIME,
             next_draw_at: Duration::ZERO,
+            checked_at: Duration::ZERO,
         }
     }
 
@@ -45,7 +51,16 @@ impl SnapshotSource {
 
     /// Returns whether `elapsed` is too long for `chunk_count` chunks. The limit then doubles,
     /// because the own link may be the cause.
-    pub fn abandon_if_slow(&mut self, link: Link, elapsed: Duration, chunk_count: usize) -> bool {
+    pub fn abandon_if_slow(
+        &mut self,
+        now: Duration,
+        link: Link,
+        elapsed: Duration,
+        chunk_count: usize,
+    ) -> bool {
+        if now > std::mem::replace(&mut self.checked_at, now) + IDLE_TIMEOUT {
+            self.max_chunk_time = INITIAL_CHUNK_TIME;
+        }
         let chunk_time = self.max_chunk_time + link.round_trip / (1 + link.extra_chunks as u32);
         let is_slow = elapsed > chunk_time * chunk_count as u32;
         if is_slow {

@@ -233,3 +233,17 @@ fn unreachable_peers_do_not_double_the_timeout() {
         now += 2 * CHUNK_TIMEOUT;
     }
 }
+
+#[test]
+fn minimum_snapshot_rate_is_restored_for_a_later_catch_up() {
+    let mut source = SnapshotSource::new(&Committee::new(vec![Stake(1)]));
+    let link = Link { round_trip: Duration::ZERO, extra_chunks: 0 };
+    let mut is_abandoned = |seconds| {
+        source.abandon_if_slow(Duration::from_secs(seconds), link, Duration::from_secs(3), 1)
+    };
+    assert_eq!(
+        [1, 2, 3, 4, 50, 100].map(&mut is_abandoned),
+        [true, true, true, false, false, false]
+    );
+    assert!(is_abandoned(200));
+}

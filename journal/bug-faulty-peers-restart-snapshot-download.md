@@ -1,0 +1,16 @@
+# Faulty peers restarted or dripped a snapshot download
+
+**Found in** the project's own records ([snapshot pins](snapshot-pins.md), [a review](review-consensus.md)).
+
+**How it showed.** In a unit test, 33 peers pinned every new snapshot, and a download that lasts 48 saves needed 410. The lowest accepted rate, read from the code, halved with each abandoned download and never recovered.
+
+**Cause.** A server kept four old snapshots whatever their size. That number was chosen when a snapshot had 216 MB; it now has about 30 MB.
+
+**Fix.** The limit is 4 GiB, which holds one pin of each of 33 faulty peers and an honest one up to 120 MiB a snapshot. The lowest rate is restored after a minute without a download.
+
+**Tests.** `faulty_peers_do_not_restart_a_long_download_by_pinning_other_snapshots` was an expected failure. `minimum_snapshot_rate_is_restored_for_a_later_catch_up` is new.
+The storage test of pins expected the old count of files, and now expects one per pin. There is no script on real processes.
+
+**Cost.** Faulty peers can occupy 33 snapshots of disk space instead of four: 1 GB for 2 million slots, and never more than 4 GiB or four snapshots.
+
+**What remains.** Above 120 MiB, which is about 16 times the market, the random eviction applies again (`known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte`).
