@@ -12,6 +12,17 @@ The next deadline then waited another 256 rounds.
 
 **Tests.** `slow_interval_returns_early_only_soon_after_it_was_needed`, and the scenario with its seeds unchanged.
 
-**What remains.** The first close on such links still takes about a minute. In a trial with more seeds, seed 3 exceeded the checker's 60 s for that reason.
-
 **Cost.** Soon after a long unsettled phase, a shorter one slows the rounds too. That renews itself while the distance exceeds 32 once in every 128 rounds.
+
+## The first close
+
+**How it showed.** The first close on such links still took about a minute, and exceeded the checker's 60 s in about one seed of five.
+
+**Cause.** The interval that these validators need was reached only after 256 to 384 unsettled rounds.
+
+**Fix.** While a connected validator keeps sending blocks that are not ordered, a distance above 32 rounds counts fourfold. A crashed validator does not trigger that.
+
+**Test.** The scenario now runs six seeds, including the one of the expected failure, and allows 64 rounds. It had required a close more than 128 rounds late, to show that it tested something, and now requires more than 16.
+In 30 seeds the close was at most 35 rounds and 16 s late.
+
+**Cost.** A Byzantine validator can pretend to be distant. That slows no round while deadlines are being settled, but a close that a coalition delays by other means reaches rounds of 2 s sooner, which can about double its delay in time.

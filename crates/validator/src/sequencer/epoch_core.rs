@@ -126,6 +126,17 @@ impl EpochCore {
         })
     }
 
+    /// Returns whether a connected validator sends blocks that arrive too late to be ordered.
+    pub fn has_distant_peer(&self) -> bool {
+        let (state, gc_depth) = (self.consensus.commit_state(), self.epoch.parameters().gc_depth);
+        let is_distant = |peer: ValidatorIndex| {
+            self.is_connected[peer.to_usize()]
+                && self.consensus.get_reached_round(peer)
+                    > state.get_committed_round(peer) + gc_depth
+        };
+        self.epoch.committee().iter_validators().any(is_distant)
+    }
+
     pub fn has_connected_quorum(&self) -> bool {
         let stake = self.sum_stake(|validator| self.is_connected[validator.to_usize()]);
         self.epoch.committee().is_quorum(stake)

@@ -25,6 +25,8 @@ const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
 const MAX_UNSETTLED_ROUNDS: u64 = 128;
 /// Each further `MAX_UNSETTLED_ROUNDS` doubles the slow interval, up to this many times.
 const MAX_SLOW_DOUBLINGS: u64 = 3;
+/// Each unsettled round counts this many times while a connected validator's blocks are not ordered.
+const DISTANT_PEER_FACTOR: u64 = 4;
 /// Within `MAX_UNSETTLED_ROUNDS` of such slow rounds, this distance restores their interval. The
 /// validators that needed it fall behind again as soon as the rounds are fast.
 const MAX_RELAPSE_ROUNDS: u64 = 32;
@@ -137,6 +139,8 @@ impl<Ticket> Sequencer<Ticket> {
         self.pacing.delayed_until = None;
         let leader_round = self.core.consensus.commit_state().leader_round();
         let unsettled_rounds = leader_round.saturating_sub(self.core.order.settled_round());
+        let is_distant = unsettled_rounds > MAX_RELAPSE_ROUNDS && self.core.has_distant_peer();
+        let unsettled_rounds = unsettled_rounds * if is_distant { DISTANT_PEER_FACTOR } else { 1 };
         let is_unsettled = self.pacing.observe_unsettled_rounds(leader_round, unsettled_rounds);
         if self.core.recovery.is_active()
             || self.is_superseded()

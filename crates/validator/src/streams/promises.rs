@@ -15,6 +15,8 @@ use crate::Batch;
 const MAX_ROUNDS_AHEAD: u64 = 4;
 /// An author is suspended for one round for this many bytes that were forwarded or forged.
 const BYTES_PER_SUSPENDED_ROUND: usize = 256;
+/// Forwarding suspends an author for at most this long, because an honest one causes it by a crash.
+const MAX_FORWARDING_SUSPENSION_ROUNDS: u64 = 1024;
 /// The memory of a pending submission beside its encoding, with its entry in the mempool.
 const PENDING_BATCH_BYTES: usize = 1024;
 /// An author may have this many pending submissions, however small its receive window is.
@@ -56,6 +58,13 @@ impl Author {
     fn suspend(&mut self, leader_round: Round, byte_count: usize) {
         let round_count = byte_count.div_ceil(BYTES_PER_SUSPENDED_ROUND) as u64;
         self.suspended_until_round = self.suspended_until_round.max(leader_round) + round_count;
+    }
+
+    fn suspend_for_forwarding(&mut self, leader_round: Round, byte_count: usize) {
+        let last_round =
+            self.suspended_until_round.max(leader_round + MAX_FORWARDING_SUSPENSION_ROUNDS);
+        self.suspend(leader_round, byte_count);
+        self.suspended_until_round = self.suspended_until_round.min(last_round);
     }
 }
 
@@ -225,7 +234,10 @@ impl Promises {
                 }
                 author.pending_batch_count += batches.len();
                 if forwarding_round.take_if(|round| self.leader_round >= *round).is_some() {
-                    author.suspend(self.leader_round, batches.iter().map(Batch::count_bytes).sum());
+                    author.suspend_for_forwarding(
+                        self.leader_round,
+                        batches.iter().map(Batch::count_bytes).sum(),
+                    );
                     forwarded.extend_from_slice(batches);
                 }
             }
@@ -239,4 +251,14 @@ impl Promises {
     pub fn cancel_suspensions(&mut self) {
         self.authors.iter_mut().for_each(|author| author.suspended_until_round = Round(0));
     }
+}
+
+#[test]
+fn only_forgery_suspends_an_author_for_more_than_1024_rounds() {
+    let mut author = Author::default();
+    (0..10).for_each(|_| author.suspend_for_forwarding(Round(100), 2 << 20));
+    assert_eq!(author.suspended_until_round, 100 + 1024);
+    author.suspend(Round(100), 1 << 20);
+    author.suspend_for_forwarding(Round(100), 1);
+    assert_eq!(author.suspended_until_round, 100 + 1024 + 4096);
 }

@@ -305,10 +305,12 @@ impl Sender {
         mempool: &Mempool<Ticket>,
     ) {
         let (epoch, config, progress) = (&self.epoch, self.epoch.config(), tick.progress);
+        // The measured duration is capped by the leader timeout, which can be far below a round.
+        let round_duration = tick.round_duration.max(epoch.parameters().min_round_interval());
         // The leader that created an obligation is below `round`, so a listed item is not premature.
         let round = progress.own_round.max(progress.leader_round)
             + 1
-            + count_lead_rounds(expiry_count, tick.round_duration);
+            + count_lead_rounds(expiry_count, round_duration);
         let min_due_round = round + config.min_author_promise_rounds;
         let mut due_round = progress.commit_limit.min(round + config.max_promise_rounds);
         let can_promise = expiry_count == 0 && due_round >= min_due_round;

@@ -150,7 +150,7 @@ fn submission_that_takes_ten_seconds_to_upload_counts_and_the_deadline_passes() 
 fn add_distant_validators(schedule: &mut Schedule) {
     use_long_deadlines(schedule, 70, 60);
     (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
-    (schedule.genesis_version, schedule.parameters.gc_depth) = (3, 3);
+    schedule.parameters.gc_depth = 3;
     let slow = FaultKind::SlowLinks(Duration::from_millis(2000));
     schedule.faults = vec![
         build_stream_attack([0, 1], build_idle_witness()),
@@ -160,32 +160,14 @@ fn add_distant_validators(schedule: &mut Schedule) {
 
 #[test]
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
-    let reports = run_variants(2, add_distant_validators);
-    assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
-}
-
-/// A run may end only in the known issue below, and every other check applies to it until then.
-#[test]
-fn rounds_slow_down_for_distant_validators_in_the_latest_version() {
-    let run_seed = |seed| {
-        let mut schedule = Schedule::new(seed, 4);
-        add_distant_validators(&mut schedule);
-        schedule.genesis_version = LATEST_PROTOCOL_VERSION;
-        let mut report = None;
-        allow_failure("Liveness", || report = Some(run_checked(&schedule)));
-        report
-    };
-    let reports = Vec::from_iter((0..6).filter_map(run_seed));
-    assert!(reports.len() >= 2, "only {} of 6 runs closed their period in time", reports.len());
-    assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 128));
-}
-
-/// About one seed in five fails. Any change of the validators' timing changes which.
-#[test]
-fn known_issue_distant_validators_delay_a_close_by_more_than_a_minute() {
-    let mut schedule = Schedule::new(3, 4);
-    add_distant_validators(&mut schedule);
-    allow_failure("Liveness", || _ = run_checked(&schedule));
+    for version in [3, LATEST_PROTOCOL_VERSION] {
+        let reports = run_variants(6, |schedule| {
+            add_distant_validators(schedule);
+            schedule.genesis_version = version;
+        });
+        assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 16));
+        reports.iter().for_each(|report| assert_deadline_passed_within(report, 64));
+    }
 }
 
 /// The reference ledger checks the seed of the next period, and that every challenge gets a verdict.

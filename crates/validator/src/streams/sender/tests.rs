@@ -14,6 +14,7 @@ struct Network {
     author: Author,
     sender: Sender,
     commit_limit: Round,
+    round_duration: Duration,
     evaluator_load: EvaluatorLoad,
     /// The fragments that each witness has received on its connection.
     received: [Vec<Arc<Fragment>>; 4],
@@ -28,6 +29,7 @@ impl Network {
             author,
             sender,
             commit_limit: Round::MAX,
+            round_duration: ROUND_DURATION,
             evaluator_load: EvaluatorLoad::default(),
             received: Default::default(),
         };
@@ -60,7 +62,8 @@ impl Network {
             (self.author.now, self.author.own_round, self.commit_limit);
         let progress =
             Progress { own_round: round, highest_round: round, leader_round: round, commit_limit };
-        let tick = Tick { now, interval: TICK_INTERVAL, round_duration: ROUND_DURATION, progress };
+        let tick =
+            Tick { now, interval: TICK_INTERVAL, round_duration: self.round_duration, progress };
         let received_count = self.received[1].len();
         for (witness, message) in self.sender.handle_tick(tick, &mut self.author.mempool) {
             if let StreamMessage::Fragment { offset, fragment } = message {
@@ -389,7 +392,15 @@ fn stalled_fragment_is_listed_once_more_apart_from_new_ones() {
 
 #[test]
 fn retries_lead_by_more_and_more_rounds() {
-    let mut network = Network::start();
+    assert_retries_lead(Network::start());
+}
+
+#[test]
+fn tiny_leader_timeout_does_not_lengthen_the_lead_of_a_retry() {
+    assert_retries_lead(Network { round_duration: Duration::from_millis(1), ..Network::start() });
+}
+
+fn assert_retries_lead(mut network: Network) {
     let (_, mut fragment) = network.send_proof(0);
     let lead_rounds = [(); 9].map(|()| {
         network.author.own_round = fragment.round + 31;
