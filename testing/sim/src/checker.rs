@@ -242,9 +242,8 @@ impl<'a> Checker<'a> {
         self.evidence.check_misses(&record.checkpoint, payload, &missed)?;
         self.evidence.check_releases(&self.ledger, record.checkpoint.commit_index, &missed)?;
         let load = &self.schedule.load;
-        let proof = uncounted.proofs.iter().find(|&&(_, period, provider)| {
-            !is_void && load.uses_sdk(provider) && load.has_sdk_proofs(period)
-        });
+        let proof =
+            uncounted.proofs.iter().find(|&&(.., provider)| !is_void && load.uses_sdk(provider));
         let response = uncounted.challenges.iter().find(|miss| load.uses_sdk(miss.provider));
         ensure!(
             Punctuality,

@@ -108,18 +108,13 @@ pub struct SdkLoad {
     pub provider_count: u32,
     /// The validator that every session tries first. With `None`, each draws its own.
     pub first_choice: Option<ValidatorIndex>,
-    /// Every proof starts this many rounds before its deadline, instead of 100 or more. The SDK then
-    /// proves only `Load::period_count` periods, so that no second overload overlaps the end of the run.
+    /// Every proof starts this many rounds before its deadline, instead of 100 or more.
     pub lead_rounds: Option<u64>,
 }
 
 impl Load {
     pub(crate) fn uses_sdk(&self, provider: ProviderId) -> bool {
         self.sdk.is_some_and(|sdk| provider.0 < sdk.provider_count)
-    }
-
-    pub(crate) fn has_sdk_proofs(&self, period: Period) -> bool {
-        self.sdk.is_some_and(|sdk| sdk.lead_rounds.is_none() || period < self.period_count)
     }
 }
 

@@ -177,9 +177,7 @@ impl<'a> Simulation<'a> {
     /// Plans the proofs of the period that the reference ledger has just opened.
     fn plan_proofs(&mut self) {
         self.clients.plan_proofs(&self.checker.ledger);
-        if self.schedule.load.has_sdk_proofs(self.checker.ledger.period) {
-            self.update_sdk(|client, ledger| client.plan_proofs(ledger));
-        }
+        self.update_sdk(|client, ledger| client.plan_proofs(ledger));
     }
 
     fn start_round(&mut self, round: Round) {

@@ -6,7 +6,7 @@ use proofledger_consensus::CommitState;
 use proofledger_sim::{Attack, Delays, Fault, FaultKind, Load, Report, Schedule};
 use proofledger_types::{Round, SlotId, Stake};
 
-use crate::{DEADLINE, POWER_CUT, run_checked, run_variants};
+use crate::{DEADLINE, POWER_CUT, get_first_close, run_checked, run_variants};
 
 const DARK_SLOT_COUNT: u32 = 60_000;
 
@@ -27,7 +27,10 @@ fn build_outage_schedule(validator_count: usize, slot_count: u32) -> Schedule {
 }
 
 fn assert_outage_is_certified_in_time(schedule: &Schedule, report: &Report) {
-    let deadline = schedule.get_last_deadline();
+    assert_outage_is_certified_by(schedule.get_last_deadline(), report);
+}
+
+fn assert_outage_is_certified_by(deadline: Round, report: &Report) {
     let mut records = report.records.iter().filter(|record| !record.missing.slots.is_empty());
     let record = records.next().expect("a record lists the dark slots");
     assert_eq!(record.checkpoint.round, deadline);
@@ -47,6 +50,15 @@ fn dark_slots_among_two_million_give_one_certificate_within_ten_rounds() {
     schedule.load =
         Load { late_probability: 1.0, late_rounds: 125, min_lead_rounds: 15, ..schedule.load };
     assert_outage_is_certified_in_time(&schedule, &run_checked(&schedule));
+}
+
+/// The burst of 74 MB is an overload, so the certificate is due ten rounds after a postponed close.
+#[test]
+fn dark_slots_beside_a_burst_of_two_million_proofs_are_certified_within_ten_rounds() {
+    let mut schedule = build_outage_schedule(4, 2_000_000);
+    schedule.parameters.period_rounds = 60;
+    let report = run_checked(&schedule);
+    assert_outage_is_certified_by(get_first_close(&report).round, &report);
 }
 
 /// Three validators forget the conflicting blocks in a restart, so only they cite the equivocator
