@@ -15,7 +15,10 @@ use crate::shared_floor::compute_announced_floor;
 use crate::verified_block::VerifiedBlock;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
-use crate::{Block, BlockEnvelope, BlockRef, Commit, CommitState, Cutoff, Event, Message};
+use crate::{
+    Block, BlockEnvelope, BlockRef, Commit, CommitState, Cutoff, Event, Message,
+    build_repetition_filter,
+};
 
 /// Above the longest round trip of a worldwide network.
 pub const DEFAULT_LEADER_TIMEOUT: Duration = Duration::from_millis(250);
@@ -85,7 +88,7 @@ impl Consensus {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
             Message::FetchResponse(envelopes) => {
                 self.intake.fetcher.tracker.record_response(from);
-                for envelope in envelopes {
+                for envelope in envelopes.into_iter().filter(build_repetition_filter()) {
                     self.queue_block(now, from, envelope, true);
                 }
             }
@@ -297,7 +300,7 @@ impl Consensus {
             cutoffs.iter().map(|cutoff| cutoff.start_ms).fold(timestamp_ms, u64::max);
         let parents = self.pacemaker.select_parents(&self.view, round);
         let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
-        self.pacemaker.record_proposal(now, round, &parents);
+        self.pacemaker.record_proposal(now, &self.view, round, &parents);
         let key = &self.signing_key;
         let block = Block::sign(epoch, key, *own_index, round, timestamp_ms, &parents, payload);
         block.check_structure(epoch).expect("an own block is valid");

@@ -69,6 +69,7 @@ struct Layer {
     quorum_time: Option<Duration>,
     /// The memory that evicting the blocks would free.
     block_bytes: usize,
+    uncommitted_count: usize,
 }
 
 impl Layer {
@@ -102,6 +103,7 @@ pub(crate) struct Dag {
     quorum_round: Round,
     /// Up to this round, the first block at a position may differ between the log and the DAG.
     ambiguous_round: Round,
+    inserted_count: u64,
 }
 
 impl Dag {
@@ -114,6 +116,7 @@ impl Dag {
             accepted_rounds: vec![first_round - 1; committee.size()],
             quorum_round: first_round - 1,
             ambiguous_round: Round(0),
+            inserted_count: 0,
         }
     }
 
@@ -136,6 +139,11 @@ impl Dag {
         self.quorum_round
     }
 
+    /// The number of nodes that were ever inserted.
+    pub fn inserted_count(&self) -> u64 {
+        self.inserted_count
+    }
+
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {
         self.accepted_rounds[author.to_usize()]
     }
@@ -147,6 +155,17 @@ impl Dag {
     /// Returns the nodes of `round` in their order of acceptance.
     pub fn get_nodes(&self, round: Round) -> &[Node] {
         self.get_layer(round).map_or(&[], |layer| &layer.nodes)
+    }
+
+    /// Iterates over the uncommitted nodes above `floor`, in the order of their ids.
+    pub fn iter_uncommitted(&self, floor: Round) -> impl Iterator<Item = (NodeId, &Node)> {
+        Round::iter(floor + 1..=self.highest_round())
+            .filter(|&round| self.get_layer(round).is_some_and(|layer| layer.uncommitted_count > 0))
+            .flat_map(|round| {
+                let nodes = self.get_nodes(round).iter().enumerate();
+                nodes.map(move |(index, node)| (NodeId { round, index }, node))
+            })
+            .filter(|(_, node)| !node.is_committed)
     }
 
     /// Returns the stake of the authors that have a block in `round`.
@@ -185,7 +204,7 @@ impl Dag {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(_, node)| node)
     }
 
-    fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
+    pub fn find_first_id(&self, round: Round, author: ValidatorIndex) -> Option<NodeId> {
         self.find_node(BlockQuery { round, author, digest: None }).map(|(id, _)| id)
     }
 
@@ -257,6 +276,7 @@ impl Dag {
                 author_stake: Stake(0),
                 quorum_time: None,
                 block_bytes: 0,
+                uncommitted_count: 0,
             });
         }
         let layer = &mut self.layers[(round - self.first_layer_round) as usize];
@@ -270,7 +290,9 @@ impl Dag {
             layer.author_stake += self.committee.get_stake(author);
         }
         layer.block_bytes += node.envelope.as_ref().map_or(0, estimate_memory);
+        layer.uncommitted_count += usize::from(!node.is_committed);
         layer.nodes.push(node);
+        self.inserted_count += 1;
         if self.committee.is_quorum(layer.author_stake) {
             layer.quorum_time.get_or_insert(now);
             self.quorum_round = self.quorum_round.max(round);
@@ -303,7 +325,8 @@ impl Dag {
 
     pub fn mark_committed(&mut self, id: NodeId) {
         let layer = &mut self.layers[(id.round - self.first_layer_round) as usize];
-        layer.nodes[id.index].is_committed = true;
+        let was_committed = std::mem::replace(&mut layer.nodes[id.index].is_committed, true);
+        layer.uncommitted_count -= usize::from(!was_committed);
     }
 
     /// Marks the latest block of `own_index` and its uncommitted ancestors.

@@ -4,12 +4,12 @@
 //! blocks by equivocators that it reaches through such blocks alone. A root is accepted only within
 //! the budget, and a conflicting block only as part of a root's cost. The cost does not depend on
 //! who sent a block or on what is already accepted, so what one validator accepts, its peers accept
-//! too.
+//! too. The budget follows the stake of the root's author, so a coalition gains little from many keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use proofledger_protocol::{Round, StakeTally};
+use proofledger_protocol::{Epoch, Round, StakeTally, ValidatorIndex};
 
 use crate::fetcher::STALL_TIMEOUT;
 use crate::view::View;
@@ -19,6 +19,31 @@ use crate::{Block, BlockRef};
 /// The budget grows at 10 MiB a second, about the rate at which one peer can supply the blocks.
 const INCREASE_BYTES: usize = 1 << 20;
 const INCREASE_INTERVAL: Duration = Duration::from_millis(100);
+/// The fractions of all authors add up to this, apart from their minimum and maximum.
+const FRACTION_SUM: f64 = 6.0;
+/// Every author can cite the uncommitted blocks of one equivocator, even if they are the largest.
+const MIN_BUDGET_BLOCKS: usize = 8;
+/// A stall doubles the fractions with each such growth, because a quorum can need a small author.
+const FRACTION_DOUBLING_BYTES: usize = 5 * INCREASE_BYTES;
+
+/// Returns the part of `equivocation_bytes` and of its growth that `author` gets. It can exceed 1.
+fn compute_fraction(epoch: &Epoch, author: ValidatorIndex) -> f64 {
+    let committee = epoch.committee();
+    let share = committee.get_stake(author).0 as f64 / committee.total_stake().0 as f64;
+    let min_bytes = MIN_BUDGET_BLOCKS * (MIN_BLOCK_COST + epoch.config().max_payload_bytes);
+    (FRACTION_SUM * share).max(min_bytes as f64 / epoch.limits().equivocation_bytes as f64)
+}
+
+fn scale_bytes(byte_count: usize, fraction: f64) -> usize {
+    (byte_count as f64 * fraction.min(1.0)) as usize
+}
+
+/// Returns the budget of a root by `author` without any growth.
+fn compute_base_budget(view: &View, author: ValidatorIndex) -> usize {
+    let fraction = compute_fraction(&view.epoch, author);
+    let byte_count = scale_bytes(view.epoch.limits().equivocation_bytes, fraction);
+    if view.is_equivocator(author) { 0 } else { byte_count }
+}
 
 fn cites_equivocator(view: &View, block: &Block) -> bool {
     block.iter_parent_positions().any(|(_, author)| view.is_equivocator(author))
@@ -123,6 +148,9 @@ struct Growth {
     increased_round: Round,
     /// The last leader round and the quorum round when the delay began.
     progress: (Round, Round),
+    /// The conflicting blocks that each author's roots have approved beyond their base budget, since
+    /// the last stall began. All roots of an author share one growth.
+    approved_bytes: BTreeMap<ValidatorIndex, usize>,
 }
 
 impl Growth {
@@ -140,6 +168,9 @@ impl Growth {
             let timeout = STALL_TIMEOUT + view.epoch.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
         } else if is_exceeded && has_live_quorum && now >= self.next_increase_at {
+            if self.stall_bytes == 0 {
+                self.approved_bytes.clear();
+            }
             self.stall_bytes += INCREASE_BYTES;
             (self.next_increase_at, self.progress.1) = (now + INCREASE_INTERVAL, round);
             if self.stall_bytes >= self.extra_bytes {
@@ -148,10 +179,14 @@ impl Growth {
         }
     }
 
-    fn get_budget(&self, view: &View, root: BlockRef) -> Option<usize> {
-        let is_equivocator = view.is_equivocator(root.author);
+    fn get_budget(&self, view: &View, author: ValidatorIndex) -> usize {
+        let is_equivocator = view.is_equivocator(author);
         let base_bytes = if is_equivocator { 0 } else { view.epoch.limits().equivocation_bytes };
-        has_budget(view, root).then_some(base_bytes + self.extra_bytes)
+        let factor = (self.stall_bytes as f64 / FRACTION_DOUBLING_BYTES as f64).exp2();
+        let fraction = factor * compute_fraction(&view.epoch, author);
+        let budget = scale_bytes(base_bytes + self.extra_bytes, fraction);
+        let is_spent = self.approved_bytes.get(&author).is_some_and(|&bytes| bytes > budget);
+        if is_spent { compute_base_budget(view, author) } else { budget }
     }
 }
 
@@ -198,21 +233,21 @@ impl EquivocationBudget {
         }
         let roots: Vec<_> = (waiting.iter_blocks())
             .take_while(|(reference, _)| reference.round <= get_near_limit(view))
-            .filter(|(_, block)| !block.is_conflicting)
-            .filter_map(|(root, block)| Some((root, block, self.growth.get_budget(view, root)?)))
-            .filter(|(root, block, _)| {
+            .filter(|&(root, block)| !block.is_conflicting && has_budget(view, root))
+            .filter(|(root, block)| {
                 traversals.contains_key(root)
                     || cites_equivocator(view, &block.received.envelope.block)
             })
-            .map(|(root, _, budget)| (root, budget))
+            .map(|(root, _)| root)
             .collect();
         // Only conflicting blocks need the approval of a root, and most have it from an earlier call.
-        let conflicting_blocks: BTreeSet<_> = (waiting.iter_blocks())
+        let mut conflicting_blocks: BTreeMap<_, _> = (waiting.iter_blocks())
             .filter(|(_, block)| block.is_conflicting && block.approval != Approval::Approved)
-            .map(|(reference, _)| reference)
-            .take_while(|reference| reference.round <= get_near_limit(view))
+            .take_while(|(reference, _)| reference.round <= get_near_limit(view))
+            .map(|(reference, block)| (reference, compute_cost(&block.received.envelope.block)))
             .collect();
-        for (root, budget) in roots {
+        for root in roots {
+            let budget = self.growth.get_budget(view, root.author);
             let earlier = traversals.remove(&root);
             let is_new = earlier.is_none();
             let mut traversal = earlier.unwrap_or_else(|| Traversal::new(view, root));
@@ -228,27 +263,41 @@ impl EquivocationBudget {
                 let is_complete = traversal.frontier.is_empty();
                 let approval = if is_complete { Approval::Approved } else { Approval::Pending };
                 waiting.set_approval(root, approval);
-                let members = traversal.visited.intersection(&conflicting_blocks);
-                for &member in members.filter(|member| !traversal.frontier.contains(member)) {
+                let members = conflicting_blocks.extract_if(.., |member, _| {
+                    traversal.visited.contains(member) && !traversal.frontier.contains(member)
+                });
+                let mut approved_bytes = 0;
+                for (member, cost) in members {
                     waiting.set_approval(member, Approval::Approved);
+                    approved_bytes += cost;
+                }
+                if traversal.cost > compute_base_budget(view, root.author) {
+                    *self.growth.approved_bytes.entry(root.author).or_default() += approved_bytes;
                 }
             }
             self.traversals.insert(root, traversal);
         }
     }
 
-    /// Grows the budget, and restarts the oldest traversal that exceeds it, because commits may
-    /// have lowered its cost.
+    /// Grows the budget, and restarts the oldest traversals that exceed it, because commits may
+    /// have lowered their costs. Those add up to about `equivocation_bytes`, which limits the work.
     fn sweep_traversals(&mut self, now: Duration, view: &View, waiting: &WaitingSet) {
         let exceeding = self.traversals.iter().filter(|&(&root, _)| {
             let block = waiting.find_block(root.into());
             block.is_some_and(|block| block.approval == Approval::OverBudget)
         });
-        let oldest = exceeding.map(|(&root, traversal)| (traversal.leader_round, root)).min();
-        self.growth.update_extra_bytes(now, view, oldest.is_some());
-        if let Some((leader_round, root)) = oldest
-            && leader_round < view.state.leader_round()
-        {
+        let exceeding: BTreeSet<_> = exceeding
+            .map(|(&root, traversal)| (traversal.leader_round, root, traversal.cost))
+            .collect();
+        self.growth.update_extra_bytes(now, view, !exceeding.is_empty());
+        let mut total_cost = 0;
+        for (leader_round, root, cost) in exceeding {
+            if leader_round >= view.state.leader_round()
+                || total_cost > view.epoch.limits().equivocation_bytes
+            {
+                break;
+            }
+            total_cost += cost;
             self.traversals.insert(root, Traversal::new(view, root));
         }
     }

@@ -7,22 +7,25 @@ use proofledger_protocol::Round;
 use crate::dag::{Dag, Node};
 use crate::message::MAX_FETCHED_BLOCKS;
 use crate::view::View;
-use crate::{BlockQuery, BlockRef, Message};
+use crate::{BlockQuery, BlockRef, Message, build_repetition_filter};
 
 /// A history response has the blocks of at most this many full rounds. A requester repeats a late
 /// request to other peers, so an answer must arrive in time on any link that can carry the rounds.
 const MAX_HISTORY_ROUNDS: usize = 8;
 
-/// Returns a response with a prefix of `nodes`. It ends with the block that reaches `max_bytes`.
+/// Returns a response with a prefix of `nodes`. It ends with the block that reaches `max_bytes`, or
+/// before the first that the requester would skip.
 pub(crate) fn build_response<'a>(
     dag: &Dag,
     max_bytes: usize,
     mut nodes: impl Iterator<Item = &'a Node>,
 ) -> Message {
     let (mut envelopes, mut byte_count) = (Vec::new(), 0);
+    let mut is_verified = build_repetition_filter();
     while byte_count < max_bytes
         && envelopes.len() < MAX_FETCHED_BLOCKS
         && let Some(envelope) = nodes.find_map(|node| dag.expand_node(node))
+        && is_verified(&envelope)
     {
         byte_count += envelope.compute_size();
         envelopes.push(envelope);

@@ -1,5 +1,6 @@
 //! Messages between validators, and events for the host.
 
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::sync::Arc;
 
@@ -10,6 +11,8 @@ use crate::{BlockEnvelope, BlockRef, Commit, EquivocationProof};
 
 /// The blocks of one response. It bounds the hashes and signatures that one message can cost.
 pub(crate) const MAX_FETCHED_BLOCKS: usize = 2048;
+/// The blocks of one response that repeat the position of an earlier one. It covers a whole request.
+const MAX_REPEATED_BLOCKS: usize = 256;
 
 /// A consensus message. An honest validator's encoding is never above 8 MiB.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -30,6 +33,17 @@ pub enum Message {
     /// Requests a `ProbeResponse` with this number, after the answers to all earlier requests.
     ProbeRequest(u64),
     ProbeResponse(u64),
+}
+
+/// Returns a filter for the blocks of one response, in their order. Copies and conflicting blocks past
+/// its limit are neither sent nor verified.
+pub fn build_repetition_filter() -> impl FnMut(&BlockEnvelope) -> bool {
+    let (mut positions, mut repeated_count) = (BTreeSet::new(), 0);
+    move |BlockEnvelope { block, .. }| {
+        let is_new = positions.insert((block.round(), block.author()));
+        repeated_count += usize::from(!is_new);
+        is_new || repeated_count <= MAX_REPEATED_BLOCKS
+    }
 }
 
 fn read_fetched_blocks(reader: &mut impl Read) -> io::Result<Vec<BlockEnvelope>> {

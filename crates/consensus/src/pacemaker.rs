@@ -5,6 +5,7 @@ use std::time::Duration;
 use proofledger_protocol::{Epoch, Round, Stake, StakeTally, ValidatorIndex};
 
 use crate::BlockRef;
+use crate::credit::{Credit, CreditPlan};
 use crate::dag::Node;
 use crate::view::View;
 
@@ -19,6 +20,8 @@ const MAX_DOUBLINGS: u64 = 6;
 const CITABLE_QUORUM_TIMEOUTS: u32 = 4;
 /// The minimum of that wait, because a short leader timeout makes no fetch faster.
 const MIN_CITABLE_QUORUM_WAIT: Duration = Duration::from_secs(1);
+/// A block with an overdraft needs fetches too, so the first shared credit takes as many timeouts.
+const EXTRA_OVERDRAFT_TIMEOUTS: f64 = (CITABLE_QUORUM_TIMEOUTS - 1) as f64;
 /// From this many uncommitted rounds, the round interval doubles every
 /// `ROUNDS_PER_INTERVAL_DOUBLING` rounds, so the DAG grows with the logarithm of a stall's duration.
 const MAX_FULL_SPEED_ROUNDS: u64 = 32;
@@ -45,12 +48,13 @@ pub(crate) struct Pacemaker {
     last_proposal: Option<(Round, Duration)>,
     /// For each author, the highest round that a proposal has cited.
     cited_rounds: Vec<Round>,
+    credit: Credit,
 }
 
 impl Pacemaker {
     pub fn new(validator_count: usize, leader_timeout: Duration) -> Self {
-        let cited_rounds = vec![Round(0); validator_count];
-        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds }
+        let (cited_rounds, credit) = (vec![Round(0); validator_count], Credit::default());
+        Self { leader_timeout, signing_floor: Round(0), last_proposal: None, cited_rounds, credit }
     }
 
     pub fn raise_signing_floor(&mut self, round: Round) {
@@ -64,21 +68,27 @@ impl Pacemaker {
         if now < paced_time || round == view.epoch.descriptor().first_round {
             return Some((round, paced_time));
         }
-        if view.epoch.committee().is_quorum(view.dag.get_author_stake(round)) {
-            return Some((round, now));
-        }
         let timeout_factor = compute_timeout_factor(view);
+        let plan = &self.credit.get_plan(view, round, timeout_factor);
+        // Each further leader timeout of waiting for cheaper parents adds one shared credit.
+        let timeout_count =
+            plan.overdraft_ratio + EXTRA_OVERDRAFT_TIMEOUTS * plan.overdraft_ratio.min(1.0);
+        let credit_time =
+            view.dag.get_quorum_time(round - 1)? + self.leader_timeout.mul_f64(timeout_count);
+        if view.epoch.committee().is_quorum(view.dag.get_author_stake(round)) {
+            return Some((round, credit_time));
+        }
         let timeout = self.leader_timeout * timeout_factor;
-        let wait = ParentWait { view, now, round: round - 1, timeout };
+        let wait = ParentWait { view, plan, now, round: round - 1, timeout };
         let deadline = wait.wait_for_leader().or_else(|| wait.wait_for_votes());
         let factor = (CITABLE_QUORUM_TIMEOUTS * timeout_factor).min(1 << MAX_DOUBLINGS);
         let timeout = MIN_CITABLE_QUORUM_WAIT.max(self.leader_timeout * factor);
         let wait = ParentWait { timeout, ..wait };
         let deadline = deadline.or_else(|| wait.wait_for_citable_quorum()).unwrap_or(now);
-        Some((round, deadline))
+        Some((round, deadline.max(credit_time)))
     }
 
-    /// Like [`Self::plan_proposal`], but without the waits for the leader and for votes.
+    /// Like [`Self::plan_proposal`], but without the waits for the leader, for votes and for credit.
     pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
         let round = self.select_round(view);
         if round == view.epoch.descriptor().first_round {
@@ -123,16 +133,17 @@ impl Pacemaker {
     }
 
     /// Returns the parents of a proposal for `round` in author order: the newest block of each
-    /// author, unless an earlier proposal cites it.
+    /// author that the credit covers, unless an earlier proposal cites it.
     pub fn select_parents<'a>(&self, view: &'a View, round: Round) -> Vec<&'a Node> {
         let committee = view.epoch.committee();
         let lowest_round = round.saturating_sub(view.epoch.parameters().gc_depth);
+        let plan = self.credit.get_plan(view, round, compute_timeout_factor(view));
         let newest_blocks = committee.iter_validators().filter_map(|author| {
             let first_round = lowest_round.max(self.cited_rounds[author.to_usize()] + 1);
             let last_round = view.dag.get_accepted_round(author).min(round - 1);
             Round::iter(first_round..=last_round)
                 .rev()
-                .find_map(|round| view.dag.find_first(round, author))
+                .find_map(|round| plan.find_covered(view, round, author))
         });
         let (excluded, mut parents): (Vec<_>, Vec<_>) =
             newest_blocks.partition(|parent| view.is_excluded(parent.reference.author));
@@ -149,7 +160,15 @@ impl Pacemaker {
         parents
     }
 
-    pub fn record_proposal(&mut self, now: Duration, round: Round, parents: &[BlockRef]) {
+    pub fn record_proposal(
+        &mut self,
+        now: Duration,
+        view: &View,
+        round: Round,
+        parents: &[BlockRef],
+    ) {
+        let plan = self.credit.get_plan(view, round, compute_timeout_factor(view));
+        self.credit.record_proposal(&plan);
         for parent in parents {
             self.cited_rounds[parent.author.to_usize()] = parent.round;
         }
@@ -182,6 +201,7 @@ fn compute_timeout_factor(view: &View) -> u32 {
 /// returned as the time at which it ends.
 struct ParentWait<'a> {
     view: &'a View,
+    plan: &'a CreditPlan,
     now: Duration,
     round: Round,
     timeout: Duration,
@@ -199,7 +219,8 @@ impl ParentWait<'_> {
     }
 
     fn find_citable(&self, author: ValidatorIndex) -> Option<&Node> {
-        self.view.dag.find_first(self.round, author).filter(|_| !self.view.is_excluded(author))
+        let node = self.plan.find_covered(self.view, self.round, author);
+        node.filter(|_| !self.view.is_excluded(author))
     }
 
     /// Waits for the best-ranked validator whose block is present or expected.

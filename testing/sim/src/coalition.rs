@@ -23,7 +23,6 @@ use rand::seq::SliceRandom;
 
 use crate::{Random, choose_item};
 use blocks::BlockFactory;
-pub use moves::REVEALED_PAYLOAD_BYTES;
 pub use strategy::*;
 use streams::{HeaderFactory, build_filler};
 

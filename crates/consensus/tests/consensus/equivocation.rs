@@ -6,7 +6,7 @@ use proofledger_consensus::{
     Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
 };
 use proofledger_expected_failure::expect_failure;
-use proofledger_types::{Round, Stake};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, Round, Stake};
 
 use crate::acceptance::fill_payload;
 use crate::builder::DagBuilder;
@@ -229,21 +229,85 @@ fn parents_of_a_root_are_requested_before_those_of_an_equivocator() {
     assert_eq!(Vec::from_iter(rounds), [7, 7, 7, 3, 3, 3]);
 }
 
-/// The budget is per block, so each small key gets a whole one.
+/// The forged block would make the validator discard the rest of the response, if it were verified.
 #[test]
-fn known_issue_small_keys_multiply_the_equivocation_budget() {
+fn copies_past_the_limit_of_a_response_are_not_verified() {
+    let mut dag = DagBuilder::with_rounds(4, 1);
+    let mut observer = Observer::observe(&dag);
+    let [first, last] = [1, 2].map(|author| dag.add_blocks(Round(2), &[author], |_, _| true)[0]);
+    let (Fixture { epoch, keys, .. }, header) = (&dag.fixture, dag.blocks[&first].block.header());
+    let forged = Arc::new(Block::sign_header(epoch, &keys[3], header.clone(), "".into()));
+    let mut envelopes = vec![dag.blocks[&first].clone(); 1 + 256];
+    envelopes.extend([forged.into(), dag.blocks[&last].clone()]);
+    observer.receive_message(3, Message::FetchResponse(envelopes));
+    assert!(observer.accepted.contains(&first) && observer.accepted.contains(&last));
+}
+
+/// Validators 7 to 13 have 0.1% of stake together.
+fn build_rounds_with_small_keys() -> DagBuilder {
     let stakes = [[Stake(1000); 7], [Stake(1); 7]].concat();
-    let mut dag = DagBuilder::new(Fixture::new(&stakes));
+    let mut dag = DagBuilder::new(Fixture::with_version(LATEST_PROTOCOL_VERSION, &stakes, |_| {}));
     dag.add_rounds_by(&HONEST, 8);
+    dag
+}
+
+#[test]
+fn small_keys_do_not_multiply_the_equivocation_budget() {
+    let mut dag = build_rounds_with_small_keys();
     let mut observer = Observer::observe(&dag);
     for author in 10..14 {
         let root = add_conflicting_tree(&mut dag, author, Round(8), 5);
         deliver_root(&mut observer, &dag, root, 1);
     }
     let count = observer.accepted.iter().filter(|reference| reference.author.0 >= 7).count();
-    expect_failure("0.1% of stake", || {
-        assert!(count <= BUDGET_BLOCK_COUNT, "0.1% of stake has added {count} blocks");
-    });
+    assert!(count <= BUDGET_BLOCK_COUNT / 8, "0.1% of stake has added {count} blocks");
+    // A small key can still cite a few conflicting blocks, and a large one many.
+    for (author, depth) in [(10, 2), (1, 5)] {
+        let root = add_conflicting_tree(&mut dag, author, Round(9), depth);
+        assert!(deliver_root(&mut observer, &dag, root, 1), "author {author} is refused");
+    }
+}
+
+/// Validator 10 may have cited the tree before its authors were exposed, and 1 to 4 before they knew.
+#[test]
+fn small_key_exceeds_its_budget_while_a_quorum_needs_its_block() {
+    let mut dag = build_rounds_with_small_keys();
+    let mut observer = Observer::observe(&dag);
+    let root = add_conflicting_tree(&mut dag, 10, Round(8), 5);
+    assert!(!deliver_root(&mut observer, &dag, root, 1));
+    let parents = [dag.list_blocks(Round(8), &HONEST), vec![root]].concat();
+    let children = [1, 2, 3, 4].map(|author| dag.add_block(author, Round(9), &parents));
+    observer.receive_blocks(&dag, &children);
+    assert!(deliver_root(&mut observer, &dag, children[0], 2));
+}
+
+/// Validator 1 has a block in each of ten rounds, and each cites another 20 MiB of conflicting blocks.
+#[test]
+fn waiting_blocks_of_one_author_share_the_growth_of_the_budget() {
+    let mut dag = DagBuilder::with_rounds(7, 0);
+    dag.add_rounds_by(&[0, 2, 3, 4, 5], 50);
+    let mut observer = Observer::observe(&dag);
+    let signers = dag.add_blocks(Round(51), &[2, 3, 4, 5], |_, _| true);
+    observer.receive_blocks(&dag, &signers);
+    let (mut conflicting_blocks, honest) = (Vec::new(), [0, 2, 3, 4, 5]);
+    for root_round in Round::iter(41..=50) {
+        let mut parents = dag.list_blocks(root_round - 11, &honest);
+        for round in Round::iter(root_round - 10..root_round) {
+            let empty = dag.fixture.sign_block(6, round, root_round.0, &parents);
+            let reference = dag.insert_block(fill_payload(&dag, empty));
+            conflicting_blocks.push(reference);
+            parents = [dag.list_blocks(round, &honest), vec![reference]].concat();
+        }
+        let root = dag.add_block(1, root_round, &parents);
+        observer.receive_message(1, Message::Block(dag.blocks[&root].clone()));
+    }
+    let start_time = observer.now;
+    while (observer.now - start_time).as_secs() < 4 {
+        observer.serve_fetches(&dag);
+    }
+    conflicting_blocks.retain(|reference| observer.accepted.contains(reference));
+    let mebibytes = (conflicting_blocks.len() * MAX_PAYLOAD_BYTES) >> 20;
+    assert!((20..=100).contains(&mebibytes), "4 s of stall admit {mebibytes} MiB");
 }
 
 /// The stalled quorum needs validator 1, which cites a long chain of large conflicting blocks.

@@ -4,6 +4,7 @@ mod acceptance;
 mod builder;
 mod cluster;
 mod commit_rule;
+mod credit;
 mod equivocation;
 mod fetching;
 mod fixture;

@@ -14,7 +14,11 @@ const HONEST: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const COALITION: [usize; 3] = [7, 8, 9];
 const WITHHELD_ROUNDS: u64 = 50;
 const GIGABIT_BYTES_PER_SECOND: f64 = 125e6;
+/// In protocol version 2, a victim needs 15 s to send the whole history to its six peers.
 const MAX_COMMIT_GAP: Duration = Duration::from_secs(2);
+/// The equivocation budget needs this long to grow to two shared credits of protocol version 2.
+const BUDGET_GROWTH_TIME: Duration = Duration::from_millis(2500);
+const VERSIONS: [u32; 2] = [2, LATEST_PROTOCOL_VERSION];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Shape {
@@ -35,11 +39,10 @@ struct Attack {
 }
 
 impl Attack {
-    fn start() -> Self {
-        let fixture =
-            Fixture::with_version(LATEST_PROTOCOL_VERSION, &[Stake(1); 10], |parameters| {
-                parameters.reputation_interval_commits = 1000;
-            });
+    fn start(version: u32) -> Self {
+        let fixture = Fixture::with_version(version, &[Stake(1); 10], |parameters| {
+            parameters.reputation_interval_commits = 1000;
+        });
         let mut network = Network::start(fixture.clone(), build_uniform_links(60));
         network.uplink_bytes_per_second = GIGABIT_BYTES_PER_SECOND;
         COALITION.iter().for_each(|&member| network.stop_validator(member, true));
@@ -115,10 +118,11 @@ impl Attack {
 }
 
 fn reveal_to_one_validator(shape: Shape, is_led_by_member: bool) {
-    let mut attack = Attack::start();
-    attack.run_until(|attack| attack.is_led_by_member() == is_led_by_member);
-    attack.reveal_history(0, shape, WITHHELD_ROUNDS);
-    attack.assert_commits_continue(MAX_COMMIT_GAP);
+    for mut attack in VERSIONS.map(Attack::start) {
+        attack.run_until(|attack| attack.is_led_by_member() == is_led_by_member);
+        attack.reveal_history(0, shape, WITHHELD_ROUNDS);
+        attack.assert_commits_continue(MAX_COMMIT_GAP);
+    }
 }
 
 #[test]
@@ -143,19 +147,22 @@ fn withheld_blocks_without_an_own_parent_do_not_stall_commits() {
 
 #[test]
 fn different_withheld_history_for_each_validator_does_not_stall_commits() {
-    let mut attack = Attack::start();
-    for victim in HONEST {
-        attack.reveal_history(victim, Shape::SeparateChains, WITHHELD_ROUNDS);
+    for (version, growth_time) in VERSIONS.into_iter().zip([BUDGET_GROWTH_TIME, Duration::ZERO]) {
+        let mut attack = Attack::start(version);
+        for victim in HONEST {
+            attack.reveal_history(victim, Shape::SeparateChains, WITHHELD_ROUNDS);
+        }
+        attack.assert_commits_continue(MAX_COMMIT_GAP + growth_time);
     }
-    attack.assert_commits_continue(MAX_COMMIT_GAP);
 }
 
 #[test]
 fn full_blocks_for_one_validator_in_every_round_do_not_stall_commits() {
-    let mut attack = Attack::start();
-    for round in Round::iter(attack.get_round()..).take(100) {
-        attack.run_until(|attack| attack.get_round() > round);
-        attack.reveal_history(0, Shape::SeparateChains, 1);
+    for mut attack in VERSIONS.map(Attack::start) {
+        for round in Round::iter(attack.get_round()..).take(100) {
+            attack.run_until(|attack| attack.get_round() > round);
+            attack.reveal_history(0, Shape::SeparateChains, 1);
+        }
+        attack.assert_commits_continue(MAX_COMMIT_GAP);
     }
-    attack.assert_commits_continue(MAX_COMMIT_GAP);
 }

@@ -2,7 +2,7 @@
 //!
 //! Estimates keep the budget deterministic, and a descheduled thread does not inflate them.
 
-use proofledger_consensus::Message;
+use proofledger_consensus::{Message, build_repetition_filter};
 use proofledger_types::{CustomerId, Epoch, Limits};
 
 use crate::catch_up::MAX_CUSTOMER_COUNT;
@@ -25,6 +25,8 @@ const REPLICATION_COST: Cost = 8_000;
 /// A signature that is verified alone.
 const SIGNATURE_COST: Cost = 60_000;
 const BATCHED_SIGNATURE_COST: Cost = 20_000;
+/// Decoding and hashing a block.
+const SKIPPED_BLOCK_COST: Cost = 2_000;
 /// Signing the promise for a fragment.
 const PROMISE_COST: Cost = 20_000;
 /// Allocating and hashing one submission of a fragment, apart from its bytes.
@@ -67,7 +69,12 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::ClosingVote(_) | PeerMessage::Handover(_) => PAIRING_COST + field_cost,
         PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
-            SIGNATURE_COST + BATCHED_SIGNATURE_COST * envelopes.len() as Cost
+            let mut is_verified = build_repetition_filter();
+            let costs = envelopes.iter().map(|envelope| match is_verified(envelope) {
+                true => BATCHED_SIGNATURE_COST,
+                false => SKIPPED_BLOCK_COST,
+            });
+            SIGNATURE_COST + costs.sum::<Cost>()
         }
         PeerMessage::Stream(StreamMessage::Fragment { fragment, .. }) => {
             PROMISE_COST + SUBMISSION_COST * fragment.submissions.len() as Cost

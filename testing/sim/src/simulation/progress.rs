@@ -12,11 +12,9 @@ use super::process::Process;
 use super::{Event, Simulation};
 use crate::byzantine::FLOOD_LEAD_ROUNDS;
 use crate::checker::Health;
-use crate::coalition::REVEALED_PAYLOAD_BYTES;
 use crate::network::HostId;
-use crate::time::compute_service_time;
 use crate::violation::Checked;
-use crate::{Attack, CheckedLimit, Fault, FaultKind, Move};
+use crate::{Attack, CheckedLimit, Fault, FaultKind};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// The time allowed for the next commit, in addition to `STALL_TIMEOUT_ROUNDS`. It covers the
@@ -76,7 +74,6 @@ impl Simulation<'_> {
                 true => LIVENESS_TIMEOUT,
                 false => LIVENESS_TIMEOUT.min(STALL_TIMEOUT + STALL_TIMEOUT_ROUNDS * round_time),
             };
-        let timeout = timeout + self.compute_relay_time();
         if is_stall_excused || leader_round > self.progress.last_advance.0 {
             self.progress.last_advance = (leader_round, self.now);
         }
@@ -138,22 +135,6 @@ impl Simulation<'_> {
         let elapsed = self.now - start;
         self.checker.report.limit_usage.record_ratio(limit, elapsed.div_duration_f64(timeout));
         elapsed < timeout
-    }
-
-    /// Returns the time in which a finite uplink sends every peer a history that a coalition has
-    /// revealed to its validator alone. The connections share that link equally.
-    fn compute_relay_time(&self) -> Duration {
-        let reveals_history = |fault: &&Fault| {
-            matches!(&fault.kind, FaultKind::Byzantine(Attack::Coalition(strategy))
-                if strategy.moves.contains(&Move::RevealHistory))
-        };
-        let coalition = self.schedule.faults.iter().find(reveals_history);
-        let (epoch, member_count) =
-            (self.chain.latest_epoch(), coalition.map_or(0, |fault| fault.validators.len()));
-        let block_bytes = REVEALED_PAYLOAD_BYTES.min(epoch.config().max_payload_bytes);
-        let history_bytes = member_count * epoch.parameters().gc_depth as usize * block_bytes;
-        let rate = self.schedule.capacity.link_bytes_per_second;
-        compute_service_time(history_bytes * epoch.committee().size(), rate)
     }
 
     /// Checks that no deadline is postponed indefinitely once no temporary fault is active.

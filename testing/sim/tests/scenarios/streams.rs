@@ -204,21 +204,18 @@ fn measure_relay_pause(validator_count: u16, link_bytes_per_second: u64) -> Dura
     run_checked(&schedule).max_commit_gap
 }
 
-/// One copy for each honest peer takes 2 s.
+/// One copy for each honest peer would take 2 s.
 #[test]
-fn revealed_history_pauses_commits_only_while_it_is_relayed() {
+fn revealed_history_pauses_commits_for_less_than_a_second() {
     let pause = measure_relay_pause(31, 12_000_000);
-    assert!((1..4).contains(&pause.as_secs()), "commits paused for {pause:?}");
-    proofledger_expected_failure::expect_failure("known issue", || {
-        assert!(pause.as_secs() < 1, "known issue: a minority paused commits for {pause:?}");
-    });
+    assert!(pause.as_secs() < 1, "commits paused for {pause:?}");
 }
 
-/// One copy for each honest peer takes 3 s.
+/// One copy for each honest peer would take 3 s.
 #[test]
 #[ignore = "takes a minute"]
-fn revealed_history_pauses_a_hundred_validators_only_while_it_is_relayed() {
+fn revealed_history_pauses_a_hundred_validators_for_less_than_two_seconds() {
     let pause = measure_relay_pause(100, 125_000_000);
     println!("commits paused for {pause:?}");
-    assert!(pause.as_secs() < 6);
+    assert!(pause.as_secs() < 2);
 }
