@@ -61,12 +61,12 @@ fn snapshot_is_kept_until_its_download_ends() {
     assert_eq!(count_served_bytes(1, 50, 0), Some(60));
     save_snapshot(60);
     assert_eq!((count_served_bytes(0, 10, 0), directory.list_files("snapshot").len()), (None, 2));
-    // Each further snapshot is pinned by another peer, and together they are within the byte limit.
+    // Peer 1 still pins one. Each further one is pinned by another peer, within the byte limit.
     for peer in 7..20 {
         save_snapshot(10 * u64::from(peer));
         assert_eq!(count_served_bytes(peer, 10 * u64::from(peer), 0), Some(60));
     }
-    assert_eq!(directory.list_files("snapshot").len(), 13);
+    assert_eq!(directory.list_files("snapshot").len(), 1 + 13);
 }
 
 #[test]
