@@ -89,9 +89,15 @@ impl ProtocolConfig {
 impl ProviderStatus {
     /// Returns whether the provider has an offer, and the collateral to accept one more.
     pub fn can_accept_offer(&self, config: &ProtocolConfig) -> bool {
-        self.offers.is_some_and(|OfferSummary { accepted_count, pending_deposit, .. }| {
-            config.count_covered_slots(self.collateral.saturating_add(pending_deposit))
-                > u64::from(self.owed_count) + u64::from(accepted_count)
+        self.count_acceptable_offers(config) > 0
+    }
+
+    /// Returns how many further slots the collateral covers, or 0 if there is no offer.
+    pub fn count_acceptable_offers(&self, config: &ProtocolConfig) -> u64 {
+        self.offers.map_or(0, |OfferSummary { accepted_count, pending_deposit, .. }| {
+            config
+                .count_covered_slots(self.collateral.saturating_add(pending_deposit))
+                .saturating_sub(u64::from(self.owed_count) + u64::from(accepted_count))
         })
     }
 }

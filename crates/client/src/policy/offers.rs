@@ -75,7 +75,8 @@ struct Entry {
 pub struct OfferTracker {
     entries: BTreeMap<SlotId, Entry>,
     period: Period,
-    covers_another_slot: bool,
+    /// The further slots that the collateral covers.
+    free_slot_count: u64,
     unsent: Vec<SlotAcceptance>,
     unsent_bytes: usize,
     /// The size of the last batch, and the limit of the next one if that is above its minimum.
@@ -90,7 +91,7 @@ impl OfferTracker {
     }
 
     pub fn list_offers(&self) -> Vec<PendingOffer> {
-        let get_state = |entry: &Entry| match (entry.offer.is_accepted, self.covers_another_slot) {
+        let get_state = |entry: &Entry| match (entry.offer.is_accepted, self.free_slot_count > 0) {
             (true, _) => OfferState::Accepted,
             // The list can be older than the status that shows this acceptance.
             (false, false) if entry.state != OfferState::Sent => OfferState::InsufficientCollateral,
@@ -101,15 +102,20 @@ impl OfferTracker {
     }
 
     /// Handles a certified status.
-    pub fn handle_status(&mut self, period: Period, covers_another_slot: bool) {
-        self.covers_another_slot = covers_another_slot;
-        if std::mem::replace(&mut self.period, period) != period {
-            (self.unsent, self.unsent_bytes) = (Vec::new(), 0);
-            for entry in self.entries.values_mut() {
+    /// Without collateral no evidence is kept, because its file may be gone by the next deposit.
+    pub fn handle_status(&mut self, period: Period, free_slot_count: u64) {
+        self.free_slot_count = free_slot_count;
+        let is_new_period = std::mem::replace(&mut self.period, period) != period;
+        if !is_new_period && free_slot_count > 0 {
+            return;
+        }
+        (self.unsent, self.unsent_bytes) = (Vec::new(), 0);
+        for entry in self.entries.values_mut() {
+            if is_new_period || !matches!(entry.stage, Stage::Idle { .. }) {
                 entry.stage = DUE;
-                if entry.state == OfferState::Sent {
-                    entry.state = OfferState::Checking;
-                }
+            }
+            if is_new_period && entry.state == OfferState::Sent {
+                entry.state = OfferState::Checking;
             }
         }
     }
@@ -142,7 +148,7 @@ impl OfferTracker {
             if entry.state == OfferState::Sent {
                 (entry.state, self.is_overdue) = (OfferState::Checking, true);
             }
-            if self.covers_another_slot {
+            if self.free_slot_count > 0 {
                 entry.stage = Stage::Building;
                 offers.push(entry.offer);
             }
@@ -185,10 +191,16 @@ impl OfferTracker {
     }
 
     /// Returns the next batch to send. Call [`Self::handle_result`] for each of its acceptances.
+    /// It has no more than the collateral covers, because a signed acceptance counts after a deposit.
     pub fn take_unsent(&mut self) -> Vec<SlotAcceptance> {
+        let is_pending =
+            |entry: &&Entry| entry.state == OfferState::Sent && !entry.offer.is_accepted;
+        let pending_count = self.entries.values().filter(is_pending).count();
+        let max_count = self.free_slot_count.saturating_sub(pending_count as u64);
         let (max_bytes, mut count) = (self.max_batch_bytes.max(MIN_BATCH_BYTES), 0);
         self.batch_bytes = 0;
         while self.batch_bytes < max_bytes
+            && (count as u64) < max_count
             && let Some(acceptance) = self.unsent.get(count)
         {
             self.batch_bytes += measure_acceptance(acceptance);

@@ -34,7 +34,7 @@ struct OfferStatus {
     position: CheckpointPosition,
     period: Period,
     summary: Option<OfferSummary>,
-    covers_another_slot: bool,
+    free_slot_count: u64,
 }
 
 impl OfferStatus {
@@ -44,7 +44,7 @@ impl OfferStatus {
             position: checkpoint.into(),
             period: checkpoint.period,
             summary: status.offers,
-            covers_another_slot: status.can_accept_offer(config),
+            free_slot_count: status.count_acceptable_offers(config),
         }
     }
 }
@@ -120,7 +120,7 @@ impl Acceptor {
             let acceptances = self.tracker.lock().take_unsent();
             self.start_builds();
             let pause = if !acceptances.is_empty() {
-                self.send_acceptances(acceptances).await;
+                self.send_acceptances(acceptances, statuses.clone()).await;
                 Duration::ZERO
             } else if self.status.summary.is_some() {
                 self.client.shared.timing.query_interval
@@ -146,7 +146,7 @@ impl Acceptor {
             Some(_) => self.fetch_offers().await,
         };
         let mut tracker = self.tracker.lock();
-        tracker.handle_status(self.status.period, self.status.covers_another_slot);
+        tracker.handle_status(self.status.period, self.status.free_slot_count);
         if let Some(offers) = offers {
             tracker.handle_offers(&offers);
             self.listed = self.status.summary;
@@ -204,7 +204,13 @@ impl Acceptor {
         shared.spawn_task(jobs.for_each_concurrent(MAX_ACCEPTANCE_THREADS, build_on_thread));
     }
 
-    async fn send_acceptances(&mut self, acceptances: Vec<SlotAcceptance>) {
+    /// Validators leave an acceptance without collateral undecided for the rest of its period. So this
+    /// stops waiting once one of `statuses` shows that no further acceptance of the batch can count.
+    async fn send_acceptances(
+        &mut self,
+        acceptances: Vec<SlotAcceptance>,
+        mut statuses: watch::Receiver<OfferStatus>,
+    ) {
         if self.tracker.lock().take_overdue_flag() {
             let candidates = self.client.list_candidates();
             if let Some(&validator) = candidates[1..].choose(&mut rand::rng()) {
@@ -213,13 +219,28 @@ impl Acceptor {
         }
         let slots: Vec<_> = acceptances.iter().map(|acceptance| acceptance.slot).collect();
         let sent_at = self.client.shared.get_time();
-        let results = match self.client.submit(self.sign_acceptances(acceptances)).await {
-            Ok(outcomes) => outcomes.iter().map(|outcome| outcome.result).collect(),
-            Err(error) => vec![ItemResult::Rejected { reason: to_rejection(&error) }; slots.len()],
+        let is_obsolete = |status: &OfferStatus| {
+            status.position > self.status.position
+                && (status.period != self.status.period || status.free_slot_count == 0)
+        };
+        let outcomes = tokio::select! {
+            biased;
+            outcomes = self.client.submit(self.sign_acceptances(acceptances)) => Some(outcomes),
+            _ = statuses.wait_for(is_obsolete) => None,
         };
         let (shared, mut tracker) = (&self.client.shared, self.tracker.lock());
-        let round_duration = shared.view.load().clock.round_duration;
-        tracker.record_batch_duration(shared.get_time() - sent_at, round_duration);
+        if outcomes.is_some() {
+            let round_duration = shared.view.load().clock.round_duration;
+            tracker.record_batch_duration(shared.get_time() - sent_at, round_duration);
+        }
+        let results = match outcomes {
+            Some(Ok(outcomes)) => outcomes.iter().map(|outcome| outcome.result).collect(),
+            Some(Err(error)) => {
+                vec![ItemResult::Rejected { reason: to_rejection(&error) }; slots.len()]
+            }
+            // The certified list shows which of them have counted, and the others are built again.
+            None => vec![ItemResult::Applied; slots.len()],
+        };
         let Shared { timing, .. } = &**shared;
         let confirmation_timeout =
             2 * timing.poll_interval + timing.max_lag + self.get_fetch_interval();

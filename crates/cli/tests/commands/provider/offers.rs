@@ -2,14 +2,17 @@
 
 use std::sync::Arc;
 
-use proofledger_client::{Client, ClientConfig, SessionConfig, TokenEvidence};
+use proofledger_client::{
+    Client, ClientConfig, OfferState, ProviderSession, SessionConfig, TokenEvidence,
+};
 use proofledger_types::{Digest, ProofScheme, ProviderId, files};
 use rustix::process::Signal;
 use serde_json::Value;
 
 use super::fetch_metric;
-use crate::harness::{assert_contains, wait_until};
+use crate::harness::{WAIT_TIMEOUT, assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
+use crate::rewriting_proxy::RewritingProxy;
 
 const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
 
@@ -136,4 +139,63 @@ fn sdk_session_accepts_through_its_evidence_source() {
     let session = client.start_session(config);
     network.directory.run_command("market move --slot 0 --provider 1");
     wait_until(|| session.get_progress().is_some_and(|progress| progress.proved_count == 4));
+}
+
+/// Its calls outlast the test, unless they get a final result.
+fn start_session(network: &Network, genesis_name: &str, provider: u32) -> ProviderSession {
+    let directory = &network.directory;
+    let chain = files::read_chain(&directory.get_path(genesis_name)).unwrap();
+    let config = ClientConfig { retry_timeout: 2 * WAIT_TIMEOUT, ..ClientConfig::default() };
+    let client = Client::new(chain.into(), config).unwrap();
+    let seed = files::read_key_file(&directory.get_path(&format!("provider-{provider}.key")));
+    let (provider, key) = (ProviderId(provider), seed.unwrap().to_signing_key());
+    client.start_session(SessionConfig::new(
+        provider,
+        key,
+        Arc::new(TokenEvidence),
+        Arc::new(|_, _| {}),
+    ))
+}
+
+/// Validators give an acceptance without collateral no final result, because a deposit may follow.
+#[test]
+fn acceptance_without_collateral_does_not_block_the_offers_of_a_session() {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
+    let directory = &network.directory;
+    let public_key = directory.run_command("keygen provider-2.key");
+    let command = format!("market register-provider --public-key {public_key} --collateral 100");
+    directory.run_command(&command);
+    (6..8).for_each(|slot| drop(directory.run_command(&format_assignment(slot, 2, 0))));
+    wait_until(|| directory.query_json("provider status --provider 2")["offers"][1].is_object());
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let session = start_session(&network, "genesis.json", 2);
+    let list_states = || Vec::from_iter(session.list_offers().into_iter().map(|offer| offer.state));
+    wait_until(|| list_states() == [OfferState::Accepted, OfferState::InsufficientCollateral]);
+    directory.run_command("market add-collateral --provider 2 --amount 100");
+    wait_until(|| list_states() == [OfferState::Accepted, OfferState::Accepted]);
+}
+
+#[test]
+fn acceptance_without_a_result_blocks_no_offer_of_a_later_period() {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 40);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    let (sender, submissions) = std::sync::mpsc::channel();
+    proxy.set_rewrite(move |request| match &*request.path {
+        _ if request.method == "POST" => (sender.send(()), (503, Vec::new())).1,
+        path if path.contains("stream") => (404, Vec::new()),
+        _ => request.forward(),
+    });
+    let public_key = directory.run_command("keygen provider-2.key");
+    let command = format!("market register-provider --public-key {public_key} --collateral 200");
+    directory.run_command(&command);
+    directory.run_command(&format_assignment(6, 2, 0));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let session = start_session(&network, "proxied.json", 2);
+    submissions.recv_timeout(WAIT_TIMEOUT).unwrap();
+    directory.run_command(&format_assignment(7, 2, 0));
+    wait_until(|| session.list_offers().len() == 2);
 }

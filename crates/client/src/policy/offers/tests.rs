@@ -13,7 +13,7 @@ fn build_offer(slot: u32) -> Offer {
 
 fn start_tracker(offer_count: u32) -> OfferTracker {
     let mut tracker = OfferTracker::default();
-    tracker.handle_status(0, true);
+    tracker.handle_status(0, u64::MAX);
     tracker.handle_offers(&(0..offer_count).map(build_offer).collect::<Vec<_>>());
     tracker
 }
@@ -58,7 +58,7 @@ fn evidence_for_a_replaced_offer_or_a_closed_period_is_dropped() {
     tracker.start_builds(Duration::ZERO);
     complete_build(&mut tracker, &offers[0]);
     assert_eq!(tracker.take_unsent(), []);
-    tracker.handle_status(1, true);
+    tracker.handle_status(1, u64::MAX);
     assert_eq!(tracker.start_builds(Duration::ZERO).len(), 2);
     complete_build(&mut tracker, &offers[1]);
     assert_eq!(tracker.take_unsent(), []);
@@ -67,9 +67,28 @@ fn evidence_for_a_replaced_offer_or_a_closed_period_is_dropped() {
 #[test]
 fn nothing_is_built_without_collateral() {
     let mut tracker = start_tracker(1);
-    tracker.handle_status(0, false);
+    tracker.handle_status(0, 0);
     assert_eq!(tracker.start_builds(Duration::ZERO), []);
     assert_eq!(tracker.list_offers()[0].state, OfferState::InsufficientCollateral);
+}
+
+#[test]
+fn only_covered_acceptances_are_sent_and_the_others_are_built_again_after_a_deposit() {
+    let (mut tracker, timing) = (start_tracker(4), Timing::new(&Parameters::default()));
+    tracker.handle_status(0, 2);
+    for offer in tracker.start_builds(Duration::ZERO) {
+        tracker.handle_evidence((Duration::ZERO, &timing), &offer, 0, Ok(Evidence::Merkle(vec![])));
+    }
+    let batch = tracker.take_unsent();
+    assert_eq!(batch.len(), 2);
+    for SlotAcceptance { slot, .. } in batch {
+        tracker.handle_result((Duration::ZERO, &timing), slot, ItemResult::Applied, TIMEOUT);
+    }
+    assert_eq!(tracker.take_unsent(), []);
+    tracker.handle_status(0, 0);
+    tracker.handle_status(0, 10);
+    assert_eq!(tracker.take_unsent(), []);
+    assert_eq!(tracker.start_builds(Duration::ZERO), [2, 3].map(build_offer));
 }
 
 #[test]
