@@ -6,6 +6,9 @@
 
 **Cause.** The test, not the product. It took the answers for constant once no slot is owed, and so had to end within period 1, or 8 s. After that a history rightly has a second row.
 
-**Fix.** The test accepts that one line from `history`. Pauses of up to 12 s between its steps then showed a second dependence, the `period` of `provider list`, which it no longer compares. All other fields and warnings still count.
+**Fix.** The test brackets its queries between the certified period before them and the newest open period after them. The hint of `history` and the `period` of `provider list` must be true
+for a period in that range. Every lie is tried again once period 1 has closed, when the hint is required.
 
-**Cost.** A false `period` in `provider list` would go unnoticed.
+**A weaker first fix** accepted the hint at any time, and compared no `period`.
+
+**Cost.** The test lasts until period 1 has closed.

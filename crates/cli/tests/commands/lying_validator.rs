@@ -1,6 +1,7 @@
 //! Every query against one validator that omits, invents or replays its answers.
 
 use std::collections::HashMap;
+use std::process::Output;
 use std::sync::{Arc, Mutex};
 
 use proofledger_types::api::VerdictInfo;
@@ -11,18 +12,7 @@ use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::{Request, Response, RewritingProxy, omit_items};
 
-/// Every field of an account except `period`, which advances during the test.
-const ACCOUNT_FIELDS: [&str; 9] = [
-    "/provider",
-    "/public_key",
-    "/collateral",
-    "/debt",
-    "/pending_deposit",
-    "/owed_count",
-    "/proved_count",
-    "/offer_count",
-    "/open_challenge_count",
-];
+const MORE_ROWS_HINT: &[u8] = b"More rows follow: continue with --cursor 1\n";
 
 /// Each command with the JSON pointers of the fields that stay constant. `""` is all of it.
 const QUERIES: [(&str, &[&str]); 16] = [
@@ -37,27 +27,51 @@ const QUERIES: [(&str, &[&str]); 16] = [
     ("missing --challenges", &[""]),
     ("challenges", &[""]),
     ("market offers", &[""]),
-    ("provider list", &ACCOUNT_FIELDS),
+    ("provider list", &[""]),
     ("provider status --provider 1", &["/slash_count", "/evicted_slots", "/offers", "/collateral"]),
     ("slot 3", &["/provider", "/content"]),
     ("quota --customer 0", &["/challenge_quota"]),
     ("status", &["/ledger/slash_count", "/ledger/market_sequence"]),
 ];
 
-/// Runs the queries concurrently with `options`, and asserts that none fails or warns.
+/// Returns the newest period that any validator has opened.
+fn fetch_newest_period(network: &Network) -> u64 {
+    let fetch_period = |validator| {
+        let status = network.directory.query_json(&format!("status --validator {validator}"));
+        status["ledger"]["period"].as_u64().unwrap()
+    };
+    (0..4).map(fetch_period).max().unwrap()
+}
+
+/// Runs the queries concurrently with `options`, and asserts that none fails or warns. What depends
+/// on the open period must be true for a period that was open meanwhile.
 fn run_queries(network: &Network, options: &str) -> Vec<Vec<Value>> {
-    let run_query = |(query, pointers): (&str, &[&str])| {
+    let run_query = |query: &str| {
         // `status --validator` reports that validator's own view.
         let first_choice = if query == "status" { "" } else { "--validator 0" };
         let command = format!("{query} --json {first_choice} {options}");
-        let output = network.directory.build_command(&command).output().unwrap();
-        // A history gains its second row when period 1 closes, which can happen at any query.
-        let has_more_rows = query.starts_with("history")
-            && output.stderr == b"More rows follow: continue with --cursor 1\n";
-        let is_quiet = output.stderr.is_empty() || has_more_rows;
-        assert!(output.status.success() && is_quiet, "`{command}` gave {output:?}");
+        network.directory.build_command(&command).output().unwrap()
+    };
+    let first_period = network.directory.query_json("certificate")["checkpoint"]["period"].take();
+    let outputs = std::thread::scope(|scope| {
+        let threads = QUERIES.map(|(query, _)| scope.spawn(move || run_query(query)));
+        threads.map(|thread| thread.join().unwrap())
+    });
+    let periods = first_period.as_u64().unwrap()..=fetch_newest_period(network);
+    let check_output = |((query, pointers), output): ((&str, &[&str]), Output)| {
+        // A history has a row for each closed period.
+        let is_expected = |period| match query.starts_with("history") && period >= 2 {
+            true => output.stderr == MORE_ROWS_HINT,
+            false => output.stderr.is_empty(),
+        };
+        let is_correct = output.status.success() && periods.clone().any(is_expected);
+        assert!(is_correct, "`{query} {options}` gave {output:?} in periods {periods:?}");
         let documents = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
-        let select_fields = |document: Value| {
+        let select_fields = |mut document: Value| {
+            if query == "provider list" {
+                let period = document["period"].take().as_u64().unwrap();
+                assert!(periods.contains(&period), "period {period}, expected {periods:?}");
+            }
             pointers
                 .iter()
                 .map(|pointer| document.pointer(pointer).unwrap().clone())
@@ -65,10 +79,7 @@ fn run_queries(network: &Network, options: &str) -> Vec<Vec<Value>> {
         };
         documents.map(Result::unwrap).map(select_fields).collect()
     };
-    std::thread::scope(|scope| {
-        let threads = QUERIES.map(|query| scope.spawn(move || run_query(query)));
-        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
-    })
+    QUERIES.into_iter().zip(outputs).map(check_output).collect()
 }
 
 fn edit_verdict(request: &Request, edit: impl FnOnce(&mut VerdictInfo)) -> Option<Response> {
@@ -174,13 +185,18 @@ fn queries_print_the_truth() {
         };
         assert!(get_index("") <= get_index("--validator 0 --genesis proxied.json"), "{lie}");
     };
-    check_queries("replays");
-    proxy.set_rewrite(deny_everything);
-    check_queries("denies");
-    proxy.set_rewrite(omit_slashes);
-    check_queries("omits");
-    proxy.set_rewrite(invent_answers);
-    check_queries("invents");
+    // The second pass has a longer history than the replayed answers.
+    for closed_period in [0, 1] {
+        network.wait_for_deadline(closed_period);
+        proxy.set_rewrite(replay_answers.clone());
+        check_queries("replays");
+        proxy.set_rewrite(deny_everything);
+        check_queries("denies");
+        proxy.set_rewrite(omit_slashes);
+        check_queries("omits");
+        proxy.set_rewrite(invent_answers);
+        check_queries("invents");
+    }
 }
 
 #[test]

@@ -489,7 +489,7 @@ fn hung_state_disk_costs_no_proof_when_few_workers_can_start() {
     let mut agent = start_agent(&network);
     agent.wait_for_output("confirms every proof");
     // Some of these responses test whether the outage has ended.
-    (0..8).for_each(|_| wait_for_responses(&network, &agent, &[1]));
+    (0..8).for_each(|_| drop(wait_for_responses(&network, &[1])));
 }
 
 #[test]

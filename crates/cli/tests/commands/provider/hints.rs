@@ -6,12 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::SystemTime;
 
+use proofledger_client::Client;
 use proofledger_types::*;
 use rustix::process::Signal;
 
 use super::disks::{start_agent, start_network_of_files};
 use super::{CHALLENGE_COMMAND, fetch_metric};
-use crate::harness::{Process, WorkingDirectory, assert_contains, wait_until};
+use crate::harness::{WorkingDirectory, assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::{Request, RewritingProxy};
 
@@ -51,14 +52,35 @@ pub fn format_offer(scheme: ProofScheme, contents: &[u8], size_error: u64) -> St
     format!("market assign --provider 0 --commitment {commitment} --size-bytes {size_bytes}")
 }
 
-/// Unlike a verdict, this does not wait for the end of the response window.
-pub fn wait_for_responses(network: &Network, agent: &Process, slots: &[u32]) {
-    let fetch_count = || fetch_metric(agent, "confirmed_responses_total");
-    let expected = fetch_count() + slots.len() as u64;
-    for slot in slots {
-        network.directory.run_command(&format!("{CHALLENGE_COMMAND} --slot {slot} --no-wait"));
+/// Challenges `slots`, and asserts that the ledger counts a response to each. Unlike a verdict, that
+/// does not wait for the end of the response window.
+pub fn wait_for_responses(network: &Network, slots: &[u32]) -> Vec<ChallengeId> {
+    let directory = &network.directory;
+    let file_challenge = |slot| {
+        let output = directory.run_command(&format!("{CHALLENGE_COMMAND} --slot {slot} --no-wait"));
+        ChallengeId(output.trim().parse().unwrap())
+    };
+    let challenges = Vec::from_iter(slots.iter().map(file_challenge));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _guard = runtime.enter();
+    let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
+    let client = Client::new(chain.into(), Default::default()).unwrap();
+    for &challenge in &challenges {
+        // The ledger forgets a challenge shortly after its deadline.
+        wait_until(|| match runtime.block_on(client.get_challenge(challenge)) {
+            Ok(info) => info.is_answered,
+            Err(_) => {
+                assert_verdict_is_answered(network, challenge);
+                true
+            }
+        });
     }
-    wait_until(|| fetch_count() >= expected);
+    challenges
+}
+
+pub fn assert_verdict_is_answered(network: &Network, challenge: ChallengeId) {
+    let command = format!("explain --challenge {challenge} --wait --output /dev/null");
+    assert_eq!(network.directory.query_json(&command)["verdict"], "answered", "{challenge}");
 }
 
 /// Slot `n` has the file `names[n]`. The first period does not end.
@@ -96,7 +118,7 @@ fn moved_files_with_equal_inodes_sizes_and_times_are_proved_and_indexed() {
         agent.wait_for_output("confirms every proof");
         write_files("intact/faulty-new");
         fs::remove_dir_all(directory.get_path("slots-0/faulty-old")).unwrap();
-        wait_for_responses(&network, &agent, &[0]);
+        wait_for_responses(&network, &[0]);
         assert_index_is_true(directory, ProofScheme::Compact);
     }
 }
@@ -124,8 +146,8 @@ fn record_with_the_commitment_of_another_file_misleads_neither_index_nor_the_dae
     for name in ["state-0/trees-v1", "state-0/summaries-v1"] {
         fs::remove_dir_all(directory.get_path(name)).unwrap();
     }
-    let agent = start_agent(&network);
-    wait_for_responses(&network, &agent, &[0]);
+    let _agent = start_agent(&network);
+    wait_for_responses(&network, &[0]);
 }
 
 #[test]
@@ -137,7 +159,7 @@ fn offer_with_a_wrong_size_hides_no_owed_file() {
     directory.run_command(&format_offer(ProofScheme::Compact, &generate_file(0, LARGE_BYTES), 1));
     agent.wait_for_output("expected 400001");
     rename_file(directory, "slots-0/old", "slots-0/new");
-    wait_for_responses(&network, &agent, &[0]);
+    wait_for_responses(&network, &[0]);
 }
 
 #[test]
@@ -148,7 +170,7 @@ fn moved_file_that_is_named_by_another_slot_is_found() {
     let mut agent = start_agent(&network);
     agent.wait_for_output("confirms every proof");
     rename_file(directory, "slots-0/old", "slots-0/new");
-    wait_for_responses(&network, &agent, &[0]);
+    wait_for_responses(&network, &[0]);
 }
 
 /// Under `compact`, the second of these faults hits the second pass over the file.
@@ -239,16 +261,19 @@ fn lost_trees_are_rebuilt_after_a_restart_before_any_request() {
 #[test]
 fn endless_list_of_owed_slots_is_refused_at_the_certified_count() {
     let network = start_network(ProofScheme::Compact, &["file"], 1000);
+    // The most pages that one download of the list has requested.
     let (proxy, page_count) = (RewritingProxy::start(&network, &[0]), Arc::new(AtomicU64::new(0)));
     let counter = page_count.clone();
     proxy.set_rewrite(move |request| {
-        let Some((prefix, _)) = request.path.split_once("cursor=") else {
+        let Some((prefix, suffix)) = request.path.split_once("cursor=") else {
             return request.forward();
         };
+        let cursor: u64 = suffix.split('&').next().unwrap().parse().unwrap();
+        counter.fetch_max(cursor + 1, Relaxed);
         let path = format!("{prefix}cursor=0&limit=10");
         let (_, body) = Request { path, is_binary: false, ..request.clone() }.forward();
         let mut page: api::Page<api::SlotInfo> = serde_json::from_slice(&body).unwrap();
-        page.next_cursor = Some(counter.fetch_add(1, Relaxed) + 1);
+        page.next_cursor = Some(cursor + 1);
         (200, if request.is_binary { encode(&page) } else { serde_json::to_vec(&page).unwrap() })
     });
     let command =
@@ -257,7 +282,7 @@ fn endless_list_of_owed_slots_is_refused_at_the_certified_count() {
         network.directory.assert_output(command, "1 of 1 slots are intact");
         page_count.load(Relaxed) > 0
     });
-    assert!(page_count.load(Relaxed) <= 100, "{page_count:?} pages");
+    assert!(page_count.load(Relaxed) <= 2, "{page_count:?} pages");
 }
 
 #[test]

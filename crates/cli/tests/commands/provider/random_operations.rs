@@ -15,8 +15,8 @@ use rustix::process::Signal;
 use super::disks::{fetch_period, start_agent, start_network_of_files};
 use super::fetch_metric;
 use super::hints::{
-    LARGE_BYTES, assert_index_is_true, format_offer, generate_file, wait_for_responses,
-    write_archived_file,
+    LARGE_BYTES, assert_index_is_true, assert_verdict_is_answered, format_offer, generate_file,
+    wait_for_responses, write_archived_file,
 };
 use crate::harness::{Process, wait_until};
 use crate::network::Network;
@@ -162,14 +162,17 @@ fn check_random_operations(scheme: ProofScheme, default_seed: u64) {
     let agent = start_agent(&network);
 
     let mut scenario = Scenario { network, scheme, agent, rng, files };
+    let mut challenges = Vec::new();
     while fetch_period(&scenario.agent) < period_count {
         let slots: BTreeSet<_> = (0..3).filter_map(|_| scenario.apply_operation()).collect();
-        wait_for_responses(&scenario.network, &scenario.agent, &Vec::from_iter(slots));
+        challenges.extend(wait_for_responses(&scenario.network, &Vec::from_iter(slots)));
     }
     scenario.check_commands();
     let Scenario { network, agent, .. } = &scenario;
     wait_until(|| fetch_metric(agent, "proved_slots") == fetch_metric(agent, "owed_slots"));
     assert_eq!(network.collect_slashes(period_count - 1), []);
+    assert!(!challenges.is_empty());
+    challenges.into_iter().for_each(|challenge| assert_verdict_is_answered(network, challenge));
 }
 
 #[test]
