@@ -56,7 +56,7 @@ pub struct MarketArguments {
     journal_directory: Option<PathBuf>,
     /// A name for this command, such as an invoice number. All commands with one name apply their
     /// operations once in total, and a new name applies a deposit file again
-    #[arg(long, value_name = "TEXT", global = true)]
+    #[arg(long, value_name = "TEXT", global = true, value_parser = journal::parse_idempotency_key)]
     idempotency_key: Option<String>,
     /// Print JSON
     #[arg(long, global = true)]

@@ -18,7 +18,13 @@ impl MarketArguments {
 
         let run = session.journal.get_newest_run();
         let (applied_count, first_sequence) = (run.count_applied_rows(), run.first_sequence);
-        let last_operation = run.last_applied.as_ref().map(|planned| planned.operation.clone());
+        let last_operation = run.last_applied.as_ref().map(|planned| match planned.operation {
+            // The output is the same in every protocol version.
+            MarketOperation::Deposit { provider, amount, .. } => {
+                MarketOperation::AddCollateral { provider, amount }
+            }
+            ref operation => operation.clone(),
+        });
         let connection = &session.connection;
         let assignment = last_operation.as_ref().and_then(get_assigned_slot);
         // Verifying a certificate follows the handovers up to the active protocol version.

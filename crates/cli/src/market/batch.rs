@@ -14,6 +14,12 @@ use super::journal::{PlannedOperation, Run};
 use super::session::{OPERATIONS_PER_BATCH, Session};
 
 const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
+/// Another command has credited this row, so it counts as applied. It uses its sequence number too.
+const DUPLICATE_DEPOSIT: ItemResult = ItemResult::Rejected { reason: Rejection::DuplicateDeposit };
+
+fn has_taken_effect(result: ItemResult) -> bool {
+    matches!(result, ItemResult::Applied | DUPLICATE_DEPOSIT)
+}
 
 pub fn format_position(
     &PlannedOperation { sequence, row_number, .. }: &PlannedOperation,
@@ -38,7 +44,9 @@ fn report_unknown_result(
 /// Returns the index and the reason of the first rejection that is not `expected`.
 fn find_rejection(results: &[ItemResult], expected: ItemResult) -> Option<(usize, Rejection)> {
     results.iter().enumerate().find_map(|(index, &result)| match result {
-        ItemResult::Rejected { reason } if result != expected => Some((index, reason)),
+        ItemResult::Rejected { reason } if result != expected && !has_taken_effect(result) => {
+            Some((index, reason))
+        }
         _ => None,
     })
 }
@@ -90,7 +98,7 @@ impl Session {
         let results = self.submit_operations(std::slice::from_ref(planned), None).await?;
         match find_retryable(&results) {
             Some((_, reason)) => Err(report_unknown_result(planned, reason)),
-            None => Ok(results == [ItemResult::Applied]),
+            None => Ok(has_taken_effect(results[0])),
         }
     }
 
@@ -185,8 +193,10 @@ impl Session {
 
     fn record_results(&mut self, results: &[ItemResult]) {
         for (planned, result) in std::mem::take(&mut self.journal.state.batch).iter().zip(results) {
-            if *result == ItemResult::Applied {
-                self.journal.get_newest_run().record_applied(planned);
+            if has_taken_effect(*result) {
+                let run = self.journal.get_newest_run();
+                run.record_applied(planned);
+                run.duplicate_count += usize::from(*result == DUPLICATE_DEPOSIT);
                 self.connection.require_market_sequence(planned.sequence + 1);
             }
         }

@@ -15,12 +15,13 @@ use serde::{Deserialize, Serialize};
 const FORMAT_VERSION: u32 = 1;
 /// The oldest runs beyond this count are forgotten.
 const MAX_RUN_COUNT: usize = 4096;
+const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
 /// What a second application of an operation does.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OperationKind {
-    /// It pays again, and nothing in the ledger shows that it is a repetition.
+    /// It pays again, unless the ledger still has its reference.
     Deposit,
     /// It needs a new identifier.
     Creation,
@@ -48,6 +49,9 @@ pub struct Run {
     pub applied_ranges: Vec<Range<usize>>,
     /// The hash chain over the digests of those rows.
     pub applied_digest: Digest,
+    /// Those of them that the ledger had credited for a command with another journal.
+    #[serde(default)]
+    pub duplicate_count: usize,
     pub first_sequence: Option<u64>,
     pub last_applied: Option<PlannedOperation>,
     /// A command has printed its success.
@@ -81,6 +85,16 @@ pub struct Journal {
     directory: File,
 }
 
+/// An empty name is refused, because an unset shell variable would give it to every command.
+pub fn parse_idempotency_key(text: &str) -> Result<String> {
+    ensure!(
+        (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&text.len()),
+        "it has {} bytes, expected 1 to {MAX_IDEMPOTENCY_KEY_BYTES}",
+        text.len()
+    );
+    Ok(text.into())
+}
+
 pub fn extend_hash_chain(chain: Digest, row_digest: Digest) -> Digest {
     Digest::hash_value("proofledger/v1/market-journal", &(chain, row_digest))
 }
@@ -91,6 +105,7 @@ impl Run {
             source,
             applied_ranges: Vec::new(),
             applied_digest: Digest::default(),
+            duplicate_count: 0,
             first_sequence: None,
             last_applied: None,
             is_reported: false,
@@ -120,7 +135,8 @@ impl Run {
         let Source { kind, idempotency_key, file_digest, .. } = &self.source;
         let is_guarded = match self.is_reported {
             true => *kind == OperationKind::Deposit && file_digest.is_some(),
-            false => *kind != OperationKind::Update,
+            // After another command, the same options are a deliberate update.
+            false => *kind != OperationKind::Update || file_digest.is_some(),
         };
         self.last_applied.is_some() && (is_guarded || idempotency_key.is_some())
     }
@@ -189,5 +205,52 @@ impl Journal {
             self.directory.sync_all()
         };
         replace_file().with_context(|| format!("cannot write {}", self.path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofledger_types::{Amount, ProviderId};
+
+    use super::super::session::OPERATIONS_PER_BATCH;
+    use super::*;
+
+    fn plan_deposit(sequence: u64) -> PlannedOperation {
+        let (provider, amount) = (ProviderId(u32::MAX), Amount(u64::MAX));
+        let operation = MarketOperation::AddCollateral { provider, amount };
+        let (row_number, row_digest) = (Some(u64::MAX), Digest::default());
+        PlannedOperation { operation, sequence, row_number, row_index: 0, row_digest }
+    }
+
+    #[test]
+    fn idempotency_key_is_limited_in_bytes() {
+        let is_valid = |text: &str| parse_idempotency_key(text).is_ok();
+        assert_eq!(
+            [0, 1, 128, 129].map(|count| is_valid(&"é".repeat(count))),
+            [false, true, true, false]
+        );
+    }
+
+    /// Every run has the longest name and the longest path of Linux.
+    #[test]
+    fn full_journal_keeps_the_newest_runs_within_24_mib() {
+        let directory = tempfile::TempDir::new().unwrap();
+        let mut journal = Journal::open(directory.path(), Digest::default()).unwrap();
+        for sequence in 0..MAX_RUN_COUNT as u64 + 10 {
+            journal.push_run(Run::new(Source {
+                kind: OperationKind::Deposit,
+                idempotency_key: Some(format!("{sequence:MAX_IDEMPOTENCY_KEY_BYTES$}")),
+                file_digest: Some(Digest::default()),
+                path: Some("x".repeat(4096)),
+                rows_digest: Digest::default(),
+            }));
+            journal.get_newest_run().record_applied(&plan_deposit(sequence));
+        }
+        journal.state.batch = vec![plan_deposit(u64::MAX); OPERATIONS_PER_BATCH];
+        journal.record_report().unwrap();
+        assert!(journal.path.metadata().unwrap().len() <= 24 << 20);
+        drop(journal);
+        let runs = Journal::open(directory.path(), Digest::default()).unwrap().state.runs;
+        assert_eq!((runs.len(), runs[0].first_sequence), (MAX_RUN_COUNT, Some(10)));
     }
 }

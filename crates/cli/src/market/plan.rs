@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use proofledger_client::MarketStatus;
-use proofledger_types::MarketOperation;
+use proofledger_types::{Limits, MarketOperation, ProtocolConfig};
 
 use super::assigned::AssignedContents;
 use super::journal::{PlannedOperation, Run};
@@ -35,10 +35,19 @@ pub async fn plan_operations(
         let (row_number, row_digest) = (row.number, row.compute_digest());
         Ok(PlannedOperation { operation, sequence, row_number, row_index, row_digest })
     });
-    let plan = plan.collect::<Result<Vec<_>>>()?;
+    let mut plan = plan.collect::<Result<Vec<_>>>()?;
     check_new_keys(connection, &plan).await?;
     check_deposits(connection, &plan).await?;
     check_offers(connection, &plan, &state).await?;
+    let parameters = connection.client.chain().genesis().parameters.clone();
+    if ProtocolConfig::new(state.version, parameters, Limits::default()).has_deposit_references {
+        for planned in &mut plan {
+            if let MarketOperation::AddCollateral { provider, amount } = planned.operation {
+                let reference = request.derive_reference(planned);
+                planned.operation = MarketOperation::Deposit { provider, amount, reference };
+            }
+        }
+    }
     Ok(plan)
 }
 

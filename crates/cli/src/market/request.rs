@@ -113,6 +113,18 @@ impl Request {
         self.find_run(runs).is_some_and(is_own) && journal.state.batch.iter().all(has_row)
     }
 
+    /// Returns the reference of a deposit. It is the same on every machine if the command has a name or
+    /// a file, so that the ledger credits the row once.
+    pub fn derive_reference(&self, planned: &PlannedOperation) -> Digest {
+        let Source { idempotency_key, file_digest, .. } = &self.source;
+        let file_digest = match idempotency_key {
+            Some(_) => None,
+            None => Some(file_digest.unwrap_or_else(|| Digest(rand::random()))),
+        };
+        let identity = (idempotency_key, file_digest, planned.row_index as u64, planned.row_digest);
+        Digest::hash_value("proofledger/v1/market-deposit", &identity)
+    }
+
     pub fn is_selected(&self, row: &RequestRow) -> bool {
         row.number.is_none() || row.number >= self.first_row
     }

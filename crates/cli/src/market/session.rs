@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{ItemResult, NodeStatus};
 use proofledger_types::{
@@ -128,11 +128,9 @@ impl Session {
         })?;
         if let Some(last) = &run.last_applied {
             let position = format_position(last);
-            ensure!(
-                !(run.is_reported && plan.is_empty()) || self.idempotency_key.is_some(),
-                "nothing was applied, because an earlier command has applied all of this file, up \
-                 to {position}; to deposit the same amounts again, add a new --idempotency-key"
-            );
+            if run.is_reported && plan.is_empty() && self.idempotency_key.is_none() {
+                return Err(report_repeated_file(&format!("up to {position}")));
+            }
             print_diagnostic!(
                 "Resuming an earlier command, which has applied {applied_count} operations, up to \
                  {position}"
@@ -145,6 +143,23 @@ impl Session {
             report_batch(batch);
             self.apply_batch(false).await?;
         }
+        self.report_duplicates()
+    }
+
+    /// Fails if the ledger had credited every row of a file without a name, as the journal would.
+    fn report_duplicates(&mut self) -> Result<()> {
+        let run = self.journal.get_newest_run();
+        let (duplicate_count, applied_count) = (run.duplicate_count, run.count_applied_rows());
+        if duplicate_count == 0 {
+            return Ok(());
+        } else if duplicate_count == applied_count && self.idempotency_key.is_none() {
+            self.journal.record_report()?;
+            return Err(report_repeated_file("with another journal"));
+        }
+        print_diagnostic!(
+            "A command with another journal had applied {duplicate_count} of these {applied_count} \
+             deposits, which were not paid again"
+        );
         Ok(())
     }
 
@@ -224,6 +239,13 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn report_repeated_file(detail: &str) -> anyhow::Error {
+    anyhow!(
+        "nothing was applied, because an earlier command has applied all of this file, {detail}; to \
+         deposit the same amounts again, add a new --idempotency-key"
+    )
 }
 
 fn report_batch(batch: &[PlannedOperation]) {

@@ -1,9 +1,11 @@
 //! Interrupted, repeated and concurrent market commands move money exactly once.
 
 use std::fs::File;
+use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{
     Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorIndex,
@@ -338,4 +340,89 @@ fn edited_file_of_an_unfinished_named_command_needs_that_name() {
     network.directory.assert_error(DEPOSIT_COMMAND, "--idempotency-key \"first\"");
     network.directory.run_command(&named_command);
     assert_eq!(get_deposit(&network, 0), 17);
+}
+
+/// Each `--journal-directory` stands for another machine.
+#[test]
+fn deposits_are_paid_once_without_their_journal() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    let on_machine = |command: &str, name| format!("{command} --journal-directory {name}");
+    directory.write_file("deposits.csv", "provider,amount\n0,1\n0,10\n0,10\n0,100\n");
+    directory.run_command(&on_machine(&format!("{DEPOSIT_COMMAND} --first-row 4"), "a"));
+    directory.assert_output(&on_machine(DEPOSIT_COMMAND, "b"), "Applied 4 operations");
+    for _ in 0..2 {
+        directory.assert_error(&on_machine(DEPOSIT_COMMAND, "c"), "has applied all of this file");
+    }
+    assert_eq!(get_deposit(&network, 0), 121);
+    directory.write_file("deposits.csv", "provider,amount,month\n0,1,May\n");
+    directory.run_command(&on_machine(DEPOSIT_COMMAND, "c"));
+    assert_eq!(get_deposit(&network, 0), 122);
+
+    let unnamed = "market add-collateral --provider 1 --amount 1000";
+    let named = &format!("{unnamed} --idempotency-key invoice");
+    for name in ["a", "b", "b"] {
+        let result = directory.query_json(&on_machine(named, name));
+        let expected =
+            MarketOperation::AddCollateral { provider: ProviderId(1), amount: Amount(1000) };
+        assert_eq!(result["last_operation"], json!(expected));
+    }
+    assert_eq!(get_deposit(&network, 1), 1000);
+
+    // The proxy holds the first submission until the other machine has used its sequence number.
+    let (proxy, (sender, receiver)) = (RewritingProxy::start(&network, &[0, 1, 2, 3]), channel());
+    let gate = Arc::new(Mutex::new(()));
+    let (guard, proxy_gate) = (gate.lock().unwrap(), gate.clone());
+    proxy.set_rewrite(move |request| {
+        if request.method == "POST" {
+            let _ = sender.send(());
+            drop(proxy_gate.lock());
+        }
+        request.forward()
+    });
+    let command = on_machine(&format!("{unnamed} --genesis proxied.json"), "a");
+    std::thread::scope(|scope| {
+        let slower = scope.spawn(|| directory.try_command(&command));
+        receiver.recv().unwrap();
+        directory.run_command(&on_machine(unnamed, "b"));
+        drop(guard);
+        assert!(slower.join().unwrap().is_err(), "two equal deposits count as one");
+    });
+    directory.run_command(&command);
+    assert_eq!(get_deposit(&network, 1), 3000);
+}
+
+/// A known issue. Deposits have no reference in this version.
+#[test]
+fn deposit_file_is_paid_once_without_its_journal_in_version_3() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.protocol_version, config.parameters.period_rounds) = (3, 72_000);
+    });
+    network.directory.write_file("deposits.csv", "provider,amount\n0,1\n");
+    network.directory.run_command(DEPOSIT_COMMAND);
+    let _ = network.directory.try_command(&format!("{DEPOSIT_COMMAND} --journal-directory other"));
+    let deposit = get_deposit(&network, 0);
+    expect_failure("the file is paid twice", || assert_eq!(deposit, 1, "the file is paid twice"));
+}
+
+#[test]
+fn resumed_file_does_not_undo_a_later_command() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    directory.write_file("moves.csv", "slot,provider\n0,1\n1,1\n");
+    let command = "market move --from-csv moves.csv";
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let withheld = withhold_submissions(&proxy);
+    let mut process = directory.spawn_command(&format!("{command} --genesis proxied.json"));
+    wait_until(|| !withheld.lock().unwrap().is_empty());
+    process.stop_with_signal(Signal::KILL);
+    let request = withheld.lock().unwrap()[0].clone();
+    let get_sequence = || directory.query_json("status")["ledger"]["market_sequence"].take();
+    wait_until(|| request.forward().0 == 200 && get_sequence() == 2);
+    let count_offers = || directory.run_command("market offers --json").lines().count();
+    directory.run_command("market move --slot 0 --provider 0");
+    directory.run_command(command);
+    assert_eq!(count_offers(), 1);
+    directory.run_command(command);
+    assert_eq!(count_offers(), 2, "a finished file is a new operation");
 }

@@ -1,0 +1,19 @@
+# A deposit file that was repeated without the journal paid twice (partly open)
+
+**Found by** a model that wrote none of the product, after the [journal](bug-resume-deposits-twice.md) had made resuming safe on one machine.
+
+**How it showed.** The same `market add-collateral --from-csv`, with another `--journal-directory`, paid every row again. Two equal deposits from two machines at once both reported success, and one was paid.
+
+**Cause.** A deposit had no identity except its sequence number, and only the journal tied a row to that.
+
+**Fix.** In protocol version 4 a deposit has a reference, which the ledger credits once among its retained operations. `market` derives it from the row, its position, and `--idempotency-key` or else the file's digest.
+A single deposit without a name gets a random one. A row that is answered `duplicate_deposit` counts as applied, and a file of only such rows is refused as the journal would refuse it.
+
+**Test.** `market::resume::deposits_are_paid_once_without_their_journal`.
+
+**Cost.** 32 bytes per deposit. A repeated row uses a sequence number.
+
+**Still open.** The rules of earlier versions cannot change (`deposit_file_is_paid_once_without_its_journal_in_version_3`), and the ledger forgets a reference after 65,536 operations. A file that was edited is another file, unless it has a name.
+
+**Rejected.** Numbering equal rows, in place of their position, would survive a deleted row. But correcting a rejected row to equal a later, applied one would then pay nothing. A hash chain over the earlier rows
+would survive later edits, but two months' files that start alike would share references. Refusing every file when the journal lacks some sequence numbers would break each script after a deposit by the SDK.
