@@ -4,6 +4,7 @@
 //! process, which is killed when a call times out. The caller then repeats the job with a longer
 //! timeout, in another lane of the `scheduler`.
 
+mod latency;
 mod mounts;
 mod queue;
 mod scheduler;

@@ -40,6 +40,9 @@ pub struct FairQueue {
     worker_count: usize,
     /// The recent timeouts below this node.
     timeout_count: usize,
+    /// The newest of them, which count without a limit. That bounds the rate of a directory's
+    /// timeouts while another one has a backlog.
+    cooldown_count: usize,
 }
 
 impl FairQueue {
@@ -51,7 +54,8 @@ impl FairQueue {
 
     fn get_priority(&self) -> Option<Priority> {
         let rank = self.tasks.first().copied().or(self.get_next_task().map(|(rank, _)| rank))?;
-        let used_count = self.worker_count + self.timeout_count.min(MAX_COUNTED_TIMEOUTS);
+        let used_count =
+            self.worker_count + self.timeout_count.min(MAX_COUNTED_TIMEOUTS) + self.cooldown_count;
         Some((used_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
     }
 
@@ -70,6 +74,17 @@ impl FairQueue {
         self.update_nodes(path, &mut |node, _| {
             node.timeout_count = node.timeout_count.strict_add_signed(delta);
         });
+    }
+
+    /// `delta` more of the recent timeouts of `path` are then in their cooldown.
+    pub fn update_cooldowns(&mut self, path: &Path, delta: isize) {
+        self.update_nodes(path, &mut |node, _| {
+            node.cooldown_count = node.cooldown_count.strict_add_signed(delta);
+        });
+    }
+
+    pub fn count_timeouts(&self) -> usize {
+        self.timeout_count
     }
 
     /// Calls `update` with each node from this one to that of `path`, and whether it is the last.

@@ -14,22 +14,19 @@ use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, oneshot, watch};
 
+use super::latency::{MIN_TIMEOUT, MountLatency};
 use super::mounts::MountTable;
 use super::queue::{FairQueue, Rank};
 use super::worker::{Job, Worker, start_launcher};
 use crate::metrics::Metrics;
 
-/// The workers and the timeout factor of each lane, for short and then for long jobs. A job moves to
-/// the next lane after a timeout. Lanes share no workers, so retries delay no first attempt.
+/// The workers of each lane and its factor for the mount's timeout, for short and then for long jobs. A
+/// job moves to the next lane after a timeout. Lanes share no workers, so retries delay no first attempt.
 const LANES: [(usize, u32); 9] =
     [(64, 1), (16, 4), (8, 16), (4, 64), (4, 256), (4, 1024), (8, 64), (2, 256), (2, 1024)];
 const FIRST_LANES: [usize; 2] = [0, 6];
 /// Has one worker for each [`ParkedLease`], for the short jobs that are not proofs.
 const SPARE_LANE: usize = LANES.len();
-/// The factor multiplies four times the recent latency, within these limits, so that a disk that is
-/// only slow loses no work.
-const MIN_TIMEOUT: Duration = Duration::from_millis(100);
-const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 /// Includes the killed workers that cannot exit.
 const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
@@ -38,6 +35,10 @@ const RETRY_RESERVE: usize = 6;
 const MAX_WORKER_DEATHS: u32 = 4;
 /// For this long a timeout counts against its directory as a worker does.
 const TIMEOUT_MEMORY: Duration = Duration::from_secs(10);
+/// For this long a timeout counts even if its directory has many.
+const TIMEOUT_COOLDOWN: Duration = Duration::from_secs(1);
+/// The workers that recent timeouts leave to another lane while first attempts wait.
+const MIN_LANE_WORKERS: usize = 2;
 /// One more fork runs concurrently for this many queued jobs. When the CPU is short, each takes
 /// several time slices.
 const JOBS_PER_FORK: usize = 16;
@@ -84,6 +85,8 @@ struct SlowPath {
     /// That of the last job, or the maximum if it timed out.
     duration: Duration,
     hung_since: Option<Instant>,
+    /// The limit of the last call, if that timed out.
+    failed_timeout: Option<Duration>,
     is_used: bool,
     /// Each killed worker that has not left its call on this path holds a receiver.
     killed_workers: watch::Sender<()>,
@@ -113,8 +116,7 @@ struct State {
     mounts_read_at: Option<Instant>,
     probe_budgets: HashMap<i32, ProbeBudget>,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
-    /// Four times a moving average of the time between two frames of a worker.
-    timeout: Duration,
+    latencies: HashMap<i32, Arc<MountLatency>>,
     last_frame_at: Option<Instant>,
 }
 
@@ -125,8 +127,28 @@ impl State {
             self.slow_paths
                 .retain(|path, _| mounts.list_mounts(path) == self.mounts.list_mounts(path));
             self.probe_budgets.retain(|id, _| mounts.0.values().any(|other| other == id));
+            self.latencies.retain(|id, _| mounts.0.values().any(|other| other == id));
             self.mounts = mounts;
         }
+    }
+
+    /// Each timeout costs the CPU time of a fork. So while first attempts wait, a recent timeout keeps
+    /// its place in a lane for retries, or in the spare one.
+    fn get_lane_capacity(&self, lane: usize) -> usize {
+        let count_parked = |lane: usize| self.parked_counts[lane].min(LANES[lane].0);
+        let capacity = match LANES.get(lane) {
+            Some((max_count, _)) => max_count - count_parked(lane),
+            None => (0..LANES.len()).map(count_parked).sum(),
+        };
+        if FIRST_LANES.contains(&lane) || self.queues[FIRST_LANES[0]].get_next_task().is_none() {
+            return capacity;
+        }
+        let free_count = capacity.saturating_sub(self.queues[lane].count_timeouts());
+        free_count.max(MIN_LANE_WORKERS).min(capacity)
+    }
+
+    fn find_latency(&mut self, path: &Path) -> Arc<MountLatency> {
+        self.latencies.entry(self.mounts.find_mount(path)).or_default().clone()
     }
 
     /// Returns the name of `path` in a queue.
@@ -170,6 +192,7 @@ impl State {
         }
         let slow = self.slow_paths.entry(path.clone()).or_default();
         slow.hung_since = duration.is_none().then(|| slow.hung_since.unwrap_or_else(Instant::now));
+        slow.failed_timeout.take_if(|_| duration.is_some());
         (slow.duration, slow.is_used) = (duration.unwrap_or(Duration::MAX), true);
         if duration.is_some()
             && !take(&mut slow.killed_workers).is_closed()
@@ -236,13 +259,10 @@ impl Scheduler {
     fn update_state<R>(&self, update: impl FnOnce(&mut State) -> R) -> R {
         let state = &mut *self.state.lock();
         let output = update(state);
-        for (lane, queue) in state.queues.iter_mut().enumerate() {
+        for lane in 0..state.queues.len() {
             let is_retry = lane != SPARE_LANE && !FIRST_LANES.contains(&lane);
             let reserve = if is_retry { RETRY_RESERVE } else { 0 };
-            let max_count = match LANES.get(lane) {
-                Some((max_count, _)) => max_count - state.parked_counts[lane],
-                None => state.parked_counts.iter().sum(),
-            };
+            let (max_count, queue) = (state.get_lane_capacity(lane), &mut state.queues[lane]);
             while state.running_counts[lane] < max_count
                 && let Some((rank, share)) = queue.get_next_task()
             {
@@ -288,7 +308,34 @@ impl Scheduler {
         }
     }
 
+    /// A retry also competes as a first attempt, once that has a longer timeout than the one that it
+    /// exceeded. Otherwise a slow mount would keep the few workers of the retries.
     pub async fn acquire_worker(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
+        let first_lane = FIRST_LANES[usize::from(demand.lane >= FIRST_LANES[1])];
+        let regular = self.acquire_regular_or_spare(path, demand);
+        if demand.lane == first_lane {
+            return regular.await;
+        }
+        let promoted = async {
+            let (latency, failed_timeout) = {
+                let mut state = self.state.lock();
+                // A probe stays a retry.
+                let slow = state.slow_paths.get(path).filter(|it| it.killed_workers.is_closed());
+                let failed_timeout = slow.and_then(|slow| slow.failed_timeout);
+                (state.find_latency(path), failed_timeout.unwrap_or(Duration::MAX))
+            };
+            latency.wait_for_longer_timeout(failed_timeout / LANES[first_lane].1).await;
+            let demand = Demand { lane: first_lane, ..demand };
+            Box::pin(self.acquire_regular_or_spare(path, demand)).await
+        };
+        tokio::select! {
+            biased;
+            lease = regular => lease,
+            lease = promoted => lease,
+        }
+    }
+
+    async fn acquire_regular_or_spare(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
         let regular = self.acquire_in_lane(path, demand, demand.lane);
         if demand.is_proof || demand.lane >= FIRST_LANES[1] {
             return regular.await;
@@ -332,6 +379,17 @@ impl Scheduler {
         };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
+    }
+
+    /// No first attempt of a proof starts until the result is dropped. Other jobs use the spare lane.
+    pub fn pause_proofs(self: &Arc<Self>) -> ParkedLease {
+        self.park_leases(FIRST_LANES[0], LANES[FIRST_LANES[0]].0)
+    }
+
+    fn park_leases(self: &Arc<Self>, lane: usize, count: usize) -> ParkedLease {
+        self.state.lock().parked_counts[lane] += count;
+        self.lease_parked.notify_waiters();
+        ParkedLease { scheduler: self.clone(), lane, count }
     }
 
     /// Repeats `job` until it does not time out.
@@ -437,36 +495,38 @@ impl Lease {
     pub async fn call<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> Result<J::Output> {
         let worker = self.worker.as_mut().filter(|worker| worker.call_path.is_none());
         let (worker, started_at) = (worker.ok_or(ErrorKind::TimedOut)?, Instant::now());
-        let timeout = self.scheduler.state.lock().timeout.clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        let mount = self.scheduler.state.lock().find_latency(path);
         let record_latency = |latency: Duration| {
-            let state = &mut self.scheduler.state.lock();
-            // One call that returns after a long hang must not hide the next hang.
-            state.timeout = (state.timeout * 15 + latency.min(2 * timeout) * 4) / 16;
-            state.last_frame_at = Some(Instant::now());
+            mount.record_latency(latency);
+            self.scheduler.state.lock().last_frame_at = Some(Instant::now());
         };
-        let limit = take(&mut self.min_timeout).max(timeout * self.timeout_factor);
+        let limit = take(&mut self.min_timeout).max(mount.get_timeout() * self.timeout_factor);
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         if is_hung {
-            self.record_timeout(path);
+            self.record_timeout(path, limit);
         }
         self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));
         result
     }
 
     /// The worker then counts for `path`, which may be on another disk than that of the lease.
-    fn record_timeout(&mut self, path: &Path) {
+    fn record_timeout(&mut self, path: &Arc<Path>, limit: Duration) {
         let (scheduler, lane) = (self.scheduler.clone(), self.lane);
         let key = scheduler.update_state(|state| {
             let key = state.build_key(path);
+            state.slow_paths.entry(path.clone()).or_default().failed_timeout = Some(limit);
             state.queues[lane].update_task(&self.key, self.rank, false, -1);
             state.queues[lane].update_task(&key, self.rank, false, 1);
             state.queues[lane].update_timeouts(&key, 1);
+            state.queues[lane].update_cooldowns(&key, 1);
             key
         });
         self.key = key.clone();
         tokio::spawn(async move {
-            tokio::time::sleep(TIMEOUT_MEMORY).await;
+            tokio::time::sleep(TIMEOUT_COOLDOWN).await;
+            scheduler.update_state(|state| state.queues[lane].update_cooldowns(&key, -1));
+            tokio::time::sleep(TIMEOUT_MEMORY - TIMEOUT_COOLDOWN).await;
             scheduler.update_state(|state| state.queues[lane].update_timeouts(&key, -1));
         });
     }
@@ -478,9 +538,7 @@ impl Lease {
 
     /// Frees the worker of a proof, but keeps further proofs from taking its place in the lane.
     pub fn park_lease(self) -> ParkedLease {
-        self.scheduler.state.lock().parked_counts[self.lane] += 1;
-        self.scheduler.lease_parked.notify_waiters();
-        ParkedLease { scheduler: self.scheduler.clone(), lane: self.lane }
+        self.scheduler.park_leases(self.lane, 1)
     }
 
     /// Removes the worker from the scheduler for good. Its last call has returned.
@@ -523,11 +581,13 @@ impl Drop for Lease {
 pub struct ParkedLease {
     scheduler: Arc<Scheduler>,
     lane: usize,
+    /// The workers of the lane that it withholds from proofs.
+    count: usize,
 }
 
 impl Drop for ParkedLease {
     fn drop(&mut self) {
-        self.scheduler.update_state(|state| state.parked_counts[self.lane] -= 1);
+        self.scheduler.update_state(|state| state.parked_counts[self.lane] -= self.count);
     }
 }
 

@@ -251,6 +251,44 @@ async fn parked_proofs_stop_further_proofs_and_no_other_job() {
     assert_eq!(proofs.join_all().await.len(), 10);
 }
 
+#[tokio::test]
+async fn pause_stops_proofs_and_no_other_job() {
+    let (scheduler, proof) = (start_scheduler(), Demand { is_proof: true, ..SHORT });
+    let _parked = scheduler.acquire_worker(Path::new("/srv/0"), proof).await.park_lease();
+    let pause = scheduler.pause_proofs();
+    let proofs = start_jobs(&scheduler, proof, list_paths(0..10), None);
+    assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+    assert_eq!(collect_metrics(&scheduler).queued_disk_tasks.get(), 10);
+    drop(pause);
+    assert_eq!(proofs.join_all().await.len(), 10);
+}
+
+/// The lane for retries has no free worker, and the other mount stays fast.
+#[tokio::test]
+async fn retry_becomes_a_first_attempt_once_its_own_mount_is_slow() {
+    let (scheduler, outage) = (start_limited_scheduler(64, &["/slow", "/fast"]), Outage::start());
+    let [slow, fast]: [Arc<Path>; 2] = ["/slow/0", "/fast/0"].map(|name| Path::new(name).into());
+    let (retry, job) =
+        (Demand { lane: 1, ..SHORT }, WaitForRemoval(outage.0.path().display().to_string()));
+    for path in [&slow, &fast] {
+        scheduler.acquire_worker(path, SHORT).await.call(path, &job).await.unwrap_err();
+        wait_until(|| scheduler.state.lock().find_killed_workers(path).is_none()).await;
+    }
+    let retries = (0..LANES[1].0).map(|_| scheduler.acquire_worker(Path::new("/fast/1"), retry));
+    let _retries = join_all(retries).await;
+    let mut waiting = [&fast, &slow].map(|path| Box::pin(scheduler.acquire_worker(path, retry)));
+    assert!(futures::poll!(futures::future::select_all(&mut waiting)).is_pending());
+    let other = Path::new("/slow/1").into();
+    for _ in 0..5 {
+        scheduler.run_job(&other, SHORT, &UseProcessor(200)).await.unwrap();
+    }
+    let promotion = futures::future::select_all(waiting);
+    let (lease, index, _) =
+        tokio::time::timeout(Duration::from_secs(120), promotion).await.unwrap();
+    assert_eq!((lease.lane, index), (0, 1));
+    assert_eq!(scheduler.state.lock().find_latency(&fast).get_timeout(), MIN_TIMEOUT);
+}
+
 #[test]
 fn new_mount_ends_the_hangs_of_its_paths_only() {
     let build_table = |mounts: &[(&str, i32)]| {
@@ -293,4 +331,34 @@ async fn workers_start_on_demand() {
         scheduler.run_job(&path.into(), SHORT, &UseProcessor(1)).await.unwrap();
     }
     assert_eq!(collect_metrics(&scheduler).disk_workers.get(), 1);
+}
+
+/// Each timeout costs a fork. The proofs of `/intact` always have a backlog, and hold their workers.
+#[tokio::test]
+async fn hung_directory_times_out_seldom_while_another_has_a_backlog() {
+    let (scheduler, outage) = (start_scheduler(), Outage::start());
+    let _hung = start_jobs(&scheduler, SHORT, list_paths(0..10_000), Some(&outage));
+    let count_timeouts =
+        || scheduler.state.lock().queues[..2].iter().map(FairQueue::count_timeouts).min();
+    wait_until(|| count_timeouts() >= Some(16)).await;
+    let mut intact = JoinSet::new();
+    for name in 0..200 {
+        let (scheduler, path) = (scheduler.clone(), PathBuf::from(format!("/intact/{name}")));
+        intact.spawn(async move {
+            loop {
+                let _lease = scheduler.acquire_worker(&path, SHORT).await;
+                tokio::time::sleep(MIN_TIMEOUT / 10).await;
+            }
+        });
+    }
+    tokio::time::sleep(TIMEOUT_COOLDOWN).await;
+    let sum_timeouts = || {
+        let state = scheduler.state.lock();
+        state.queues.iter().map(FairQueue::count_timeouts).sum::<usize>()
+    };
+    let (first_count, started_at) = (sum_timeouts(), Instant::now());
+    tokio::time::sleep(3 * TIMEOUT_COOLDOWN).await;
+    let rate =
+        sum_timeouts().saturating_sub(first_count) as f64 / started_at.elapsed().as_secs_f64();
+    assert!(rate < 25.0, "{rate} timeouts per second");
 }
