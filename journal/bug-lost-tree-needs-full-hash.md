@@ -6,10 +6,23 @@
 
 **Cause.** An opening has hashes of all the rest of the file, so nothing shorter than a full read yields them. A bounded queue must drop something, or stop proving.
 
-**Fix.** Only the avoidable part is fixed. After a restart with lost state, a slot that was already proved, or only accepted, had no request, so its hash began with its next challenge, however long the daemon had been idle. Such slots are now prepared at the start, two at a time, so that a challenge does not queue behind them. That also loads their summaries into memory.
+**First fix.** After a restart with lost state, a slot that was already proved, or only accepted, had no request, so its hash began with its next challenge, however long the daemon had been idle. Such slots are now prepared at the start, two at a time, so that a challenge does not queue behind them. That also loads their summaries into memory.
 
-**Tests.** `lost_trees_are_rebuilt_after_a_restart_before_any_request`. The rest has expected failures: `proof_needs_no_full_hash_without_a_tree_and_a_summary` and `no_receipt_is_lost_while_the_state_disk_hangs`.
+**Second fix: a copy on the file's disk.** After a proof, the daemon checks once per period that the file's slot directory has an intact copy of the summary, in `.proofledger/`.
+A proof that gets no summary from memory or the state directory reads the copy. The search takes its fingerprints from the copies, so it also finds files without a catalog. A directory of
+copies has the same timeouts and backoff as the state directory. Where the state directory is known to hang, the copy goes first.
 
-**Cost.** One read of the summary of each large slot at the start.
+**Third fix: receipts.** A failed write lost its batch at once, so a disk that was full for a second lost evidence. The batch now stays queued, and is written again each second. A full
+queue refused the newest receipt, whatever it held. It now evicts receipts whose obligations are all confirmed, because only a missed obligation makes a receipt evidence.
 
-**Left to try.** A second copy of each summary on the disk of its file, which the daemon so far only reads. Coarser summaries when memory is short, which make each sample read more.
+**Tests.** `lost_trees_are_rebuilt_after_a_restart_before_any_request`, `proof_needs_no_full_hash_without_the_state_directory` (the former expected failure, for every scheme),
+`summary_copy_is_private_and_is_restored_until_its_content_is_obsolete`, `receipts_are_stored_once_the_disk_accepts_writes_again` and `evidence_against_a_censor_outlasts_a_hung_disk`.
+
+**Cost.** One read of each summary at the start, and of its copy in each period. The daemon now writes to slot directories: at most 33 KB per file above 256 KiB. A copy stays behind if its
+catalog record is lost before its file is removed. A slot directory that hangs can delay the search for a file without a stored summary by an eighth of the response window.
+
+**Still open, and not fixable within bounded memory.** With a read-only slot directory and no state directory, nothing holds the hashes that an opening needs
+(`proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too`). More than 64 MiB of unconfirmed receipts do not fit while the disk hangs (`no_unconfirmed_receipt_is_lost_while_the_state_disk_hangs`).
+
+**Rejected.** Coarser summaries when memory is short help only against a hang, and the bytes read per period grow with the square of the file count. An extended attribute holds
+4 KB, and changes the ctime by which the catalog recognizes a file. Receipts do not spill to a slot directory, because `explain` would then need to know every one.

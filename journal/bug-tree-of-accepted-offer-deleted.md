@@ -10,6 +10,8 @@
 
 **Tests.** `accepted_offer_keeps_its_tree_and_is_scrubbed` and `tree_is_removed_only_when_its_content_is_neither_needed_nor_stored`. The script passes, with and without its control.
 
+A mount that appears after the start is the same case, because the cleanup no longer depends on the file of a needed slot.
+
 **Cost.** One query in a period in which a tree may be obsolete.
 
 **Also fixed.** The index of a `compact` file above 128 GB exceeded the write queue, and was never stored. It is now rebuilt by a worker, as a Bao tree is (`compact_index_that_exceeds_the_write_queue_is_stored`).

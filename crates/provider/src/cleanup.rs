@@ -128,7 +128,7 @@ impl Cleanup<'_> {
         &self,
         mut periods: watch::Receiver<Option<OpenPeriod>>,
         (client, provider, session): (&Client, ProviderId, &ProviderSession),
-        prover: &Prover,
+        prover: &Arc<Prover>,
         metrics: &Metrics,
     ) -> Infallible {
         loop {

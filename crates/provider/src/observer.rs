@@ -26,7 +26,7 @@ const RECENT_PERIOD_COUNT: usize = 64;
 pub type OpenPeriod = (Period, Arc<[OwedSlot]>);
 
 pub struct ReceiptQueues {
-    pub plain: ReceiptQueue<Arc<Receipt>>,
+    pub plain: ReceiptQueue<Receipt>,
     pub certified: ReceiptQueue<CertifiedSubmission>,
 }
 
@@ -104,23 +104,32 @@ impl Observer {
         recent_receipts.push_front(receipt.signature);
         recent_receipts.truncate(RECENT_RECEIPT_COUNT);
         self.metrics.receipts.inc();
-        self.queue_receipt(|queues| queues.plain.try_push(receipt));
+        let obligations = receipt.obligations.clone();
+        self.queue_receipt(|queues| queues.plain.push_receipt(receipt, obligations));
     }
 
-    fn queue_receipt(&self, try_push: impl FnOnce(&ReceiptQueues) -> bool) {
-        if !self.receipt_queues.lock().as_ref().is_some_and(try_push) {
-            self.metrics.lost_receipts.inc();
-        }
+    /// `push` returns the number of receipts that were dropped.
+    fn queue_receipt(&self, push: impl FnOnce(&ReceiptQueues) -> usize) {
+        let dropped_count = self.receipt_queues.lock().as_ref().map_or(1, push);
+        self.metrics.lost_receipts.inc_by(dropped_count as u64);
     }
 }
 
 impl SessionObserver for Observer {
     fn handle_certified_receipt(&self, _provider: ProviderId, certified: &CertifiedSubmission) {
         self.metrics.certified_receipts.inc();
-        self.queue_receipt(|queues| queues.certified.try_push(certified.clone()));
+        let (body, receipt) = (&certified.submission.body, certified.clone().into());
+        let obligations = (0..body.count_items()).filter_map(|index| body.get_obligation(index));
+        self.queue_receipt(|queues| queues.certified.push_receipt(receipt, obligations.collect()));
     }
 
     fn handle_event(&self, _provider: ProviderId, event: SessionEvent) {
+        if let SessionEvent::Confirmed { obligation } = event
+            && let Some(queues) = &*self.receipt_queues.lock()
+        {
+            queues.plain.confirm_obligation(obligation);
+            queues.certified.confirm_obligation(obligation);
+        }
         match event {
             SessionEvent::PeriodOpened { period, deadline_round, owed_slots } => {
                 info!(

@@ -9,6 +9,7 @@ mod request;
 mod search;
 mod state_disk;
 mod summaries;
+mod summary_copies;
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -21,14 +22,17 @@ use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
 use proofledger_types::{Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, mpsc};
 
 use self::dispatch::Dispatcher;
 use self::hashing::HashHistory;
 use self::missing::Deadlines;
 use self::request::Request;
 use self::search::SearchState;
+use self::state_disk::CacheDisk;
 use self::summaries::MAX_SUMMARY_BYTES;
+use self::summary_copies::SummaryCopies;
+pub use self::summary_copies::{RemoveSummaryCopies, StoreSummaryCopy};
 use crate::TASK_LIMIT_HINT;
 use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
@@ -46,6 +50,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
 /// The proofs that wait for room in the session. A further one parks its lease.
 const MAX_QUEUED_EVIDENCE: usize = 64;
+/// No proof starts until a batch of at least this many requests is queued.
+const MIN_PAUSING_REQUESTS: usize = 1024;
 /// The records and trees that wait for the state directory. Further ones are not stored.
 const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
 
@@ -57,8 +63,9 @@ pub struct Prover {
     scheduler: Arc<Scheduler>,
     /// The least timeout of a job on the state directory.
     state_timeout: Duration,
-    /// While it hangs, jobs are skipped until then: the other jobs, and the essential ones.
-    state_retry_times: [Mutex<Instant>; 2],
+    state_disk: CacheDisk,
+    /// One for each of `slot_directories`.
+    summary_copies: Vec<Arc<SummaryCopies>>,
     store: TreeStore,
     get_parameters: ParameterSource,
     metrics: Metrics,
@@ -80,6 +87,7 @@ pub struct Prover {
     /// The files outside the slot directories that gave evidence: the new and the checked ones.
     outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
     evidence_sender: mpsc::Sender<(EvidenceRequest, Evidence)>,
+    first_catalog_read: OnceCell<()>,
     runtime: Handle,
     dispatcher: Arc<Dispatcher>,
     weak_self: Weak<Self>,
@@ -88,8 +96,16 @@ pub struct Prover {
 impl EvidenceScheduler for Prover {
     fn schedule_requests(&self, requests: Vec<EvidenceRequest>) {
         let Some(prover) = self.weak_self.upgrade() else { return };
-        let serve = move |request| prover.clone().serve_request(request);
-        self.dispatcher.spawn_requests(&self.runtime, requests, serve);
+        self.runtime.spawn(async move {
+            // Without the catalog, every request would report a lost file and start a search.
+            prover.first_catalog_read.get_or_init(|| prover.read_catalog()).await;
+            // Otherwise the workers outrun the spawning, and only the jobs of hung files accumulate.
+            // Those would get every worker, and their forks would take the CPU from the rest.
+            let is_large = requests.len() >= MIN_PAUSING_REQUESTS;
+            let _pause = is_large.then(|| prover.scheduler.pause_proofs());
+            let serve = |request| prover.clone().serve_request(request);
+            prover.dispatcher.spawn_requests(requests, serve).await;
+        });
     }
 }
 
@@ -111,9 +127,10 @@ impl Prover {
         })?;
         let state_timeout = Deadlines::new(&get_parameters()).shortest_window / 8;
         let prover = Arc::new_cyclic(|weak_self| Self {
+            summary_copies: slot_directories.iter().map(|root| SummaryCopies::new(root)).collect(),
             slot_directories,
             state_timeout,
-            state_retry_times: [Instant::now(); 2].map(Mutex::new),
+            state_disk: CacheDisk::new(state_directory),
             scheduler,
             store: TreeStore::new(state_directory),
             get_parameters,
@@ -130,6 +147,7 @@ impl Prover {
             rebuilt_keys: Mutex::default(),
             outside_paths: Mutex::default(),
             evidence_sender,
+            first_catalog_read: OnceCell::new(),
             runtime: Handle::current(),
             dispatcher: Arc::default(),
             weak_self: weak_self.clone(),
@@ -174,6 +192,7 @@ impl Prover {
         drop(search);
         self.dispatcher.notify_new_period();
         self.rebuilt_keys.lock().clear();
+        self.summary_copies.iter().for_each(|copies| copies.open_period());
         self.scheduler.refresh_paths();
     }
 
@@ -183,8 +202,9 @@ impl Prover {
     }
 
     /// Forgets the files of content that was removed from the catalog.
-    pub fn remove_keys(&self, obsolete: &HashSet<ContentKey>) {
+    pub fn remove_keys(self: &Arc<Self>, obsolete: &HashSet<ContentKey>) {
         self.index.lock().remove_keys(obsolete);
+        self.remove_summary_copies(obsolete);
     }
 
     /// Updates the gauges of the disks, and logs hung files.

@@ -1,19 +1,24 @@
 //! The receipt logs: numbered segment files with one JSON receipt per line.
 
+mod backlog;
+
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use proofledger_types::{Obligation, Receipt};
 use serde::Serialize;
-use tokio::sync::mpsc::{self, UnboundedReceiver, UnboundedSender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
+use self::backlog::Backlog;
 use crate::disk::{Job, Scheduler, report_progress};
 use crate::metrics::Metrics;
 use crate::state_file::STATE_DEMAND;
@@ -22,64 +27,79 @@ pub const RECEIPT_DIRECTORY: &str = "receipts-v1";
 pub const CERTIFIED_RECEIPT_DIRECTORY: &str = "certified-receipts-v1";
 /// The size limit is divided into this many segments.
 const SEGMENT_COUNT: u64 = 16;
-const MAX_RECEIPTS_PER_SYNC: usize = 256;
-/// The receipts of one log that may wait for the disk, by the size of their binary encoding.
-const MAX_QUEUED_BYTES: usize = 64 << 20;
-/// The memory of a queued receipt beyond that size.
-const RECEIPT_OVERHEAD_BYTES: usize = 256;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub struct ReceiptQueue<T> {
-    sender: UnboundedSender<(T, OwnedSemaphorePermit)>,
-    byte_permits: Arc<Semaphore>,
+    backlog: Arc<Mutex<Backlog<T>>>,
+    /// Wakes the writer, which ends once this is dropped.
+    changes: watch::Sender<()>,
 }
 
 impl<T: BorshSerialize> ReceiptQueue<T> {
-    /// Returns false and drops `receipt` if the queue is full, so that proving continues.
-    pub fn try_push(&self, receipt: T) -> bool {
-        let byte_count = borsh::object_length(&receipt).expect("lengths fit in 32 bits");
-        let permit_count = (byte_count + RECEIPT_OVERHEAD_BYTES) as u32;
-        let permit = self.byte_permits.clone().try_acquire_many_owned(permit_count);
-        permit.is_ok_and(|permit| self.sender.send((receipt, permit)).is_ok())
+    /// Never blocks, so that proving continues. Returns the number of receipts that were dropped.
+    pub fn push_receipt(&self, receipt: Arc<T>, obligations: Vec<Obligation>) -> usize {
+        let dropped_count = self.backlog.lock().push_receipt(receipt, obligations);
+        self.changes.send_replace(());
+        dropped_count
+    }
+
+    /// Records that a certificate shows `obligation` as counted.
+    pub fn confirm_obligation(&self, obligation: Obligation) {
+        self.backlog.lock().confirm_obligation(obligation);
     }
 }
 
 /// Returns a queue, and the task that stores its receipts in `directory` until it is dropped.
-pub fn start_receipt_writer<T: Serialize + Send + 'static>(
+pub fn start_receipt_writer<T: Serialize + BorshSerialize + Send + Sync + 'static>(
     scheduler: &Arc<Scheduler>,
     directory: &Path,
     max_bytes: u64,
     metrics: &Metrics,
 ) -> (ReceiptQueue<T>, JoinHandle<()>) {
-    let (sender, receiver) = mpsc::unbounded_channel();
-    let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
-    let write =
-        write_receipts(scheduler.clone(), directory.into(), max_bytes, receiver, metrics.clone());
+    let (backlog, (changes, receiver)) = (Arc::new(Mutex::new(Backlog::new())), watch::channel(()));
+    let queue = ReceiptQueue { backlog: backlog.clone(), changes };
+    let (scheduler, metrics) = (scheduler.clone(), metrics.clone());
+    let write = write_receipts(scheduler, directory.into(), max_bytes, backlog, receiver, metrics);
     (queue, tokio::spawn(write))
 }
 
-/// Runs until `receiver` closes. A write error loses receipts, but does not stop proving.
+/// Runs until `changes` closes. A write that fails before then is repeated.
 async fn write_receipts(
     scheduler: Arc<Scheduler>,
     directory: Arc<Path>,
     max_bytes: u64,
-    mut receiver: UnboundedReceiver<(impl Serialize, OwnedSemaphorePermit)>,
+    backlog: Arc<Mutex<Backlog<impl Serialize + BorshSerialize>>>,
+    mut changes: watch::Receiver<()>,
     metrics: Metrics,
 ) {
     let message = format!("cannot store receipts in {}", directory.display());
-    // The first job has no receipt, and creates the directory.
-    let (mut queued, mut segment_number) = (Vec::new(), None);
+    // The first job creates the directory, even without a receipt.
+    let mut segment_number = None;
     loop {
-        let (receipts, _permits): (Vec<_>, Vec<_>) = queued.drain(..).unzip();
-        let encode = |receipt| serde_json::to_string(&receipt).expect("the keys are strings");
+        let is_closed = changes.has_changed().is_err();
+        let receipts = backlog.lock().start_batch();
+        let encode =
+            |receipt: Arc<_>| serde_json::to_string(&*receipt).expect("the keys are strings");
         let lines = receipts.into_iter().map(encode).collect();
         let job = AppendReceipts { max_bytes, segment_number, lines };
-        let result = scheduler.run_job(&directory, STATE_DEMAND, &job).await;
-        let lost_count;
-        (segment_number, lost_count) = *result.as_ref().unwrap_or(&(None, job.lines.len()));
-        metrics.lost_receipts.inc_by(lost_count as u64);
-        metrics.report_state_result(result.map(drop).with_context(|| message.clone()));
-        drop((job, _permits));
-        if receiver.recv_many(&mut queued, MAX_RECEIPTS_PER_SYNC).await == 0 {
+        match scheduler.run_job(&directory, STATE_DEMAND, &job).await {
+            Ok((next_number, skipped_count)) => {
+                segment_number = next_number;
+                metrics.lost_receipts.inc_by(skipped_count as u64);
+                backlog.lock().remove_batch();
+            }
+            Err(error) => {
+                segment_number = None;
+                metrics.report_state_result(Err(error).with_context(|| message.clone()));
+                if is_closed {
+                    metrics.lost_receipts.inc_by(backlog.lock().count_receipts() as u64);
+                    return;
+                }
+                drop(timeout(RETRY_DELAY, changes.wait_for(|()| false)).await);
+            }
+        }
+        drop(job);
+        if changes.wait_for(|()| backlog.lock().count_receipts() > 0).await.is_err() {
             return;
         }
     }
@@ -156,8 +176,10 @@ impl ReceiptLog {
             Some(file) => file,
             None => self.create_segment(segment_bytes)?,
         };
-        segment.write_all(lines.as_bytes())?;
-        segment.sync_data().inspect(|()| report_progress())
+        let length = segment.metadata()?.len();
+        let result = segment.write_all(lines.as_bytes()).and_then(|()| segment.sync_data());
+        // The retry writes these lines again.
+        result.inspect(|()| report_progress()).inspect_err(|_| drop(segment.set_len(length)))
     }
 
     /// Deletes the oldest segments until `segment_bytes` more fit, then creates the next one.

@@ -60,8 +60,7 @@ impl TreeStore {
     pub fn store_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
         let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         if summary.content.size_bytes > MAX_SMALL_FILE_BYTES {
-            let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
-            write_file(&self.get_summary_path(key), scheme, &bytes, true)?;
+            self.write_summary(scheme, summary)?;
         }
         let SummaryNodes::Tree(tree) = &summary.nodes else { return Ok(()) };
         let path = self.get_tree_path(TreeName::Content(key));
@@ -72,6 +71,12 @@ impl TreeStore {
             }
             _ => write_file(&path, scheme, tree, false),
         }
+    }
+
+    pub fn write_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
+        let key = ContentKey::from_commitment(scheme, summary.content.commitment);
+        let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
+        write_file(&self.get_summary_path(key), scheme, &bytes, true)
     }
 
     pub fn read_summary(&self, key: ContentKey) -> io::Result<Summary> {

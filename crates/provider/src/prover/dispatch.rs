@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 /// The tasks that are spawned before the others in the runtime's queue get their turn.
@@ -22,28 +21,24 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
-    /// Runs `serve` for each of `requests` in a task of its own.
-    pub fn spawn_requests<R: Send + 'static, F: Future<Output = ()> + Send + 'static>(
+    /// Runs `serve` for each of `requests` in a task of its own. Completes when all are spawned.
+    pub async fn spawn_requests<R, F: Future<Output = ()> + Send + 'static>(
         self: &Arc<Self>,
-        runtime: &Handle,
         requests: Vec<R>,
-        serve: impl Fn(R) -> F + Send + 'static,
+        serve: impl Fn(R) -> F,
     ) {
         self.request_count.fetch_add(requests.len() as u32, Relaxed);
-        let dispatcher = self.clone();
-        runtime.spawn(async move {
-            for (index, request) in requests.into_iter().enumerate() {
-                if index > 0 && index % SPAWN_BATCH_COUNT == 0 {
-                    tokio::task::yield_now().await;
-                }
-                // `Box::pin` keeps the task from holding the future twice.
-                let (task, dispatcher) = (Box::pin(serve(request)), dispatcher.clone());
-                tokio::spawn(async move {
-                    task.await;
-                    dispatcher.request_count.fetch_sub(1, Relaxed);
-                });
+        for (index, request) in requests.into_iter().enumerate() {
+            if index > 0 && index % SPAWN_BATCH_COUNT == 0 {
+                tokio::task::yield_now().await;
             }
-        });
+            // `Box::pin` keeps the task from holding the future twice.
+            let (task, dispatcher) = (Box::pin(serve(request)), self.clone());
+            tokio::spawn(async move {
+                task.await;
+                dispatcher.request_count.fetch_sub(1, Relaxed);
+            });
+        }
     }
 
     /// Makes every request check at once, because the proofs of the last period are cancelled.
@@ -68,6 +63,8 @@ impl Dispatcher {
 mod tests {
     use std::sync::atomic::AtomicBool;
 
+    use tokio::runtime::Handle;
+
     use super::*;
 
     const PROOF_COUNT: u32 = 50_000;
@@ -78,7 +75,7 @@ mod tests {
         let state = Arc::new((AtomicU32::new(0), AtomicBool::new(false)));
         let (task_dispatcher, task_state) = (dispatcher.clone(), state.clone());
         let started_at = tokio::time::Instant::now();
-        dispatcher.spawn_requests(&runtime, vec![(); PROOF_COUNT as usize], move |()| {
+        let serve = move |()| {
             let (dispatcher, state) = (task_dispatcher.clone(), task_state.clone());
             async move {
                 let is_cancelled = || {
@@ -87,7 +84,9 @@ mod tests {
                 };
                 dispatcher.wait_for_cancellation(is_cancelled).await;
             }
-        });
+        };
+        let (spawner, requests) = (dispatcher.clone(), vec![(); PROOF_COUNT as usize]);
+        runtime.spawn(async move { spawner.spawn_requests(requests, serve).await });
         let (check_count, is_cancelled) = &*state;
         tokio::task::yield_now().await;
         runtime.spawn(async {}).await.unwrap();

@@ -26,7 +26,7 @@ use crate::trees::MAX_SMALL_FILE_BYTES;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no file is known yet and a scan is in progress.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
-/// The tree and the summary may each time out before they are skipped.
+/// The tree, the summary and its copy may each time out before they are skipped.
 const MAX_STATE_ATTEMPTS: usize = 4;
 
 #[derive(Clone, Copy)]
@@ -81,7 +81,7 @@ impl Request {
     }
 
     /// Fails if the summary of the right file shows that the commitment is not of that file.
-    fn check_summary(&self, summary: &Summary) -> Result<(), Failure> {
+    pub(super) fn check_summary(&self, summary: &Summary) -> Result<(), Failure> {
         let (actual, expected) = (summary.content.commitment, self.statement.content.commitment);
         let fail =
             || Failure::Wrong(format!("the file has commitment {actual}, expected {expected}"));
@@ -92,7 +92,7 @@ impl Request {
 }
 
 /// Why one file gave no evidence.
-enum Failure {
+pub(super) enum Failure {
     TimedOut,
     /// The state directory has cost the worker, which says nothing about the file.
     WorkerLost,
@@ -259,10 +259,13 @@ impl Prover {
         Err(failures)
     }
 
-    fn record_success(&self, request: &Request, path: &Arc<Path>) {
+    fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
         let is_satisfied = |other: &Request| other.has_same_need(request);
         self.search.lock().missing.remove_entries(request.key, is_satisfied);
         self.index.lock().insert_path(request.key, path);
+        if request.is_large() {
+            self.ensure_summary_copy(request, path);
+        }
         if !self.is_below_slot_directory(path) {
             self.outside_paths.lock()[0].insert(path.clone());
         }
@@ -333,7 +336,7 @@ impl Prover {
         }
         let version = self.read_version(lease, request, path).await?;
         if needs_summary {
-            summary = self.query_state_disk(lease, &LoadSummary(slot, statement), true).await?;
+            summary = self.query_summary(lease, request, path).await?;
         }
         // A wrong read by an earlier release can have stored a summary with another commitment.
         let is_hashed = self.hashes.lock().has_hashed(path, version);
@@ -357,8 +360,35 @@ impl Prover {
         job: &impl Job<Output = Option<T>>,
         is_essential: bool,
     ) -> Result<Option<T>, Failure> {
-        let output = self.call_state_disk(lease, job, is_essential).await.flatten();
-        if lease.is_spent() { Err(Failure::WorkerLost) } else { Ok(output) }
+        let result = self.call_disk(&self.state_disk, lease, job, is_essential).await;
+        let output = result.map_err(|error| self.metrics.report_state_result(Err(error))).ok();
+        if lease.is_spent() { Err(Failure::WorkerLost) } else { Ok(output.flatten()) }
+    }
+
+    /// Reads the stored summary or its copy for the file at `path`. A hung state directory is last.
+    async fn query_summary(
+        &self,
+        lease: &mut Lease,
+        request: &Request,
+        path: &Path,
+    ) -> Result<Option<Arc<Summary>>, Failure> {
+        let job = LoadSummary(request.slot, request.statement);
+        let is_hung = self.scheduler.get_hung_duration(&self.state_disk.directory).is_some();
+        for is_copy in [is_hung, !is_hung] {
+            let summary = match self.find_summary_copies(path) {
+                _ if !is_copy => self.query_state_disk(lease, &job, true).await?,
+                Some(copies) => {
+                    self.call_disk(&copies.disk, lease, &job, true).await.ok().flatten()
+                }
+                None => None,
+            };
+            if lease.is_spent() {
+                return Err(Failure::WorkerLost);
+            } else if summary.is_some() {
+                return Ok(summary);
+            }
+        }
+        Ok(None)
     }
 
     /// Fails unless `path` is a file of the slot's size.

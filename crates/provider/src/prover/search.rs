@@ -54,6 +54,7 @@ pub(super) struct SearchState {
     pub pending_rehashes: HashSet<Arc<Path>>,
     /// The steps that are queued or running. A later scan does not repeat them.
     pending_steps: HashSet<(Arc<Path>, Step)>,
+    catalog_cursor: CatalogCursor,
     log_limit: LogLimit,
 }
 
@@ -195,18 +196,14 @@ impl Prover {
     }
 
     pub(super) async fn run_scans(self: Arc<Self>) {
-        let (mut cursor, mut has_listed_trees) = (CatalogCursor::default(), false);
+        let mut has_listed_trees = false;
         let demand = Demand::new_short(Round(0));
         let catalog_step = (Catalog::new(&self.store.state_directory).path, Step::List);
         loop {
             wait_for_poll(MIN_SCAN_INTERVAL).await;
             let Some(scan) = self.start_scan() else { continue };
             self.search.lock().pending_steps.insert(catalog_step.clone());
-            let job = ReadCatalog(cursor);
-            if let Some((records, next_cursor)) = self.run_state_job(demand, &job).await {
-                cursor = next_cursor;
-                self.add_records(records);
-            }
+            self.read_catalog().await;
             if !has_listed_trees && !self.search.lock().missing.is_empty() {
                 let output = self.run_state_job(demand, &FindSlotTrees).await;
                 has_listed_trees = output.is_some();
@@ -228,7 +225,12 @@ impl Prover {
         }
     }
 
-    fn add_records(&self, records: Vec<FileRecord>) {
+    /// Adds the records that are new since the last call.
+    pub(super) async fn read_catalog(&self) {
+        let job = ReadCatalog(self.search.lock().catalog_cursor);
+        let output = self.run_state_job(Demand::new_short(Round(0)), &job).await;
+        let Some((records, next_cursor)) = output else { return };
+        self.search.lock().catalog_cursor = next_cursor;
         let mut keys = Vec::new();
         for record in records {
             let mut index = self.index.lock();

@@ -14,7 +14,7 @@ use crate::jobs::{IndexFile, LoadSummary, RebuildTree, StoreSummary};
 use crate::summary::{Summary, SummaryNodes};
 use crate::trees::MAX_SMALL_FILE_BYTES;
 
-/// Further summaries stay only in the state directory.
+/// Further summaries stay only on the disks.
 pub(super) const MAX_SUMMARY_BYTES: usize = 256 << 20;
 
 impl Prover {
@@ -35,7 +35,11 @@ impl Prover {
             return Some(summary);
         }
         let job = LoadSummary(request.slot, request.statement);
-        let summary = self.run_state_job(Demand::new_short(request.deadline_round), &job).await?;
+        let stored = self.run_state_job(Demand::new_short(request.deadline_round), &job).await;
+        let summary = match stored.flatten() {
+            None => self.load_summary_copy(request).await,
+            summary => summary,
+        };
         summary.inspect(|summary| self.cache_summary(request.key, summary))
     }
 

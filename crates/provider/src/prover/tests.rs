@@ -1,17 +1,19 @@
 use std::fs;
 use std::io::Cursor;
+use std::os::unix::fs::PermissionsExt;
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
 
+use super::summary_copies::COPY_DIRECTORY;
 use super::*;
 use crate::catalog::{Catalog, CatalogCursor};
 use crate::cleanup::Cleanup;
 use crate::disk::{Demand, Lease};
 use crate::test_support::{start_scheduler, wait_until};
-use crate::trees::{MAX_SMALL_FILE_BYTES, TreeName};
+use crate::trees::{MAX_SMALL_FILE_BYTES, SECRET_FILE_MODE, TreeName};
 
 const SLOT: SlotId = SlotId(7);
 const SCHEMES: [ProofScheme; 3] = [ProofScheme::Merkle, ProofScheme::Token, ProofScheme::Compact];
@@ -69,7 +71,8 @@ impl Fixture {
 
     async fn wait_for_stored_state(&self) {
         self.wait_for_writes().await;
-        wait_until(|| self.get_tree_path().exists()).await;
+        wait_until(|| self.get_tree_path().exists() && self.prover.summary_copies[0].is_idle())
+            .await;
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -416,25 +419,63 @@ async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
     }
 }
 
+/// Returns the bytes that are hashed for a proof after the state directory has become unusable.
+async fn prove_without_state(mut fixture: Fixture, has_summary_memory: bool) -> u64 {
+    fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
+    fixture.block_rebuilds();
+    if !has_summary_memory {
+        // The summaries of 11,000 other files take it, and this file is proved once.
+        fixture.prover.summary_permits.forget_permits(MAX_SUMMARY_BYTES);
+        fixture.prove_period(1).await.unwrap();
+    }
+    fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
+    fixture.prove_period(2).await.unwrap();
+    fixture.prover.metrics.hashed_bytes.get()
+}
+
+#[tokio::test]
+async fn proof_needs_no_full_hash_without_the_state_directory() {
+    for (scheme, has_summary_memory) in SCHEMES.into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+        // Neither the catalog nor a name leads to the file then.
+        if has_summary_memory {
+            fs::rename(fixture.get_path("slots/7"), fixture.get_path("slots/renamed")).unwrap();
+        }
+        assert_eq!(prove_without_state(fixture, has_summary_memory).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn summary_copy_is_private_and_is_restored_until_its_content_is_obsolete() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+    let store = TreeStore::new(&fixture.get_path("slots").join(COPY_DIRECTORY));
+    let (path, key) = (store.get_summary_path(fixture.get_key()), fixture.get_key());
+    assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, SECRET_FILE_MODE);
+    for period in 1..3 {
+        fs::write(&path, "damaged").unwrap();
+        fixture.prover.open_period([OwedSlot { slot: SLOT, content: fixture.content }].into());
+        fixture.prove_period(period).await.unwrap();
+        fixture.wait_for_stored_state().await;
+        assert!(store.read_summary(key).is_ok());
+    }
+    fixture.prover.remove_keys(&[key].into());
+    wait_until(|| !path.exists()).await;
+}
+
 /// A known issue. Only a hash of the whole file yields the nodes of an opening.
 #[test]
-fn proof_needs_no_full_hash_without_a_tree_and_a_summary() {
-    for has_summary_memory in [true, false] {
-        expect_failure("the proof waited for a full hash", || {
-            tokio::runtime::Runtime::new().unwrap().block_on(async {
-                let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
-                if !has_summary_memory {
-                    // The summaries of 11,000 other files take it, and this file is proved once.
-                    fixture.prover.summary_permits.forget_permits(MAX_SUMMARY_BYTES);
-                    fixture.prove_period(1).await.unwrap();
-                }
-                fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
-                fixture.prove_period(2).await.unwrap();
-                let hashed_bytes = fixture.prover.metrics.hashed_bytes.get();
-                assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
-            });
+fn proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too() {
+    expect_failure("the proof waited for a full hash", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+            fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
+            fixture.prove_period(0).await.unwrap();
+            fixture.wait_for_stored_state().await;
+            let hashed_bytes = prove_without_state(fixture, true).await;
+            assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
         });
-    }
+    });
 }
 
 #[tokio::test]

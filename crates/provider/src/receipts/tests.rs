@@ -1,9 +1,10 @@
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::{ChallengeId, Signature, ValidatorId};
 use proptest::prelude::*;
 use tempfile::TempDir;
 
+use super::backlog::MAX_RECEIPTS_PER_SYNC;
 use super::*;
+use crate::test_support::{start_scheduler, wait_until};
 
 impl ReceiptLog {
     fn new(directory: PathBuf, max_bytes: u64) -> Self {
@@ -11,10 +12,13 @@ impl ReceiptLog {
     }
 }
 
-fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
+fn build_receipt(challenge: u64) -> Receipt {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
-    let receipt = Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) };
-    log.append_receipts(vec![serde_json::to_string(&receipt).unwrap()]).unwrap();
+    Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) }
+}
+
+fn append_receipt(log: &mut ReceiptLog, challenge: u64) {
+    log.append_receipts(vec![serde_json::to_string(&build_receipt(challenge)).unwrap()]).unwrap();
 }
 
 fn count_receipts(directory: &TempDir, challenge: u64) -> usize {
@@ -55,24 +59,27 @@ fn receipt_above_the_size_limit_is_skipped_and_deletes_no_other() {
     assert_eq!(count_receipts(&directory, 1), 1);
 }
 
-#[test]
-fn queue_is_limited_in_bytes_until_the_writer_takes_a_receipt() {
-    let (sender, mut receiver) = mpsc::unbounded_channel();
-    let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
-    let push_receipt = || queue.try_push(vec![0u8; 1 << 20]);
-    assert_eq!((0..100).filter(|_| push_receipt()).count(), 63);
-    drop(receiver.try_recv().unwrap());
-    assert_eq!([push_receipt(), push_receipt()], [true, false]);
-}
-
-/// A known issue. The writer of this queue waits for a hung disk.
-#[test]
-fn no_receipt_is_lost_while_the_state_disk_hangs() {
-    expect_failure("a receipt is lost", || {
-        let (sender, _receiver) = mpsc::unbounded_channel();
-        let queue = ReceiptQueue { sender, byte_permits: Semaphore::new(MAX_QUEUED_BYTES).into() };
-        assert!((0..100).all(|_| queue.try_push(vec![0u8; 1 << 20])), "a receipt is lost");
-    });
+#[tokio::test]
+async fn receipts_are_stored_once_the_disk_accepts_writes_again() {
+    for is_repaired in [true, false] {
+        let (directory, metrics) = (TempDir::new().unwrap(), Metrics::default());
+        let path = directory.path().join(RECEIPT_DIRECTORY);
+        fs::write(&path, "not a directory").unwrap();
+        let (queue, writer) = start_receipt_writer(&start_scheduler(), &path, 1 << 20, &metrics);
+        for receipt in (0..300).map(build_receipt) {
+            assert_eq!(queue.push_receipt(receipt.clone().into(), receipt.obligations), 0);
+        }
+        wait_until(|| metrics.state_errors.get() >= 2).await;
+        if is_repaired {
+            fs::remove_file(&path).unwrap();
+        }
+        drop(queue);
+        writer.await.unwrap();
+        assert_eq!(metrics.lost_receipts.get(), if is_repaired { 0 } else { 300 });
+        assert!(
+            !is_repaired || (0..300).all(|challenge| count_receipts(&directory, challenge) == 1)
+        );
+    }
 }
 
 proptest! {

@@ -1,0 +1,166 @@
+//! Keeps a copy of each summary in the slot directory of its file. So a state directory that is lost
+//! or hangs makes no proof wait for a full hash. A slot directory may be read-only, and then has none.
+
+use std::collections::{HashMap, HashSet};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use anyhow::{Context, Result};
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::{FutureExt, select_ok};
+use parking_lot::Mutex;
+use proofledger_types::{ProofScheme, Round};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::Prover;
+use super::request::Request;
+use super::state_disk::CacheDisk;
+use crate::content_key::ContentKey;
+use crate::disk::{Demand, Job, report_progress};
+use crate::jobs::LoadSummary;
+use crate::summary::Summary;
+use crate::trees::TreeStore;
+
+/// Like every name that starts with a dot, it is neither searched nor indexed.
+pub const COPY_DIRECTORY: &str = ".proofledger";
+const WRITE_DEMAND: Demand = Demand::new_short(Round::MAX);
+
+/// The copies in one slot directory.
+pub(super) struct SummaryCopies {
+    pub disk: CacheDisk,
+    /// The copies that were checked in this period, and whether that is still in progress.
+    checked_keys: Mutex<HashMap<ContentKey, bool>>,
+    /// Allows one check at a time.
+    permits: Semaphore,
+    has_warned: AtomicBool,
+}
+
+impl SummaryCopies {
+    pub fn new(slot_directory: &Path) -> Arc<Self> {
+        Arc::new(Self {
+            disk: CacheDisk::new(&slot_directory.join(COPY_DIRECTORY)),
+            checked_keys: Mutex::default(),
+            permits: Semaphore::new(1),
+            has_warned: AtomicBool::new(false),
+        })
+    }
+
+    pub fn open_period(&self) {
+        self.checked_keys.lock().retain(|_, is_running| *is_running);
+    }
+
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        !self.checked_keys.lock().values().any(|&is_running| is_running)
+    }
+}
+
+/// The path of this job and of the next one is a `COPY_DIRECTORY`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct StoreSummaryCopy(ProofScheme, Arc<Summary>);
+
+impl Job for StoreSummaryCopy {
+    type Output = ();
+
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        // A slot directory that has been removed must not be created again.
+        match fs::create_dir(directory) {
+            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
+                Err(error).with_context(|| format!("cannot create {}", directory.display()))
+            }
+            _ => TreeStore::new(directory).write_summary(self.0, &self.1),
+        }
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct RemoveSummaryCopies(HashSet<ContentKey>);
+
+impl Job for RemoveSummaryCopies {
+    type Output = ();
+
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        for key in self.0 {
+            // Only one of the slot directories has a copy, and only of a large file.
+            let _ = fs::remove_file(TreeStore::new(directory).get_summary_path(key));
+            report_progress();
+        }
+        Ok(())
+    }
+}
+
+impl Prover {
+    /// Returns those of the slot directory that contains `file`, or else of the first one.
+    pub(super) fn find_summary_copies(&self, file: &Path) -> Option<&Arc<SummaryCopies>> {
+        let index = self.slot_directories.iter().position(|root| file.starts_with(root));
+        self.summary_copies.get(index.unwrap_or(0))
+    }
+
+    /// Returns the first copy that any slot directory yields.
+    pub(super) async fn load_summary_copy(&self, request: &Request) -> Option<Arc<Summary>> {
+        let loads = self.summary_copies.iter().map(|copies| {
+            self.read_summary_copy(copies, request).map(|summary| summary.ok_or(())).boxed()
+        });
+        let loads = Some(Vec::from_iter(loads)).filter(|loads| !loads.is_empty())?;
+        // A dead mount may never get a worker.
+        Some(timeout(2 * self.state_timeout, select_ok(loads)).await.ok()?.ok()?.0)
+    }
+
+    async fn read_summary_copy(
+        &self,
+        copies: &SummaryCopies,
+        request: &Request,
+    ) -> Option<Arc<Summary>> {
+        let job = LoadSummary(request.slot, request.statement);
+        let demand = Demand::new_short(request.deadline_round);
+        let summary = self.run_disk_job(&copies.disk, demand, &job).await.ok()??;
+        request.check_summary(&summary).is_ok().then_some(summary)
+    }
+
+    /// Checks the copy for `file` in the background, once per period, and writes it unless it is intact.
+    pub(super) fn ensure_summary_copy(self: &Arc<Self>, request: &Request, file: &Path) {
+        let Some(copies) = self.find_summary_copies(file).cloned() else { return };
+        match copies.checked_keys.lock() {
+            keys if keys.contains_key(&request.key) => return,
+            mut keys => keys.insert(request.key, true),
+        };
+        let (prover, request) = (self.clone(), Request { deadline_round: Round::MAX, ..*request });
+        tokio::spawn(async move {
+            let _permit = copies.permits.acquire().await;
+            // Boxing keeps the many tasks that wait for the permit small.
+            if let Err(error) = Box::pin(prover.restore_summary_copy(&copies, &request)).await
+                && !copies.has_warned.swap(true, Relaxed)
+            {
+                tracing::warn!(
+                    "cannot copy a summary into a slot directory: {error:#}; if the state directory \
+                     is lost, such files are read in full before their next proof"
+                );
+            }
+            copies.checked_keys.lock().insert(request.key, false);
+        });
+    }
+
+    async fn restore_summary_copy(&self, copies: &SummaryCopies, request: &Request) -> Result<()> {
+        if self.read_summary_copy(copies, request).await.is_some() {
+            return Ok(());
+        }
+        let Some(summary) = self.load_summary(request).await else { return Ok(()) };
+        let job = StoreSummaryCopy(request.statement.scheme, summary);
+        self.run_disk_job(&copies.disk, WRITE_DEMAND, &job).await
+    }
+
+    pub(super) fn remove_summary_copies(self: &Arc<Self>, keys: &HashSet<ContentKey>) {
+        for copies in self.summary_copies.iter().filter(|_| !keys.is_empty()).cloned() {
+            let (prover, job) = (self.clone(), RemoveSummaryCopies(keys.clone()));
+            tokio::spawn(async move {
+                let removal = prover.run_disk_job(&copies.disk, WRITE_DEMAND, &job);
+                // A copy that stays costs only space.
+                drop(timeout(prover.get_deadlines().period, removal).await);
+            });
+        }
+    }
+}
