@@ -13,7 +13,7 @@ use crate::listing::{ListOptions, report_next_cursor};
 use crate::network::NetworkOptions;
 use crate::output::print_json;
 use crate::query::{QueryOptions, StateDocument, describe_deadline, print_state};
-use crate::slashes::wait_for_slashes;
+use crate::slashes::wait_for_period;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 /// The most periods in a page of `GET /v1/slots/{slot}/history`.
@@ -90,10 +90,7 @@ async fn print_history(slot: SlotId, list: ListOptions, network: NetworkOptions)
         // Fails for a slot that does not exist.
         connection.fetch_confirmed(async |client| Ok(client.get_slot(slot).await?.slot)).await?;
     } else {
-        let index = fetch_closing_checkpoint(&connection, end - 1).await?.index;
-        if let Err(error) = wait_for_slashes(&mut connection, index).await {
-            print_diagnostic!("warning: {error:#}");
-        }
+        wait_for_period(&mut connection, end - 1).await?;
     }
     let connection = &connection;
     let pages = stream::iter((start..end).step_by(PAGE_PERIOD_COUNT as usize)).then(|first| {

@@ -246,7 +246,7 @@ impl FollowPosition {
 }
 
 /// Returns a certified checkpoint that covers the slashes of `period`. It warns if more may follow.
-async fn wait_for_period(connection: &mut Connection, period: Period) -> Result<Checkpoint> {
+pub async fn wait_for_period(connection: &mut Connection, period: Period) -> Result<Checkpoint> {
     let head = connection.fetch_head().await?;
     if head.period <= period {
         print_diagnostic!("warning: period {period} has not closed, so more slashes may follow");

@@ -263,6 +263,10 @@ impl StatusReport<'_> {
             let OpenChallenge { challenge, slot, .. } = open;
             ("", format!("challenge {challenge} for slot {slot}{risk}: {deadline}{others}"))
         }));
+        if open_count > MAX_LISTED_CHALLENGES {
+            let omitted_count = open_count - MAX_LISTED_CHALLENGES;
+            fields.push(("", format!("and {omitted_count} more, which --json lists")));
+        }
         fields
     }
 }

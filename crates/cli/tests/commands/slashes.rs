@@ -4,7 +4,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use proofledger_types::api::{CheckpointInfo, Page};
-use proofledger_types::{Genesis, ProofScheme, Slash, encode, files};
+use proofledger_types::{Genesis, ProofScheme, ProviderId, Slash, encode, files};
 use serde_json::json;
 
 use crate::harness::wait_until;
@@ -60,6 +60,39 @@ fn follower_reports_that_printed_slashes_were_discarded() {
     // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
     network.restart_all(|validator| validator.roll_back_data("early"));
     follower.wait_for_output("error: FORK: the chain no longer contains checkpoint");
+}
+
+#[test]
+fn history_warns_while_a_challenge_of_its_last_period_can_still_be_slashed() {
+    let network = Network::start(ProofScheme::Token);
+    wait_until(|| {
+        let command = "challenge --customer 0 --key customer.key --slot 0 --no-wait";
+        _ = network.directory.try_command(command);
+        let output = network.directory.build_command("history --slot 0").output().unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr)
+            .contains("are still open, so more slashes may follow")
+    });
+}
+
+#[test]
+fn status_says_how_many_open_challenges_it_omits() {
+    let files = (0..21).map(|slot| (ProviderId(0), "file".to_owned(), vec![slot]));
+    let network = Network::start_with_files(ProofScheme::Token, files, |config| {
+        (config.parameters.period_rounds, config.parameters.response_window_rounds) =
+            (72_000, 3000);
+    });
+    std::thread::scope(|scope| {
+        for slot in 0..21 {
+            let command =
+                format!("challenge --customer 0 --key customer.key --slot {slot} --no-wait");
+            let directory = &network.directory;
+            scope.spawn(move || wait_until(|| directory.try_command(&command).is_ok()));
+        }
+    });
+    let get_status = || network.directory.run_command("provider status --provider 0");
+    wait_until(|| get_status().contains("more, which --json lists"));
+    assert_eq!(get_status().matches(" for slot ").count(), 20);
 }
 
 #[test]
