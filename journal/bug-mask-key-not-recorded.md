@@ -21,7 +21,7 @@ opening one kind of commitment as the other takes a preimage. The tree, the salt
 | A new variant of `Evidence`, or a new scheme | A validator of 0.3.0 would refuse the whole request, with the valid proofs in it. A scheme needs an epoch, and every tree again |
 
 **Tests.** `keyed_commitment_is_opened_only_with_its_mask_key`, `published_samples_prove_no_keyed_commitment`, `key_proof_is_invalid_in_version_3`, and the Python client's
-`test_keyed_commitment_and_evidence`. The daemon's tests now run on keyed commitments. SCRIPT_RESULT
+`test_keyed_commitment_and_evidence`. The daemon's tests now run on keyed commitments. The finder's script now gets `missing` for every proof and response, as its control does.
 
 **Cost.** 112 bytes and one Ed25519 verification per proof or response, at admission, at execution and in a replay. COST_RESULT
 A Byzantine author can force single verifications with invalid key proofs, which unlike client signatures do not void its fragment. A file's default commitment has changed,

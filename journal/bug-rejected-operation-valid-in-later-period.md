@@ -22,7 +22,7 @@ latest 65,536 operations. The SDK's cancellation is deleted. The CLI still cance
 | A new retryable reason for earlier versions | A program that follows the list in the docs of 0.3.0 would take it as final |
 
 **Tests.** `operation_with_too_many_offers_does_not_apply_in_a_later_period` and `only_one_of_two_equal_concurrent_deposits_is_reported_as_applied` replace two expected failures.
-`operation_of_a_later_version_is_undecided_until_its_sequence_is_used` covers admission. The simulator's finality check now includes operations and acceptances, and the audit has `operations`. SCRIPT_RESULT
+`operation_of_a_later_version_is_undecided_until_its_sequence_is_used` covers admission. The simulator's finality check now includes operations and acceptances, and the audit has `operations`. The finder's scripts for a replay, a rejected row and concurrent deposits pass, and so do their controls.
 
 **Cost.** Such a rejection takes a commit, and the next operation of the request then applies. Snapshot format 4 lists the retained rejections. Before version 4 the reason is hidden,
 and the SDK and the CLI retry for 30 s before they give up or cancel. Two equal `add_collateral` with one sequence remain one submission: no validator can tell them from a resubmission.

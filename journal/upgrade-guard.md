@@ -52,4 +52,4 @@ and the live ones are no quorum. The released rules already treat that as a with
 Withdrawing does not oscillate. It removes the validators' own entries, which keeps both conditions true until the stale entry expires or its validator returns.
 By then it no longer counts, or it is live.
 
-A supporter that stops in about the last 14 rounds is missed. No rule can tell it from one that stops just after the close.
+A supporter that stopped in about the last 14 rounds was missed, which is [now three](bug-supporter-stops-before-upgrade.md).

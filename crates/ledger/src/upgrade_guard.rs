@@ -17,11 +17,18 @@ pub enum UpgradeObstacle {
 }
 
 impl Ledger {
-    /// Returns why this validator's next blocks must not announce the next version, if they must not.
-    pub fn find_upgrade_obstacle(&self) -> Option<UpgradeObstacle> {
+    /// Returns whether present support would still count when the scheduled version is due.
+    pub fn is_upgrade_near(&self) -> bool {
         let expiry_round =
             self.state.commit.leader_round + self.epoch.config().support_lifetime_rounds;
-        self.get_imminent_version().filter(|_| expiry_round >= self.get_period_deadline())?;
+        self.get_imminent_version().is_some() && expiry_round >= self.get_period_deadline()
+    }
+
+    /// Returns why this validator's next blocks must not announce the next version, if they must not.
+    pub fn find_upgrade_obstacle(&self) -> Option<UpgradeObstacle> {
+        if !self.is_upgrade_near() {
+            return None;
+        }
         // A withdrawal leaves no entry, so this holds until the stopped supporters expire or return.
         let live_stake = self.sum_recent_support(LIVE_SUPPORT_ROUNDS);
         (live_stake < self.sum_supporting_stake() && !self.epoch.committee().is_quorum(live_stake))

@@ -12,6 +12,8 @@ pub struct DeadlineClock {
     pub is_saturated: bool,
     /// While it is present, own blocks announce no later protocol version.
     pub upgrade_obstacle: Option<UpgradeObstacle>,
+    /// Present support still counts when the scheduled version is due.
+    pub is_upgrade_near: bool,
 }
 
 impl DeadlineClock {
@@ -22,6 +24,7 @@ impl DeadlineClock {
             period_deadline: status.deadline_round,
             is_saturated: ledger.is_saturated(),
             upgrade_obstacle: ledger.find_upgrade_obstacle(),
+            is_upgrade_near: ledger.is_upgrade_near(),
         }
     }
 

@@ -12,6 +12,7 @@ mod recovery;
 mod starvation;
 mod status;
 mod streams;
+mod upgrade_support;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

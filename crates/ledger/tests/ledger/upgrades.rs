@@ -278,7 +278,8 @@ fn upgrade_waits_while_a_supporter_that_the_quorum_needs_has_stopped() {
     }
 }
 
-/// Validator 3 lacks the next version, so that version has no quorum without validator 2.
+/// Validator 3 lacks the next version, so that version has no quorum without validator 2. That one
+/// stops one round before the close, too late for the others to notice.
 #[test]
 fn known_issue_upgrade_starts_although_a_needed_supporter_has_just_stopped() {
     let version = LATEST_PROTOCOL_VERSION;
@@ -286,7 +287,7 @@ fn known_issue_upgrade_starts_although_a_needed_supporter_has_just_stopped() {
     harness.commit_support(1, &[0, 1, 2], &[]);
     harness.commit_support(2, &[0, 1, 2], &harness.build_schedule(2));
     harness.commit_support(10, &[0, 1, 2], &[]);
-    harness.run_supporters(&[0, 1, 2], 195);
+    harness.run_supporters(&[0, 1, 2], 199);
     harness.run_supporters(&[0, 1], 200);
     expect_failure("the next version starts without a quorum", || {
         let next_epoch = harness.executor.get_next_epoch();

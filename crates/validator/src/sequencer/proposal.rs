@@ -28,7 +28,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// are queued again like those of any block that is never committed.
     fn build_payload(&mut self, now: Duration, round: Round) -> Option<Vec<u8>> {
         let (epoch, mut header) = (&self.core.epoch, self.outbox.take_header(round));
-        if self.deadline_clock.upgrade_obstacle.is_none() {
+        if !self.must_withhold_support(round) {
             header.announce_version(self.config.max_protocol_version, epoch.config());
         }
         if self.core.consensus.commit_state().get_first_leader(epoch, round) == self.core.own_index

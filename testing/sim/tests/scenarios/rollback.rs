@@ -12,10 +12,10 @@ const CLOSE: Round = Round(80);
 /// while the ledger still counts its support.
 #[test]
 fn upgrade_waits_for_a_supporter_that_stopped_shortly_before_it() {
-    let reports = run_variants(6, |schedule| {
+    let reports = run_variants(12, |schedule| {
         schedule.genesis_version = 1 + schedule.seed as u32 % 3;
         schedule.load.last_epoch = EpochIndex(1);
-        let stop_round = CLOSE - if schedule.seed < 3 { 50 } else { 20 };
+        let stop_round = CLOSE - [50, 20, 5, 4][schedule.seed as usize / 3];
         let old_binary = FaultKind::OldBinary(schedule.genesis_version);
         schedule.faults = vec![
             Fault::new(old_binary.clone(), [3], Round(1)).with_duration_ms(40_000),
