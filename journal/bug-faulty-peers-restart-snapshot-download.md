@@ -14,3 +14,7 @@ The storage test of pins expected the old count of files, and now expects one pe
 **Cost.** Faulty peers can occupy 33 snapshots of disk space instead of four: 1 GB for 2 million slots, and never more than 4 GiB or four snapshots.
 
 **What remains.** Above 120 MiB, which is about 16 times the market, the random eviction applies again (`known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte`).
+
+A faulty peer can also slow a backfill. While honest peers lack certificates or the slots of challenges, every responsive peer is asked for each batch in turn, and one that answers
+just in time costs up to 10 s (`known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill`). Skipping slow peers was rejected on paper: a distant honest one
+can be the only holder, so a delay would become a loss. Asking all of them at once would fix it, but the downloader has one download per blob.

@@ -25,6 +25,7 @@ mod metrics;
 mod node;
 mod peer_metrics;
 mod recovery;
+mod replay_purging;
 mod sequencer_loop;
 mod supervisor;
 mod watchdog;

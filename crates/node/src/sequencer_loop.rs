@@ -16,6 +16,7 @@ use crate::Extension;
 use crate::frames::{FrameCache, encode_frame};
 use crate::handle::{Completion, PublishedStatus, SequencerHandle, SequencerInbox, Ticket};
 use crate::peer_metrics::PeerMetrics;
+use crate::replay_purging::ReplayPurging;
 use crate::workers::{ServedRequest, Workers};
 
 /// The number of upcoming rounds whose leaders the API lists.
@@ -46,6 +47,7 @@ impl<E: Extension> SequencerLoop<E> {
     pub fn run(&mut self) -> anyhow::Result<()> {
         let started_at = Instant::now();
         let mut next_publish_at = Duration::ZERO;
+        let mut purging = ReplayPurging::default();
         let handle = self.handle.clone();
         loop {
             let _task = handle.heartbeats.sequencer.start_task();
@@ -63,6 +65,8 @@ impl<E: Extension> SequencerLoop<E> {
             self.handle.is_starved.store(self.sequencer.is_starved(), Relaxed);
 
             let status = self.sequencer.get_serving_status();
+            purging
+                .record_progress(status.phase, status.network_commit_index - status.commit_index);
             if now >= next_publish_at {
                 next_publish_at = now + PUBLISH_INTERVAL;
                 self.publish_status(started_at + now);

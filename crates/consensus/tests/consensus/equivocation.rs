@@ -244,23 +244,34 @@ fn copies_past_the_limit_of_a_response_are_not_verified() {
 }
 
 /// Validators 7 to 13 have 0.1% of stake together.
-fn build_rounds_with_small_keys() -> DagBuilder {
+fn build_rounds_with_small_keys(version: u32) -> DagBuilder {
     let stakes = [[Stake(1000); 7], [Stake(1); 7]].concat();
-    let mut dag = DagBuilder::new(Fixture::with_version(LATEST_PROTOCOL_VERSION, &stakes, |_| {}));
+    let mut dag = DagBuilder::new(Fixture::with_version(version, &stakes, |_| {}));
     dag.add_rounds_by(&HONEST, 8);
     dag
 }
 
-#[test]
-fn small_keys_do_not_multiply_the_equivocation_budget() {
-    let mut dag = build_rounds_with_small_keys();
-    let mut observer = Observer::observe(&dag);
+fn assert_small_keys_add_few_blocks(dag: &mut DagBuilder) -> Observer {
+    let mut observer = Observer::observe(dag);
     for author in 10..14 {
-        let root = add_conflicting_tree(&mut dag, author, Round(8), 5);
-        deliver_root(&mut observer, &dag, root, 1);
+        let root = add_conflicting_tree(dag, author, Round(8), 5);
+        deliver_root(&mut observer, dag, root, 1);
     }
     let count = observer.accepted.iter().filter(|reference| reference.author.0 >= 7).count();
     assert!(count <= BUDGET_BLOCK_COUNT / 8, "0.1% of stake has added {count} blocks");
+    observer
+}
+
+#[test]
+fn known_issue_small_keys_multiply_the_equivocation_budget_in_version_2() {
+    let mut dag = build_rounds_with_small_keys(2);
+    expect_failure("0.1% of stake", || _ = assert_small_keys_add_few_blocks(&mut dag));
+}
+
+#[test]
+fn small_keys_do_not_multiply_the_equivocation_budget() {
+    let mut dag = build_rounds_with_small_keys(LATEST_PROTOCOL_VERSION);
+    let mut observer = assert_small_keys_add_few_blocks(&mut dag);
     // A small key can still cite a few conflicting blocks, and a large one many.
     for (author, depth) in [(10, 2), (1, 5)] {
         let root = add_conflicting_tree(&mut dag, author, Round(9), depth);
@@ -271,7 +282,7 @@ fn small_keys_do_not_multiply_the_equivocation_budget() {
 /// Validator 10 may have cited the tree before its authors were exposed, and 1 to 4 before they knew.
 #[test]
 fn small_key_exceeds_its_budget_while_a_quorum_needs_its_block() {
-    let mut dag = build_rounds_with_small_keys();
+    let mut dag = build_rounds_with_small_keys(LATEST_PROTOCOL_VERSION);
     let mut observer = Observer::observe(&dag);
     let root = add_conflicting_tree(&mut dag, 10, Round(8), 5);
     assert!(!deliver_root(&mut observer, &dag, root, 1));

@@ -1,6 +1,7 @@
 //! The backfill of the verdict history.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_storage::ChallengeFilter;
@@ -139,6 +140,43 @@ fn backfill_completes_if_no_peer_has_certificates() {
     assert!(count > Limits::default().backfill_checkpoints, "the evidence has {count} successors");
 }
 
+/// No peer has certificates, so validator 3 asks all of them for each batch. Returns how long that
+/// takes if the checkpoints from validator 0 are late by `delay`.
+fn measure_backfill(delay: Duration) -> Duration {
+    let mut cluster = start_cluster(1);
+    cluster.run_until_checkpoint(0, 121);
+    cluster.restart_with_empty_disk(3);
+    let (started_at, mut delayed) = (cluster.now, Vec::new());
+    cluster.run_until(|cluster| {
+        let now = cluster.now;
+        cluster.packets.iter_mut().for_each(|packet| omit_certificates(&mut packet.message));
+        let late = cluster.packets.extract_if(.., |packet| {
+            let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, .. }) = packet.message
+            else {
+                return false;
+            };
+            packet.from == 0 && matches!(blob, BlobId::Checkpoints { .. })
+        });
+        delayed.extend(late.map(|packet| (now + delay, packet)));
+        let due = delayed.extract_if(.., |(due_at, _)| *due_at <= now);
+        cluster.packets.extend(due.map(|(_, packet)| packet));
+        cluster.get_readiness(3).1 == 0 && cluster.has_record(3, 1)
+    });
+    cluster.now - started_at
+}
+
+#[test]
+fn known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill() {
+    let delay = Duration::from_millis(1400);
+    let [usual, attacked] = [Duration::ZERO, delay].map(measure_backfill);
+    expect_failure("the backfill took", || {
+        assert!(
+            attacked <= usual + 2 * delay,
+            "the backfill took {attacked:?} instead of {usual:?}"
+        );
+    });
+}
+
 fn start_cluster_with_closed_challenge() -> Cluster {
     let mut cluster = start_cluster(1);
     cluster.run_until_checkpoint(0, 5);
@@ -169,7 +207,7 @@ fn backfill_asks_other_peers_for_omitted_challenges() {
 fn omission_does_not_stand_because_honest_peers_time_out() {
     let mut cluster = start_cluster_with_closed_challenge();
     cluster.restart_with_empty_disk(3);
-    let silent_until = cluster.now + std::time::Duration::from_secs(10);
+    let silent_until = cluster.now + Duration::from_secs(10);
     cluster.run_until(|cluster| {
         let is_silent = cluster.now < silent_until;
         cluster.packets.retain_mut(|Packet { from, message, .. }| match message {
