@@ -7,6 +7,7 @@
 **Cause.** `queue_delay` measured only the mempool. Answers that wait in the network, and requests that the API refuses at a total limit, were in no queue that a block reports.
 
 **Fix.** The kernel says whether written bytes were acknowledged in time (`TCP_INFO`), whatever the client's process does. The API samples that for providers, and counts a refusal or displacement at a total limit as late too.
+The kernel sees nothing behind a proxy that terminates TCP, so the SDK also reports a timeout in its next request.
 If most active providers are late, and the late ones owe more than 1/3 of all slots, the validator's blocks report saturation. No ledger rule changed, so it also works in protocol version 3.
 
 **Rejected signals.**
@@ -22,7 +23,7 @@ If most active providers are late, and the late ones owe more than 1/3 of all sl
 A third of all slots is reached in a real fault, because a session without a current status asks every validator.
 
 **Tests.** `only_lost_answers_to_several_providers_saturate_the_api`, in which strangers and providers that do not read have no effect, and `validators_whose_answers_are_lost_on_their_uplinks_postpone_a_response_window`.
-The second replaces an expected failure that was wrong: its clients had no credential, so it demanded that strangers who read slowly move deadlines.
+`providers_that_report_timeouts_saturate_the_api` covers the report. The second replaces an expected failure that was wrong: its clients had no credential, so it demanded that strangers who read slowly move deadlines.
 
 **Scripts.** The scenario above now ends with 0 slashes. Saturation began about 4 s after the other traffic and ended within 6 s of it. With links of two thirds of the load, the network stayed saturated and shed most challenges.
 

@@ -18,8 +18,8 @@ pub struct ApiConfig {
     /// Open server-sent event streams.
     pub max_streams: usize,
     pub max_streams_per_client: usize,
-    /// The resident memory for each of four uses: submissions, queries, the buffers of connections,
-    /// and the fixed amount of all connections but one of each account.
+    /// The resident memory of all submissions, queries and buffers of connections together. The fixed
+    /// amounts of all connections but one of each account may take as much again.
     pub max_buffered_bytes: usize,
     /// All of one client's resident memory, including a fixed amount for each connection.
     pub max_buffered_bytes_per_client: usize,

@@ -166,6 +166,9 @@ impl ConnectionContext {
                 let (input_bytes, body_bytes) =
                     (activity.input_byte_count, self.requests.lock().body_bytes);
                 receive_buffer.update_size(socket, &self.resources, input_bytes, body_bytes);
+                if is_due && body_bytes == 0 {
+                    receive_buffer.release_if_idle(socket, &self.resources, now);
+                }
             }
             if let Some(is_late) = probe.take_sample(now, || socket.measure_send_progress()) {
                 self.resources.record_delivery(is_late);
@@ -219,6 +222,10 @@ impl ConnectionContext {
             let is_quiet = activity.is_awaiting_input && kernel_bytes <= NEGLIGIBLE_KERNEL_BYTES;
             let max_interval = if is_quiet { Duration::MAX } else { MEASUREMENT_INTERVAL };
             let deadline = now + max_interval.min(write_timeout / 4);
+            let idle_at =
+                receive_buffer.get_idle_time().filter(|&time| now < time && time < deadline);
+            let deadline =
+                idle_at.filter(|_| self.resources.has_many_siblings()).unwrap_or(deadline);
             if is_due || deadline < timer.deadline() {
                 timer.as_mut().reset(deadline);
             }

@@ -7,6 +7,7 @@
 mod authentication;
 mod client;
 mod cpu_scheduler;
+mod credential_log;
 mod delivery_meter;
 mod fair_queue;
 mod input_gate;

@@ -4,8 +4,10 @@
 //! only as far as its client has reserved the memory.
 
 use std::os::fd::AsFd;
+use std::time::Duration;
 
 use rustix::net::sockopt::{set_socket_recv_buffer_size, socket_recv_buffer_size};
+use tokio::time::Instant;
 
 use super::Socket;
 use crate::isolation::Connection;
@@ -20,6 +22,8 @@ const DEFAULT_BYTES: usize = 128 << 10;
 const MAX_BODY_BUFFER_BYTES: usize = 1 << 20;
 /// A connection without a credential keeps its small buffer until it has sent this much.
 const MIN_INPUT_BYTES: usize = 2 << 10;
+/// A connection is idle once it has taken this long for [`MIN_INPUT_BYTES`].
+const IDLE_DURATION: Duration = Duration::from_secs(1);
 
 /// Gives a small buffer to the sockets that `listener` has yet to accept.
 pub fn limit_unaccepted_buffers(listener: impl AsFd) {
@@ -38,6 +42,10 @@ pub struct ReceiveBuffer {
     is_sized_for_bodies: bool,
     size: usize,
     input_bytes: usize,
+    /// When the size was last reviewed after input.
+    reviewed_at: Instant,
+    /// The size before the last release. The kernel's tuning would not reach it a second time.
+    released_size: usize,
 }
 
 impl ReceiveBuffer {
@@ -51,6 +59,27 @@ impl ReceiveBuffer {
             is_sized_for_bodies: false,
             size: INCLUDED_BYTES,
             input_bytes: 0,
+            reviewed_at: Instant::now(),
+            released_size: 0,
+        }
+    }
+
+    /// Returns when [`Self::release_if_idle`] can succeed, if the buffer has grown.
+    pub fn get_idle_time(&self) -> Option<Instant> {
+        (self.size > INCLUDED_BYTES && !self.is_sized_for_bodies)
+            .then(|| self.reviewed_at + IDLE_DURATION)
+    }
+
+    /// Gives back the growth of an idle buffer, if others need the capacity. Otherwise it stays,
+    /// because a smaller buffer can drop packets that the advertised window allows.
+    pub fn release_if_idle(&mut self, socket: &Socket, connection: &Connection, now: Instant) {
+        if self.get_idle_time().is_some_and(|time| time <= now)
+            && connection.is_buffer_capacity_scarce()
+            && let Some(stream) = socket.lock_stream()
+        {
+            set_locked_size(&*stream, INCLUDED_BYTES);
+            connection.reserve_receive_buffer(0);
+            (self.released_size, self.size, self.is_locked) = (self.size, INCLUDED_BYTES, true);
         }
     }
 
@@ -68,18 +97,21 @@ impl ReceiveBuffer {
         self.input_bytes = self.input_bytes.saturating_add(input_bytes);
         let min_size = INCLUDED_BYTES + body_bytes.min(MAX_BODY_BUFFER_BYTES).next_multiple_of(2);
         let is_due = self.input_bytes >= MIN_INPUT_BYTES
-            || input_bytes > 0 && self.size == INCLUDED_BYTES && connection.is_authenticated()
+            || input_bytes > 0
+                && self.size == INCLUDED_BYTES
+                && self.released_size == 0
+                && connection.is_authenticated()
             || self.is_sized_for_bodies && min_size < self.size;
         if !self.is_managed || !is_due {
             return;
         }
         let Some(stream) = socket.lock_stream() else { return };
         let current_size = socket_recv_buffer_size(&*stream).unwrap_or(self.size);
-        self.input_bytes = 0;
+        (self.input_bytes, self.reviewed_at) = (0, Instant::now());
         if current_size == self.size && !self.is_locked {
             return;
         }
-        let requested_size = current_size.max(DEFAULT_BYTES);
+        let requested_size = current_size.max(DEFAULT_BYTES).max(self.released_size);
         let max_size =
             INCLUDED_BYTES + connection.reserve_receive_buffer(requested_size - INCLUDED_BYTES);
         // Tuning ends early, because undoing a step can drop packets that the window had allowed.
@@ -164,4 +196,36 @@ async fn a_buffer_grows_only_with_input_and_within_its_reservation() {
     assert_eq!(update_size(MIN_INPUT_BYTES, 0), max_size);
     assert_eq!(update_size(MIN_INPUT_BYTES, 300 << 10), INCLUDED_BYTES + (300 << 10));
     assert_eq!(update_size(0, 0), max_size);
+}
+
+/// With a round trip of 150 ms, a buffer of [`INCLUDED_BYTES`] carries about 55 KB/s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn idle_connections_leave_their_capacity_to_the_next_one() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    limit_unaccepted_buffers(&listener);
+    let table = crate::isolation::ResourceTable::new(Default::default(), Default::default());
+    let mut connections = Vec::new();
+    for index in 0..128 {
+        let client = tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (stream, address) = listener.accept().await.unwrap();
+        let (socket, connection) = (Socket::new(stream), table.add_connection(address.ip()));
+        let mut buffer = ReceiveBuffer::new(&socket);
+        buffer.update_size(&socket, &connection, MIN_INPUT_BYTES, 0);
+        if index == 0 {
+            buffer.release_if_idle(&socket, &connection, Instant::now() + IDLE_DURATION);
+            assert_eq!(buffer.size, DEFAULT_BYTES, "a single connection keeps its buffer");
+        }
+        connections.push((buffer, socket, connection, client));
+    }
+    for (idle_duration, is_grown) in [(None, false), (Some(IDLE_DURATION), true)] {
+        for (buffer, socket, connection, _) in &mut connections {
+            let now = buffer.reviewed_at + idle_duration.unwrap_or_default();
+            buffer.release_if_idle(socket, connection, now);
+        }
+        let (buffer, socket, connection, _) = connections.last_mut().unwrap();
+        buffer.update_size(socket, connection, MIN_INPUT_BYTES, 0);
+        let size = socket_recv_buffer_size(&*socket.lock_stream().unwrap()).unwrap();
+        assert_eq!(size >= DEFAULT_BYTES, is_grown, "{size} bytes");
+    }
 }

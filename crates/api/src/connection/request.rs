@@ -13,6 +13,7 @@ use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Bytes, Incoming};
 use parking_lot::Mutex;
+use proofledger_types::api::TIMED_OUT_HEADER;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -48,6 +49,10 @@ pub fn accept_request(
         resources.closed.cancel();
     }
     connection.authenticator.lock().read_credentials(&state.context, resources, &parts.headers);
+    // The kernel cannot see answers that wait behind a proxy, or for the server's threads.
+    if parts.headers.contains_key(TIMED_OUT_HEADER) {
+        resources.record_delivery(true);
+    }
 
     let mut destination = None;
     let handler: ApiResult<BoxFuture<_>> = reserve_request(api, connection, &parts, start)

@@ -4,7 +4,10 @@ use std::time::SystemTime;
 
 use axum::http::HeaderMap;
 use proofledger_types::Domain;
-use proofledger_types::api::{Account, CREDENTIAL_HEADER, Credential, MAX_CREDENTIALS_PER_REQUEST};
+use proofledger_types::api::{
+    Account, CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER, Credential,
+    MAX_CREDENTIALS_PER_REQUEST,
+};
 
 use super::Connection;
 use super::client::ClientId;
@@ -20,6 +23,8 @@ pub struct Authenticator {
     /// The credentials of the last poll that wait for a turn, each with whether it was the first of
     /// its request. A handshake may run without a turn, so it checks only one.
     deferred: Vec<(Box<[u8]>, bool)>,
+    /// The last request has restricted its credentials to this connection.
+    is_exclusive: bool,
 }
 
 impl Authenticator {
@@ -31,7 +36,7 @@ impl Authenticator {
     }
 
     /// The first credential names the client, and the others add their accounts' shares to it. A
-    /// credential that does not verify is ignored. It is no error, because the cause may be this
+    /// credential that is replayed or does not verify is ignored. It is no error, because the cause may be this
     /// validator's clock or an outdated ledger.
     pub fn read_credentials(
         &mut self,
@@ -39,6 +44,8 @@ impl Authenticator {
         connection: &Connection,
         headers: &HeaderMap,
     ) {
+        self.is_exclusive =
+            headers.get(CREDENTIAL_SCOPE_HEADER).is_some_and(|scope| scope == CONNECTION_SCOPE);
         for (index, header) in headers.get_all(CREDENTIAL_HEADER).iter().enumerate() {
             if self.accepted_header == header.as_bytes() {
                 continue;
@@ -67,14 +74,21 @@ impl Authenticator {
         if !is_first && connection.get_client().id.get_pool_index() != pool_index {
             return;
         }
-        let is_verified = !is_first && connection.has_account(account);
-        match find_weight(context, Domain::Credential, &credential, is_verified) {
-            Some(weight) if is_first => {
-                connection.set_account(account, weight);
-                self.accepted_header = header.to_vec();
-            }
-            Some(weight) => connection.add_account(account, weight),
-            None => {}
+        let is_verified = match connection.is_in_scope(&credential) {
+            Some(false) => return,
+            Some(true) => !is_first && connection.has_account(account),
+            None => false,
+        };
+        let Some(weight) = find_weight(context, Domain::Credential, &credential, is_verified)
+        else {
+            return;
+        };
+        connection.claim_account(&credential, self.is_exclusive, is_first);
+        if is_first {
+            connection.set_account(account, weight);
+            self.accepted_header = header.to_vec();
+        } else {
+            connection.add_account(account, weight);
         }
     }
 }
@@ -88,7 +102,7 @@ pub fn read_handshake_credential<'a>(
     let credential = protocol_names.find_map(Credential::from_protocol_name).filter(|credential| {
         find_weight(context, Domain::HandshakeCredential, credential, false).is_some()
     });
-    connection.end_client_hello(credential.map(|credential| credential.account));
+    connection.end_client_hello(credential);
 }
 
 /// Returns the weight of the account, if `is_verified` or if `credential` is valid.

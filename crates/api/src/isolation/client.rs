@@ -33,8 +33,13 @@ pub enum ClientId {
     /// The connections of an address until their first request. It has only a share of CPU time.
     Handshakes(IpAddr),
     /// The connections with a handshake credential, until their first request. Anyone who reads
-    /// that credential can replay it, so this client has nothing in common with the account.
-    AccountHandshakes(Account),
+    /// that credential can replay it, so this client has nothing in common with the account, and
+    /// repeated credentials have one of their own.
+    #[display("{account}")]
+    AccountHandshakes {
+        account: Account,
+        is_repeated: bool,
+    },
 }
 
 fn to_prefix(address: IpAddr) -> IpAddr {
@@ -63,7 +68,7 @@ impl ClientId {
             Self::Account(Account::Provider(_)) => 0,
             Self::Account(Account::Customer(_)) => 1,
             Self::Address(_) => 2,
-            Self::Handshakes(_) | Self::AccountHandshakes(_) => 3,
+            Self::Handshakes(_) | Self::AccountHandshakes { .. } => 3,
         }
     }
 }

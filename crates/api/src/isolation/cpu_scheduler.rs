@@ -165,3 +165,24 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
     tasks.join_all().await;
     assert!(order.lock()[..2].contains(&true), "{order:?}");
 }
+
+/// A flood of new connections so takes CPU time on top of its share.
+#[tokio::test]
+async fn known_issue_polls_before_a_credential_are_charged_to_no_share() {
+    use tokio::net::{TcpListener, TcpStream};
+
+    let table = super::ResourceTable::new(Default::default(), Default::default());
+    let (listener, connection) = (
+        TcpListener::bind("127.0.0.1:0").await.unwrap(),
+        table.add_connection([127, 0, 0, 1].into()),
+    );
+    let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let acceptor = crate::acceptor::Acceptor::new(CpuScheduler::new().into());
+    let (socket, task) =
+        (crate::connection::Socket::new(stream), async { std::thread::sleep(TIME_SLICE) });
+    acceptor.run_connection(&connection, socket, Box::pin(task)).await.unwrap();
+    let client = connection.get_handshake_client().unwrap();
+    proofledger_expected_failure::expect_failure("no share is charged", || {
+        assert!(!client.virtual_times.lock().is_empty(), "no share is charged");
+    });
+}

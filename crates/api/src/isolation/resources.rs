@@ -13,10 +13,11 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
-use proofledger_types::api::{Account, MAX_SUBMIT_BYTES};
+use proofledger_types::api::{Account, Credential, MAX_SUBMIT_BYTES};
 use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId};
+use super::credential_log::CredentialScope;
 use super::delivery_meter::DeliveryMeter;
 use super::input_gate::InputPermit;
 use super::purge_policy::PurgePolicy;
@@ -36,6 +37,12 @@ const RESIDENT_BYTES_PER_BYTE: usize = 3;
 const BUFFER_STEP_BYTES: usize = 16 << 10;
 /// An address may have this fraction of the receive buffer capacity that all addresses have left.
 const ADDRESS_BUFFER_DIVISOR: usize = 64;
+/// The same for each connection of an account, among the providers or the customers.
+const ACCOUNT_BUFFER_DIVISOR: usize = 8;
+/// The receive buffer capacity that each connection of an account gets beyond that, within its limit.
+const MIN_ACCOUNT_BUFFER_BYTES: usize = 112 << 10;
+/// Each connection may take half of its client's remaining capacity, so more can exhaust that.
+const MAX_FEW_CONNECTIONS: usize = 4;
 /// The connections that one account's handshake credential can protect at once.
 const MAX_ACCOUNT_HANDSHAKES: usize = 8;
 /// Enough for a TLS `ClientHello` in three packets.
@@ -54,13 +61,15 @@ pub enum Resource {
     QueryBytes,
     /// What the kernel and the HTTP library hold beyond [`CONNECTION_BYTES`].
     TransportBytes,
-    /// The capacity of receive buffers beyond [`CONNECTION_BYTES`]. Accounts have no total limit,
-    /// because most of it is empty. The content also counts as [`Self::TransportBytes`].
+    /// The capacity of receive buffers beyond [`CONNECTION_BYTES`]. Most of it is empty, so it only
+    /// stops growing at a limit. The content also counts as [`Self::TransportBytes`].
     ReceiveBufferBytes,
+    /// The sum of [`Self::MEMORY`], which has the total limit. The usage index derives it.
+    MemoryBytes,
 }
 
 impl Resource {
-    pub(super) const ALL: [Self; 7] = [
+    pub(super) const ALL: [Self; 8] = [
         Self::Connections,
         Self::ExtraConnections,
         Self::Streams,
@@ -68,9 +77,15 @@ impl Resource {
         Self::QueryBytes,
         Self::TransportBytes,
         Self::ReceiveBufferBytes,
+        Self::MemoryBytes,
     ];
     pub(super) const MEMORY: [Self; 3] =
         [Self::SubmissionBytes, Self::QueryBytes, Self::TransportBytes];
+
+    /// Returns the resource whose total limits this one.
+    pub(super) fn get_total_resource(self) -> Self {
+        if Self::MEMORY.contains(&self) { Self::MemoryBytes } else { self }
+    }
 
     /// Returns what `amount` counts against the limits.
     fn compute_cost(self, amount: usize) -> usize {
@@ -144,14 +159,15 @@ impl ResourceTable {
     pub fn add_connection(self: &Arc<Self>, address: IpAddr) -> Arc<Connection> {
         let (mut index, closed) = (self.index.lock(), CancellationToken::new());
         let client = index.get_client(ClientId::from_address(address));
-        let id = index.add_connection(client.clone(), closed.clone());
+        let client_cell = Arc::new(Mutex::new(client.clone()));
+        let id = index.add_connection(client_cell.clone(), closed.clone());
         self.enforce_all_limits(&mut index, &client);
         let handshakes = Some(index.get_client(ClientId::from_handshake_address(address))).into();
         let unqueued_poll_count = AtomicU8::new(match self.config.tls {
             Some(_) => MAX_CLIENT_HELLO_POLLS,
             None => MAX_FIRST_REQUEST_POLLS,
         });
-        let (table, client) = (self.clone(), client.into());
+        let (table, client) = (self.clone(), client_cell);
         Arc::new(Connection { table, id, address, client, handshakes, unqueued_poll_count, closed })
     }
 
@@ -166,24 +182,33 @@ impl ResourceTable {
     ) -> bool {
         let usage = match Resource::MEMORY.contains(&resource) {
             true => {
-                Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum::<usize>()
+                client.get_usage(Resource::MemoryBytes)
                     + client.get_usage(Resource::Connections) * get_connection_bytes(&self.config)
                     + client.get_usage(Resource::ReceiveBufferBytes)
             }
             false => client.get_usage(resource),
         };
         let limit = match (client.id, resource) {
-            (ClientId::AccountHandshakes(_), Resource::Connections) => MAX_ACCOUNT_HANDSHAKES,
+            (ClientId::AccountHandshakes { .. }, Resource::Connections) => MAX_ACCOUNT_HANDSHAKES,
             _ => resource.get_limits(&self.config).2,
         };
         usage + amount > limit.saturating_mul(client.count_accounts()).saturating_add(headroom)
+    }
+
+    /// Returns the [`Resource::ReceiveBufferBytes`] that the pool of `client` has left.
+    fn count_free_buffer_bytes(&self, index: &UsageIndex, client: ClientId) -> usize {
+        let min_bytes =
+            if matches!(client, ClientId::Account(_)) { MIN_ACCOUNT_BUFFER_BYTES } else { 0 };
+        let capacity = self.config.max_buffered_bytes / 2
+            + min_bytes * index.get_pool_usage(client, Resource::Connections);
+        capacity.saturating_sub(index.get_pool_usage(client, Resource::ReceiveBufferBytes))
     }
 
     /// A client's usage is high from half of its limit.
     fn update_purge_policy(&self, client: &Client) {
         let half_limit =
             (self.config.max_buffered_bytes_per_client / 2).saturating_mul(client.count_accounts());
-        let usage: usize = Resource::MEMORY.iter().map(|&kind| client.get_usage(kind)).sum();
+        let usage = client.get_usage(Resource::MemoryBytes);
         self.purge_policy.lock().record_usage(usage >= half_limit, Instant::now);
     }
 
@@ -198,6 +223,7 @@ impl ResourceTable {
             self.displace_connection(index, victim.0);
         }
         let total_limit = resource.get_limits(&self.config).1.saturating_add(headroom);
+        let resource = resource.get_total_resource();
         while index.get_total(resource) > total_limit
             && let Some(victim) = index.find_victim(client, resource, 0)
         {
@@ -230,7 +256,8 @@ pub struct Connection {
     table: Arc<ResourceTable>,
     pub(super) id: ConnectionId,
     address: IpAddr,
-    client: Mutex<Arc<Client>>,
+    /// Changes only under the lock of the resource table.
+    client: Arc<Mutex<Arc<Client>>>,
     /// Pays for the CPU time until the first request, so that no request delays a credential.
     handshakes: Mutex<Option<Arc<Client>>>,
     /// The remaining polls that may read a TLS `ClientHello`, or the first request of a plain
@@ -259,7 +286,7 @@ impl Connection {
         self.client.lock().id.is_provider()
     }
 
-    /// Records whether bytes of the connection were acknowledged late.
+    /// Records whether an answer on the connection was late.
     pub fn record_delivery(&self, is_late: bool) {
         self.table.delivery_meter.record_sample(&self.get_client(), is_late, Instant::now());
     }
@@ -276,11 +303,13 @@ impl Connection {
         _ = self.unqueued_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 
-    /// With a handshake credential of `account`, the connection leaves its address's limits.
-    pub(super) fn end_client_hello(&self, account: Option<Account>) {
+    /// With a valid handshake `credential`, the connection leaves its address's limits.
+    pub(super) fn end_client_hello(&self, credential: Option<Credential>) {
         self.unqueued_poll_count.store(0, Relaxed);
-        if let Some(account) = account.filter(|_| self.get_handshake_client().is_some()) {
-            self.move_to_client(ClientId::AccountHandshakes(account));
+        if let Some(credential) = credential.filter(|_| self.get_handshake_client().is_some()) {
+            let is_repeated = !self.table.index.lock().credentials.record_handshake(&credential);
+            let account = credential.account;
+            self.move_to_client(ClientId::AccountHandshakes { account, is_repeated });
             *self.handshakes.lock() = Some(self.get_client());
         }
     }
@@ -288,7 +317,7 @@ impl Connection {
     pub fn end_handshake(&self) {
         self.unqueued_poll_count.store(0, Relaxed);
         self.handshakes.lock().take();
-        if matches!(self.get_client().id, ClientId::AccountHandshakes(_)) {
+        if matches!(self.get_client().id, ClientId::AccountHandshakes { .. }) {
             self.move_to_client(ClientId::from_address(self.address));
         }
     }
@@ -299,6 +328,34 @@ impl Connection {
         index.move_connection(self.id, &client);
         self.table.enforce_all_limits(&mut index, &client);
         *self.client.lock() = client;
+    }
+
+    /// Returns whether the connection is in the scope of the account's latest credential, or `None`
+    /// if `credential` is later.
+    pub(super) fn is_in_scope(&self, credential: &Credential) -> Option<bool> {
+        let scope = self.table.index.lock().credentials.find_scope(credential)?;
+        Some(scope.contains(self.id, ClientId::from_address(self.address)))
+    }
+
+    /// Records a valid `credential`. If it is the latest, the account's credentials then count only for
+    /// this connection, or without `is_exclusive` for its address. If it also `names_client`, the
+    /// account loses all other connections.
+    pub(super) fn claim_account(
+        &self,
+        credential: &Credential,
+        is_exclusive: bool,
+        names_client: bool,
+    ) {
+        let scope = match is_exclusive {
+            true => CredentialScope::Connection(self.id),
+            false => CredentialScope::Address(ClientId::from_address(self.address)),
+        };
+        let mut index = self.table.index.lock();
+        if index.credentials.record_credential(credential, scope) && names_client {
+            for client in index.restrict_account(credential.account, scope) {
+                self.table.enforce_all_limits(&mut index, &client);
+            }
+        }
     }
 
     /// Moves the connection, with all that it holds, to `account`.
@@ -368,20 +425,35 @@ impl Connection {
         let config = &self.table.config;
         let (resource, mut max_bytes) = (Resource::ReceiveBufferBytes, 0);
         let (mut index, client) = (self.table.index.lock(), self.get_client());
-        let mut client_limit =
-            resource.get_limits(config).2.saturating_mul(client.count_accounts());
-        if !matches!(client.id, ClientId::Account(_)) {
-            let pool_usage = index.get_pool_usage(client.id, resource);
-            let pool_bytes = (config.max_buffered_bytes / 2).saturating_sub(pool_usage);
-            client_limit = client_limit.min(pool_bytes / ADDRESS_BUFFER_DIVISOR);
-        }
-        let free_bytes = client_limit.saturating_sub(client.get_usage(resource));
+        let client_limit = resource.get_limits(config).2.saturating_mul(client.count_accounts());
+        let pool_bytes = self.table.count_free_buffer_bytes(&index, client.id);
+        let get_free_bytes = |limit: usize| limit.saturating_sub(client.get_usage(resource));
+        let free_bytes = get_free_bytes(client_limit).min(match client.id {
+            ClientId::Account(_) => {
+                pool_bytes / ACCOUNT_BUFFER_DIVISOR + 2 * MIN_ACCOUNT_BUFFER_BYTES
+            }
+            _ => get_free_bytes(pool_bytes / ADDRESS_BUFFER_DIVISOR),
+        });
         index.update_usage(self.id, resource, |usage| {
             max_bytes =
                 usage.max(usage.midpoint(free_bytes) / BUFFER_STEP_BYTES * BUFFER_STEP_BYTES);
             byte_count.min(max_bytes)
         });
         max_bytes
+    }
+
+    /// Returns whether the client has so many connections that they can use up its receive buffers.
+    pub fn has_many_siblings(&self) -> bool {
+        let client = self.client.lock();
+        client.get_usage(Resource::Connections) > MAX_FEW_CONNECTIONS
+    }
+
+    /// Returns whether other connections may lack the [`Resource::ReceiveBufferBytes`] of this one.
+    pub fn is_buffer_capacity_scarce(&self) -> bool {
+        let (index, client) = (self.table.index.lock(), self.get_client());
+        self.has_many_siblings()
+            || self.table.count_free_buffer_bytes(&index, client.id)
+                < self.table.config.max_buffered_bytes / 4
     }
 
     fn reserve_more(&self, resource: Resource, amount: usize) -> ApiResult<()> {
@@ -403,8 +475,15 @@ impl Connection {
                 client.id
             ))
         };
-        while !self.closed.is_cancelled() && index.get_total(resource) + amount > total_limit {
-            let victim = index.find_victim(&client, resource, amount);
+        let total_resource = resource.get_total_resource();
+        let exceeds_total = |index: &UsageIndex| {
+            let charged_bytes =
+                if is_memory { index.get_total(Resource::TransportBytes) } else { 0 };
+            index.get_total(total_resource) + amount
+                > total_limit.saturating_add(charged_bytes.min(CHARGE_HEADROOM_BYTES))
+        };
+        while !self.closed.is_cancelled() && exceeds_total(&index) {
+            let victim = index.find_victim(&client, total_resource, amount);
             table.displace_for_total_limit(&mut index, victim.ok_or_else(report_overload)?);
         }
         index.update_usage(self.id, resource, |usage| usage + amount);

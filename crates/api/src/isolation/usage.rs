@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use proofledger_types::api::Account;
 use tokio_util::sync::CancellationToken;
 
 use super::Resource;
 use super::client::{Client, ClientId, POOL_COUNT};
+use super::credential_log::{CredentialLog, CredentialScope};
 
 pub const RESOURCE_COUNT: usize = Resource::ALL.len();
 /// Bounds the work of one update of the order.
@@ -30,6 +32,10 @@ type Share = (u128, usize);
 
 struct ConnectionEntry {
     client: Arc<Client>,
+    /// The connection's own copy of `client`.
+    client_cell: Arc<Mutex<Arc<Client>>>,
+    /// Its client without a credential.
+    address: ClientId,
     usage: [usize; RESOURCE_COUNT],
     /// The amounts that the rankings have.
     ranked_usage: [usize; RESOURCE_COUNT],
@@ -54,6 +60,7 @@ pub struct UsageIndex {
     length_after_pruning: usize,
     /// The one client that has each account's share, and that account's weight.
     holders: HashMap<Account, (ClientId, u32)>,
+    pub credentials: CredentialLog,
     connections: HashMap<ConnectionId, ConnectionEntry>,
     /// The client and the former memory charges of each displaced connection, until it is dropped.
     unfreed: HashMap<ConnectionId, (Arc<Client>, usize)>,
@@ -118,15 +125,26 @@ impl UsageIndex {
         &self.connections[&id].client
     }
 
+    /// `client_cell` holds the client of the connection's address, and follows each move.
     pub fn add_connection(
         &mut self,
-        client: Arc<Client>,
+        client_cell: Arc<Mutex<Arc<Client>>>,
         closed: CancellationToken,
     ) -> ConnectionId {
         self.connection_count += 1;
         let id = self.connection_count;
         let (usage, ranked_usage, is_unranked) = Default::default();
-        let entry = ConnectionEntry { client, usage, ranked_usage, is_unranked, closed };
+        let client = client_cell.lock().clone();
+        let address = client.id;
+        let entry = ConnectionEntry {
+            client,
+            client_cell,
+            address,
+            usage,
+            ranked_usage,
+            is_unranked,
+            closed,
+        };
         self.connections.insert(id, entry);
         self.update_usage(id, Resource::Connections, |_| 1);
         self.update_usage(id, Resource::ExtraConnections, |_| 1);
@@ -136,7 +154,7 @@ impl UsageIndex {
     /// Releases all that the connection holds. Later updates of it do nothing.
     pub fn close_connection(&mut self, id: ConnectionId) {
         let Some(ConnectionEntry { client, usage, .. }) = self.connections.get(&id) else { return };
-        let byte_count = Resource::MEMORY.iter().map(|&kind| usage[kind as usize]).sum();
+        let byte_count = usage[Resource::MemoryBytes as usize];
         if byte_count > 0 {
             client.input_gate.add_unfreed_bytes(byte_count);
             self.unfreed.insert(id, (client.clone(), byte_count));
@@ -156,10 +174,35 @@ impl UsageIndex {
     pub fn move_connection(&mut self, id: ConnectionId, client: &Arc<Client>) {
         let Some(usage) = self.connections.get(&id).map(|entry| entry.usage) else { return };
         self.release_resources(id);
-        self.connections.entry(id).and_modify(|entry| entry.client = client.clone());
+        self.connections.entry(id).and_modify(|entry| {
+            (entry.client, *entry.client_cell.lock()) = (client.clone(), client.clone());
+        });
         for resource in Resource::ALL {
             self.update_usage(id, resource, |_| usage[resource as usize]);
         }
+    }
+
+    /// Moves the connections of `account` that are outside `scope` back to their addresses, and
+    /// returns those clients.
+    pub fn restrict_account(
+        &mut self,
+        account: Account,
+        scope: CredentialScope,
+    ) -> Vec<Arc<Client>> {
+        self.update_rankings();
+        let (client, holdings) =
+            (ClientId::Account(account), &self.rankings[Resource::Connections as usize].holdings);
+        let range = (client, (1, Reverse(ConnectionId::MAX)))..=(client, (1, Reverse(0)));
+        let ids = holdings.range(range).map(|&(_, (_, Reverse(id)))| id);
+        let mut outside = Vec::from_iter(ids.map(|id| (id, self.connections[&id].address)));
+        outside.retain(|&(id, address)| !scope.contains(id, address));
+        let move_to_address = |(id, address)| {
+            let client = self.get_client(address);
+            self.update_usage(id, Resource::ExtraConnections, |_| 1);
+            self.move_connection(id, &client);
+            client
+        };
+        outside.into_iter().map(move_to_address).collect()
     }
 
     fn release_resources(&mut self, id: ConnectionId) {
@@ -191,6 +234,16 @@ impl UsageIndex {
                 self.update_rankings();
             }
         }
+        if let total = resource.get_total_resource()
+            && total != resource
+        {
+            self.add_to_total(id, total, new_amount, old_amount);
+        }
+    }
+
+    /// It is not generic, which ends the recursion of [`Self::update_usage`].
+    fn add_to_total(&mut self, id: ConnectionId, total: Resource, added: usize, removed: usize) {
+        self.update_usage(id, total, |amount| amount + added - removed);
     }
 
     fn update_rankings(&mut self) {

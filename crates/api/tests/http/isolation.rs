@@ -11,7 +11,7 @@ use proofledger_types::{CustomerId, ProviderId, Submission, ValidatorId, encode}
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 
-use crate::connection::{Connection, build_request, wait_until};
+use crate::connection::{Connection, Reply, build_request, wait_until};
 use crate::node::{SEED, TestNode, build_certified_outcome};
 
 const STRANGER_HOSTS: std::ops::Range<u8> = 2..202;
@@ -214,17 +214,56 @@ async fn a_burst_of_connections_waits_in_the_listen_backlog() {
     (0..count).map(connect).collect::<Result<Vec<_>, _>>().unwrap();
 }
 
-/// A stranger at another address has read the provider's credential on the way.
+/// Opens a stream from `host` with the credential of provider 1 for `time`, and returns its status.
+async fn open_stream(
+    node: &TestNode,
+    (host, time, is_exclusive): (u8, SystemTime, bool),
+    held: &mut Vec<(Connection, Reply)>,
+) -> u16 {
+    let key = SEED.derive_provider_seed(ProviderId(1)).to_signing_key();
+    let account = Account::Provider(ProviderId(1));
+    let credential = Credential::sign(&node.chain, ValidatorId(0), account, &key, time);
+    let request = build_request("GET", "/v1/slashes/stream")
+        .header(CREDENTIAL_HEADER, credential.to_header())
+        .header(CREDENTIAL_SCOPE_HEADER, if is_exclusive { CONNECTION_SCOPE } else { "address" });
+    let connection = Connection::open(connect_stranger(node, host).await).await;
+    let reply = connection.send_request(request, ()).await;
+    held.push_mut((connection, reply)).1.0.status().as_u16()
+}
+
+/// Each client may have one stream, so a refusal shows that two connections are one client.
 #[tokio::test]
-async fn known_issue_replayed_credential_uses_its_owners_share() {
+async fn replayed_credential_does_not_use_its_owners_share() {
+    let (first, later) = (SystemTime::now(), SystemTime::now() + Duration::from_secs(1));
+    for (uses, expected_statuses) in [
+        // The owner opens two connections.
+        (&[(1, first, false), (1, first, false)][..], &[200, 429][..]),
+        // A stranger at another address shows the credential before or after its owner.
+        (&[(2, first, false), (1, first, false)], &[200, 200]),
+        // A stranger at the owner's address gets only the share of that address.
+        (&[(1, first, true), (1, first, false), (1, first, true)], &[200, 200, 429]),
+        // A stranger was first, as after a restart. Its stream then counts for its address.
+        (&[(2, first, true), (1, later, true), (2, later, true)], &[200, 200, 429]),
+        (&[(1, first, false), (1, later, true), (1, first, false)], &[200, 200, 429]),
+    ] {
+        let (node, mut held) = (TestNode::start("max_streams_per_client = 1").await, Vec::new());
+        for (&credential_use, &expected) in uses.iter().zip(expected_statuses) {
+            assert_eq!(open_stream(&node, credential_use, &mut held).await, expected, "{uses:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn replayed_credential_takes_no_share_from_a_gateway() {
     let node = TestNode::start("max_streams_per_client = 1").await;
-    let credential = sign_credential(&node, 1, 1);
-    let build_stream_request =
-        || build_request("GET", "/v1/slashes/stream").header(CREDENTIAL_HEADER, &credential);
-    let stranger = Connection::open(connect_stranger(&node, 2).await).await;
-    let _stream = stranger.send_request(build_stream_request(), ()).await;
-    let status = node.connect().await.send_request(build_stream_request(), ()).await.0.status();
-    proofledger_expected_failure::expect_failure("the owner is refused", || {
-        assert_ne!(status, 429, "the owner is refused");
-    });
+    let credentials = [0, 1].map(|provider| sign_credential(&node, provider, provider));
+    let build_stream_request = || build_request("GET", "/v1/slashes/stream");
+    let request = (credentials.iter())
+        .fold(build_stream_request(), |request, value| request.header(CREDENTIAL_HEADER, value));
+    let (gateway, stranger) = (node.connect().await, connect_stranger(&node, 2).await);
+    let _first = gateway.send_request(request, ()).await;
+    let replay = build_stream_request().header(CREDENTIAL_HEADER, &credentials[1]);
+    let stranger = Connection::open(stranger).await;
+    let _replayed = stranger.send_request(replay, ()).await;
+    assert_eq!(gateway.send_request(build_stream_request(), ()).await.0.status(), 200);
 }

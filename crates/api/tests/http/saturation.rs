@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use proofledger_types::QueueDelay;
-use proofledger_types::api::{CREDENTIAL_HEADER, NodeStatus};
+use proofledger_types::api::{CREDENTIAL_HEADER, NodeStatus, TIMED_OUT_HEADER};
 use socket2::{SockFilter, SockRef};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use crate::connection::wait_until;
+use crate::connection::{build_request, wait_until};
 use crate::isolation::{connect_stranger, sign_credential};
 use crate::node::{PROVIDER_COUNT, TestNode};
 
@@ -55,4 +55,20 @@ async fn only_lost_answers_to_several_providers_saturate_the_api() {
 
     streams.push(request_pages(&node, 1, Some(1), true).await);
     wait_until(async || is_saturated(&node).await).await;
+}
+
+#[tokio::test]
+async fn providers_that_report_timeouts_saturate_the_api() {
+    let (node, mut connections) = (TestNode::start("").await, Vec::new());
+    for provider in 0..2 {
+        connections.push((node.connect().await, sign_credential(&node, provider, provider)));
+    }
+    wait_until(async || {
+        for (connection, credential) in &connections {
+            let request = build_request("GET", "/health/live").header(TIMED_OUT_HEADER, "true");
+            connection.send_request(request.header(CREDENTIAL_HEADER, credential), ()).await;
+        }
+        is_saturated(&node).await
+    })
+    .await;
 }

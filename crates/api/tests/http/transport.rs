@@ -113,6 +113,18 @@ async fn a_handshake_credential_protects_a_few_handshakes_from_their_address_and
 }
 
 #[tokio::test]
+async fn replays_of_a_handshake_credential_do_not_displace_its_first_use() {
+    let (node, _pem_file, identity) = start_tls_node("max_streams_per_client = 0").await;
+    let [for_handshake, for_request] = sign_credentials(&node);
+    let mut streams = Vec::new();
+    for _ in 0..20 {
+        streams.push(offer_credential(&node, &identity, for_handshake).await);
+    }
+    let response = request_stream(streams.remove(0), for_request).await;
+    assert!(response.contains("client provider 0 exceeds"), "{response}");
+}
+
+#[tokio::test]
 async fn a_reload_serves_the_new_certificate_and_keeps_open_connections() {
     let (node, pem_file, initial) = start_tls_node("").await;
     let connection = Connection::open(connect_tls(&node, &initial, b"h2").await.unwrap()).await;

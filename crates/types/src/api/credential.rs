@@ -13,6 +13,8 @@ pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
 /// With [`CONNECTION_SCOPE`], the request's credentials count for no other connection.
 pub const CREDENTIAL_SCOPE_HEADER: &str = "proofledger-credential-scope";
 pub const CONNECTION_SCOPE: &str = "connection";
+/// Says that the client's last request to this validator has timed out. It counts only with a credential.
+pub const TIMED_OUT_HEADER: &str = "proofledger-timed-out";
 const PROTOCOL_NAME_PREFIX: &[u8] = b"proofledger-credential/";
 /// A gateway repeats the header, once for each account. A validator ignores further ones.
 pub const MAX_CREDENTIALS_PER_REQUEST: usize = 16;

@@ -1,7 +1,6 @@
 use std::net::Ipv4Addr;
 use std::time::{Duration, Instant};
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::ProviderId;
 
 use super::*;
@@ -315,30 +314,31 @@ fn providers_that_a_total_limit_refuses_or_displaces_saturate_the_api() {
     }
 }
 
-/// With a round trip of 150 ms, 16 KiB of buffer carry about 55 KB/s.
 #[test]
-fn known_issue_idle_connections_keep_the_receive_buffers_of_their_client() {
+fn receive_buffers_of_many_providers_have_a_total_limit_beyond_their_minimum() {
     let table = build_table("");
-    let idle = [(); 128].map(|()| connect_provider(&table, 0, 1));
-    idle.iter().for_each(|connection| _ = connection.reserve_receive_buffer(usize::MAX));
-    let byte_count = connect_provider(&table, 0, 1).reserve_receive_buffer(usize::MAX);
-    expect_failure("a new connection can grow", || {
-        assert!(byte_count >= 128 << 10, "a new connection can grow by {byte_count} bytes");
-    });
+    let connections = Vec::from_iter((0..5000).map(|id| connect_provider(&table, id, 1)));
+    let sizes = connections.iter().map(|connection| connection.reserve_receive_buffer(usize::MAX));
+    let sizes = Vec::from_iter(sizes);
+    assert!(sizes.iter().all(|&size| size >= MIN_ACCOUNT_BUFFER_BYTES));
+    let max_bytes = (256 << 20) + 2 * sizes.len() * MIN_ACCOUNT_BUFFER_BYTES;
+    assert!(sizes.iter().sum::<usize>() <= max_bytes);
+    assert!(connections[0].is_buffer_capacity_scarce());
 }
 
-/// Each use of memory has a whole `max_buffered_bytes`.
 #[test]
-fn known_issue_many_providers_exceed_max_buffered_bytes_together() {
+fn all_uses_of_memory_by_many_providers_share_max_buffered_bytes() {
     let (table, chunk_bytes) = (build_table(""), 512 << 10);
     let connections = Vec::from_iter((0..200).map(|id| connect_provider(&table, id, 1)));
+    connections.iter().for_each(|connection| connection.set_transport_bytes(chunk_bytes));
     let resources = [Resource::QueryBytes, Resource::SubmissionBytes];
     let reservations = Vec::from_iter(itertools::iproduct!(&connections, resources).filter_map(
         |(connection, resource)| connection.reserve_resource(resource, chunk_bytes).ok(),
     ));
-    let resident_bytes = reservations.len() * chunk_bytes * RESIDENT_BYTES_PER_BYTE;
-    expect_failure("the providers hold", || {
-        let is_bounded = resident_bytes <= table.config.max_buffered_bytes;
-        assert!(is_bounded, "the providers hold {} MiB", resident_bytes >> 20);
-    });
+    let holders = connections.iter().chain(reservations.iter().map(|held| &held.connection));
+    let chunk_count = holders.filter(|connection| !connection.closed.is_cancelled()).count();
+    let (resident_bytes, max_bytes) =
+        (chunk_count * chunk_bytes * RESIDENT_BYTES_PER_BYTE, table.config.max_buffered_bytes);
+    let expected = max_bytes * 9 / 10..=max_bytes + CHARGE_HEADROOM_BYTES;
+    assert!(expected.contains(&resident_bytes), "{resident_bytes}");
 }
