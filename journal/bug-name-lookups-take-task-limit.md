@@ -16,4 +16,7 @@ Only the daemon has a task limit to protect.
 
 **Script.** No proof missing with 10 validators and 16 tasks. The control passes.
 
-**Cost.** At a daemon's start, each three names that hang can delay the others by the system's lookup timeout.
+**The cap delayed a start.** Each three names that hung delayed the others by the system's lookup timeout. A name's first lookup now takes a thread of its own after 500 ms in the queue, and that thread ends with it
+(`first_lookups_that_hang_delay_no_other_name_in_a_limited_pool`, a former expected failure).
+
+**Cost.** Those threads can keep disk workers from starting for one lookup timeout, once per start. If the task limit refuses a thread, the lookup stays in the queue.

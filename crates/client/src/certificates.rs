@@ -74,6 +74,10 @@ impl Shared {
             view.observe_checkpoint(self.get_time(), checkpoint);
             (previous, view.clock)
         });
+        // The first head can be that of a halted chain.
+        if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
+            self.network_time.record_commit_time(clock.head.commit_time_ms);
+        }
         // In a gap, a recovery can have replaced the last handover with another.
         let gap = clock.head_received_at.saturating_sub(previous.head_received_at);
         let is_rolled_back = clock.head.index < previous.head.index;

@@ -21,6 +21,7 @@ use crate::credentials::Credentials;
 use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
+use crate::network_time::NetworkTime;
 use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
 use crate::recovery::RecoveryState;
 use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
@@ -97,7 +98,9 @@ pub(crate) struct Shared {
     pub config: ClientConfig,
     pub timing: Timing,
     pub links: Vec<Link>,
+    pub connection_settings: ConnectionSettings,
     pub credentials: Arc<Credentials>,
+    pub network_time: Arc<NetworkTime>,
     /// Read for every decision and written a few times a second, so readers take no lock.
     pub view: ArcSwap<NetworkView>,
     view_writer: Mutex<()>,
@@ -182,8 +185,9 @@ impl Client {
     pub fn new(chain: Arc<Chain>, config: ClientConfig) -> Result<Self, ClientError> {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
         config.first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
-        let connection_settings = ConnectionSettings::new(&config)?;
-        let credentials = Arc::new(Credentials::new(chain.clone()));
+        let network_time = Arc::<NetworkTime>::default();
+        let connection_settings = ConnectionSettings::new(&config, network_time.clone())?;
+        let credentials = Arc::new(Credentials::new(chain.clone(), network_time.clone()));
         let created_at = Instant::now();
         let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));
         let validators = chain.latest_epoch().committee().iter_validators();
@@ -205,7 +209,9 @@ impl Client {
         let shutdown = CancellationToken::new();
         let shared = Arc::new(Shared {
             links: links.collect(),
+            connection_settings,
             credentials,
+            network_time,
             chain,
             config,
             timing: view.timing,

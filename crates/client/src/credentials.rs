@@ -3,10 +3,13 @@
 //! Every request names one account. A gateway adds the credentials of its other accounts in turn,
 //! and a validator gives it the sum of their shares. Each costs a signature check, so they come
 //! slowly until a validator refuses a request.
+//!
+//! A validator honors a credential only on the connection that shows it first, so each connection
+//! gets later ones.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use hyper::header::HeaderValue;
 use indexmap::IndexMap;
@@ -16,12 +19,36 @@ use proofledger_types::api::{
 };
 use proofledger_types::{Chain, SigningKey, ValidatorIndex};
 
+use crate::network_time::NetworkTime;
+
+/// A credential can be dated this far ahead, so that it is later than one of the same second.
+const MAX_LEAD: Duration = Duration::from_secs(2);
 /// Without refusals, one of this many requests shows a further credential.
 const REQUESTS_PER_FURTHER_CREDENTIAL: usize = 32;
 
+/// The time of the last credential of one kind.
+#[derive(Default)]
+struct CredentialTime(Option<SystemTime>);
+
+impl CredentialTime {
+    /// Returns the time of the next credential. A validator compares whole seconds.
+    fn advance(&mut self, now: SystemTime) -> SystemTime {
+        let later = self.0.map_or(now, |time| time + Duration::from_secs(1));
+        *self.0.insert(later.clamp(now, now + MAX_LEAD))
+    }
+
+    fn is_recent(&self, now: SystemTime) -> bool {
+        self.0.is_some_and(|time| {
+            (now - CREDENTIAL_LIFETIME / 4..=now + MAX_LEAD * 8).contains(&time)
+        })
+    }
+}
+
 #[derive(Default)]
 struct ValidatorState {
-    first_header: Option<(Instant, HeaderValue)>,
+    first_header: Option<HeaderValue>,
+    first_time: CredentialTime,
+    handshake_time: CredentialTime,
     request_count: usize,
     further_count: usize,
     /// The further credentials to show at the highest rate.
@@ -37,12 +64,13 @@ struct State {
 
 pub(crate) struct Credentials {
     chain: Arc<Chain>,
+    network_time: Arc<NetworkTime>,
     state: Mutex<State>,
 }
 
 impl Credentials {
-    pub fn new(chain: Arc<Chain>) -> Self {
-        Self { chain, state: Mutex::default() }
+    pub fn new(chain: Arc<Chain>, network_time: Arc<NetworkTime>) -> Self {
+        Self { chain, network_time, state: Mutex::default() }
     }
 
     /// Records that the client acts for `account`.
@@ -59,13 +87,24 @@ impl Credentials {
     /// Records that `validator` has refused a request because of the client's share.
     pub fn record_refusal(&self, validator: ValidatorIndex) {
         let State { keys, validators } = &mut *self.state.lock();
-        validators.entry(validator).or_default().urgent_count = keys.len().saturating_sub(1);
+        let state = validators.entry(validator).or_default();
+        state.urgent_count = keys.len().saturating_sub(1);
+        // Another connection may have shown a later credential.
+        if state
+            .first_time
+            .0
+            .is_some_and(|time| time + MAX_LEAD < self.network_time.get_credential_time())
+        {
+            state.first_header = None;
+        }
     }
 
-    /// Returns the handshake credential of a new connection to `validator`.
-    pub fn build_protocol_name(&self, validator: ValidatorIndex) -> Option<Vec<u8>> {
-        let (state, now) = (self.state.lock(), SystemTime::now());
-        let (&account, key) = state.keys.first()?;
+    /// Records a new connection to `validator`, and returns its handshake credential.
+    pub fn start_connection(&self, validator: ValidatorIndex) -> Option<Vec<u8>> {
+        let State { keys, validators } = &mut *self.state.lock();
+        let ((&account, key), state) = (keys.first()?, validators.entry(validator).or_default());
+        state.first_header = None;
+        let now = state.handshake_time.advance(self.network_time.get_credential_time());
         let id = self.chain.latest_epoch().get_member(validator).id;
         Some(Credential::sign_for_handshake(&self.chain, id, account, key, now).to_protocol_name())
     }
@@ -74,16 +113,17 @@ impl Credentials {
     pub fn build_headers(&self, validator: ValidatorIndex) -> Vec<HeaderValue> {
         let State { keys, validators } = &mut *self.state.lock();
         let Some(further_key_count) = keys.len().checked_sub(1) else { return Vec::new() };
-        let sign_header = |index: usize| -> HeaderValue {
+        let sign_header = |index: usize, time| -> HeaderValue {
             let (&account, key) = keys.get_index(index).expect("the index is below the length");
             let id = self.chain.latest_epoch().get_member(validator).id;
-            let credential = Credential::sign(&self.chain, id, account, key, SystemTime::now());
+            let credential = Credential::sign(&self.chain, id, account, key, time);
             credential.to_header().try_into().expect("hexadecimal is a valid header")
         };
-        let state = validators.entry(validator).or_default();
-        state.first_header.take_if(|(signed_at, _)| signed_at.elapsed() >= CREDENTIAL_LIFETIME / 4);
-        let (_, first_header) =
-            state.first_header.get_or_insert_with(|| (Instant::now(), sign_header(0)));
+        let (state, now) =
+            (validators.entry(validator).or_default(), self.network_time.get_credential_time());
+        state.first_header.take_if(|_| !state.first_time.is_recent(now));
+        let first_header =
+            state.first_header.get_or_insert_with(|| sign_header(0, state.first_time.advance(now)));
         let mut headers = vec![first_header.clone()];
 
         state.request_count += 1;
@@ -91,7 +131,7 @@ impl Credentials {
         state.urgent_count -= urgent_count;
         let is_due = state.request_count.is_multiple_of(REQUESTS_PER_FURTHER_CREDENTIAL);
         for _ in 0..urgent_count.max(is_due.into()).min(further_key_count) {
-            headers.push(sign_header(1 + state.further_count % further_key_count));
+            headers.push(sign_header(1 + state.further_count % further_key_count, now));
             state.further_count += 1;
         }
         headers
@@ -105,13 +145,37 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_gateway_shows_its_providers_slowly_and_all_after_a_refusal() {
-        let (seed, validator) = (TestnetSeed(1), ValidatorIndex(0));
+    fn create_credentials() -> (Credentials, SigningKey, ValidatorIndex) {
+        let seed = TestnetSeed(1);
         let registry = seed.build_registry(1, 1, []);
         let genesis = seed.build_genesis(Parameters::default(), &[Stake(1)], &registry);
-        let credentials = Credentials::new(Chain::new(genesis).unwrap().into());
-        let key = seed.derive_market_seed().to_signing_key();
+        let credentials = Credentials::new(Chain::new(genesis).unwrap().into(), Arc::default());
+        (credentials, seed.derive_market_seed().to_signing_key(), ValidatorIndex(0))
+    }
+
+    #[test]
+    fn each_connection_gets_later_credentials_with_the_time_of_the_network() {
+        let (credentials, key, validator) = create_credentials();
+        credentials.add_account(Account::Provider(ProviderId(0)), &key);
+        let get_request_time = || {
+            let header = credentials.build_headers(validator).remove(0);
+            Credential::from_header(header.as_bytes()).unwrap().unix_time_seconds
+        };
+        let [first, second] = [(); 2].map(|()| {
+            let name = credentials.start_connection(validator).unwrap();
+            (Credential::from_protocol_name(&name).unwrap().unix_time_seconds, get_request_time())
+        });
+        assert!(first.0 < second.0 && first.1 < second.1, "{first:?}, {second:?}");
+        assert_eq!(get_request_time(), second.1);
+
+        let network_seconds = second.1 - 7200;
+        credentials.network_time.record_commit_time(network_seconds * 1000);
+        assert!(get_request_time().abs_diff(network_seconds) < CREDENTIAL_LIFETIME.as_secs());
+    }
+
+    #[test]
+    fn a_gateway_shows_its_providers_slowly_and_all_after_a_refusal() {
+        let (credentials, key, validator) = create_credentials();
         let providers: Vec<_> = (0..31).map(|index| Account::Provider(ProviderId(index))).collect();
         let customer = Account::Customer(CustomerId(0));
         for &account in [&[customer], &providers[..], &[customer]].concat().iter() {

@@ -3,6 +3,7 @@
 use std::error::Error;
 use std::fmt::Display;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -14,8 +15,9 @@ use hyper::{Method, Request};
 use hyper_util::client::legacy::Client as HttpClient;
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{
-    BINARY_CONTENT_TYPE, CREDENTIAL_HEADER, CertifiedResponse, ConsensusStatus, ErrorBody,
-    LoadTable, NodeStatus, STALE_HEADER, SubmitOptions,
+    BINARY_CONTENT_TYPE, CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER,
+    CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus, STALE_HEADER,
+    SubmitOptions, TIMED_OUT_HEADER,
 };
 use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
@@ -46,6 +48,8 @@ pub(crate) struct Endpoint {
     refuses_stale_answers: bool,
     credentials: Arc<Credentials>,
     pub downloads: Arc<Downloads>,
+    /// A request has timed out, and no answer has begun since.
+    has_timed_out: Arc<AtomicBool>,
     /// Holds one connection, which it opens on demand.
     http: HttpClient<Connector, Full<Bytes>>,
 }
@@ -74,8 +78,19 @@ impl Endpoint {
             refuses_stale_answers: false,
             credentials,
             downloads,
+            has_timed_out: Arc::default(),
             http,
         }
+    }
+
+    /// Returns an endpoint of the same validator that has a connection of its own.
+    pub fn with_new_connection(
+        &self,
+        settings: ConnectionSettings,
+        credentials: Arc<Credentials>,
+    ) -> Self {
+        let (downloads, timeout) = (self.downloads.clone(), self.request_timeout);
+        Self::new(self.validator, &self.base_url, settings, credentials, downloads, timeout)
     }
 
     /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.
@@ -92,7 +107,14 @@ impl Endpoint {
     ) -> Result<Incoming, ClientError> {
         let mut builder =
             Request::builder().uri(format!("{}{path}", self.base_url)).header(ACCEPT, accept);
-        for credential in self.credentials.build_headers(self.validator) {
+        let credentials = self.credentials.build_headers(self.validator);
+        if !credentials.is_empty() {
+            builder = builder.header(CREDENTIAL_SCOPE_HEADER, CONNECTION_SCOPE);
+        }
+        if self.has_timed_out.load(Relaxed) {
+            builder = builder.header(TIMED_OUT_HEADER, "true");
+        }
+        for credential in credentials {
             builder = builder.header(CREDENTIAL_HEADER, credential);
         }
         if body.is_some() {
@@ -102,6 +124,7 @@ impl Endpoint {
         let request = request.map_err(|error| self.to_transport_error(&error))?;
         let response = self.http.request(request).await;
         let (head, body) = response.map_err(|error| self.to_transport_error(&error))?.into_parts();
+        self.has_timed_out.store(false, Relaxed);
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {
             let message = escape_foreign_text(reason.to_str().unwrap_or("stale"));
@@ -170,7 +193,10 @@ impl Endpoint {
         &self,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        await_answer(self.request_timeout, future).await.ok_or_else(|| self.to_timeout_error())?
+        await_answer(self.request_timeout, future).await.ok_or_else(|| {
+            self.has_timed_out.store(true, Relaxed);
+            self.to_timeout_error()
+        })?
     }
 
     /// Sends a GET request.

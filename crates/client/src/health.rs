@@ -81,6 +81,7 @@ impl Shared {
     pub fn start_pings(self: &Arc<Self>) {
         self.pings_started.call_once(|| {
             self.spawn_task(self.clone().watch_rounds());
+            self.spawn_task(self.clone().run_time_queries());
             for link in &self.links {
                 self.spawn_task(self.clone().ping_validator(link.endpoint.validator));
             }

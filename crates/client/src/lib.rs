@@ -27,6 +27,7 @@ mod foreign_text;
 mod health;
 mod local_delay;
 mod market_queries;
+mod network_time;
 mod pager;
 // Public for the simulator. It is not part of the stable interface.
 #[doc(hidden)]

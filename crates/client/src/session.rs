@@ -9,6 +9,7 @@ mod scheduled;
 mod status_queue;
 mod timers;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use proofledger_types::api::Account;
@@ -34,6 +35,12 @@ pub enum EvidenceError {
     /// The session reports the message and retries until the deadline.
     #[error("{0}")]
     Failed(String),
+}
+
+/// Calls the evidence source, and turns its panic into a failure. The panic hook prints the message.
+fn catch_panic<T>(call: impl FnOnce() -> Result<T, EvidenceError>) -> Result<T, EvidenceError> {
+    let result = catch_unwind(AssertUnwindSafe(call));
+    result.unwrap_or_else(|_| Err(EvidenceError::Failed("the evidence source panicked".into())))
 }
 
 /// Builds proofs and responses.

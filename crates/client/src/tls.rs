@@ -2,15 +2,27 @@
 
 use std::error::Error;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{WebPkiServerVerifier, verify_server_name};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject};
 use rustls::{CertificateError, DigitallySignedStruct, RootCertStore, SignatureScheme};
 
+use crate::network_time::NetworkTime;
+
+/// At which time a server's certificate must be valid.
+#[derive(Debug)]
+pub(crate) enum ValidityCheck {
+    LocalOrNetworkTime(Arc<NetworkTime>),
+    /// Any time. It is only for the query that finds the network's time.
+    Skipped,
+}
+
 /// Trusts Mozilla's roots and every certificate in `trusted_pem`.
 pub(crate) fn build_tls_config(
     trusted_pem: Option<&[u8]>,
+    validity_check: ValidityCheck,
 ) -> Result<rustls::ClientConfig, Box<dyn Error>> {
     let trusted: Vec<_> = CertificateDer::pem_slice_iter(trusted_pem.unwrap_or_default())
         .collect::<Result<_, _>>()?;
@@ -25,7 +37,11 @@ pub(crate) fn build_tls_config(
     Ok(rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Verifier { trusted, chain_verifier }))
+        .with_custom_certificate_verifier(Arc::new(Verifier {
+            trusted,
+            chain_verifier,
+            validity_check,
+        }))
         .with_no_client_auth())
 }
 
@@ -35,6 +51,24 @@ pub(crate) fn build_tls_config(
 struct Verifier {
     trusted: Vec<CertificateDer<'static>>,
     chain_verifier: Arc<WebPkiServerVerifier>,
+    validity_check: ValidityCheck,
+}
+
+fn is_validity_error(error: &rustls::Error) -> bool {
+    use CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    matches!(
+        error,
+        rustls::Error::InvalidCertificate(
+            Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. }
+        )
+    )
+}
+
+/// Returns the time in the validity period of `der` that is closest to `now`, since the Unix epoch.
+fn find_valid_time(der: &CertificateDer, now: UnixTime) -> Option<Duration> {
+    let validity = x509_parser::parse_x509_certificate(der).ok()?.1.validity().clone();
+    let timestamp = (now.as_secs() as i64).max(validity.not_before.timestamp());
+    Some(Duration::from_secs(timestamp.min(validity.not_after.timestamp()).try_into().ok()?))
 }
 
 fn check_validity_and_name(
@@ -70,11 +104,32 @@ impl ServerCertVerifier for Verifier {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
-        if self.trusted.contains(end_entity) {
-            check_validity_and_name(end_entity, server_name, now)?;
-            return Ok(ServerCertVerified::assertion());
-        }
-        self.chain_verifier.verify_server_cert(end_entity, intermediates, server_name, ocsp, now)
+        let verify_at = |time| {
+            if self.trusted.contains(end_entity) {
+                check_validity_and_name(end_entity, server_name, time)?;
+                return Ok(ServerCertVerified::assertion());
+            }
+            self.chain_verifier.verify_server_cert(
+                end_entity,
+                intermediates,
+                server_name,
+                ocsp,
+                time,
+            )
+        };
+        let error = match verify_at(now) {
+            Err(error) if is_validity_error(&error) => error,
+            result => return result,
+        };
+        let other_time = match &self.validity_check {
+            ValidityCheck::LocalOrNetworkTime(network_time) => {
+                network_time.request_sample();
+                let time = network_time.estimate_time();
+                time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
+            }
+            ValidityCheck::Skipped => find_valid_time(end_entity, now),
+        };
+        other_time.map_or(Err(error), |time| verify_at(UnixTime::since_unix_epoch(time)))
     }
 
     fn verify_tls12_signature(

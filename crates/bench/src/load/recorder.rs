@@ -131,11 +131,6 @@ impl Recorder {
     pub fn record_outcome(&mut self, obligation: Obligation, outcome: Flags, now: Instant) {
         self.obligations.add_flags(obligation, outcome);
         let Some(pending) = self.pending.remove(&obligation) else { return };
-        // A response's final confirmation follows its provisional one.
-        if outcome == Flags::CONFIRMED && pending.confirmed_at.is_some() {
-            self.pending.insert(obligation, pending);
-            return;
-        }
         if !pending.is_receipted {
             self.record_wait(pending, now);
         }

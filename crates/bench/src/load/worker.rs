@@ -256,8 +256,9 @@ impl SessionObserver for SessionHandler {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.
                 recorder.record_receipt(obligation, ValidatorIndex(receipt.validator.0), now);
             }
-            SessionEvent::ProvisionallyConfirmed { obligation }
-            | SessionEvent::Confirmed { obligation } => {
+            // It rests on one validator's terms.
+            SessionEvent::ProvisionallyConfirmed { .. } => {}
+            SessionEvent::Confirmed { obligation } => {
                 recorder.record_outcome(obligation, ObligationFlags::CONFIRMED, now);
             }
             SessionEvent::TooLate { obligation } => {

@@ -85,6 +85,8 @@ struct CertifiedState {
     unseeded_challenges: Box<[ChallengeId]>,
     owed_digest: Digest,
     proved: Bitmap,
+    /// Statuses have shown the period's deadline moving.
+    is_postponed: bool,
 }
 
 #[derive(Debug)]
@@ -115,6 +117,8 @@ pub struct Session {
     /// The streamed events since the last status that were ignored, wait for a permit, or shared the
     /// link with a late status.
     unused_event_count: usize,
+    /// Those of them that named no new challenge to an owed slot.
+    ignored_event_count: usize,
     /// When the session closed its stream for that reason.
     stream_paused_at: Option<Duration>,
     admission: Admission,
@@ -153,6 +157,7 @@ impl Session {
             building_count: 0,
             uncertified_count: 0,
             unused_event_count: 0,
+            ignored_event_count: 0,
             stream_paused_at: None,
             admission: Admission::default(),
             next_version: 0,
@@ -209,9 +214,13 @@ impl Session {
         // Whatever is certified while a stream's claim can be open goes before that claim.
         let window_rounds = config.parameters.response_window_rounds;
         let demoted_round = pending.streamed_round.map(|round| round.saturating_add(window_rounds));
+        // A deadline that keeps moving is later than the last status shows, but a challenge's may not be.
+        let is_postponed = self.certified.as_ref().is_some_and(|certified| certified.is_postponed);
+        let postponed_rounds = if is_postponed && pending.is_proof { window_rounds / 2 } else { 0 };
         Deadline {
             round: pending.streamed_round.unwrap_or(pending.deadline_round),
-            priority_round: demoted_round.unwrap_or(pending.deadline_round),
+            priority_round: demoted_round
+                .unwrap_or(pending.deadline_round.saturating_add(postponed_rounds)),
             certifiable_until,
         }
     }
@@ -254,11 +263,9 @@ impl Session {
                 || certified.unseeded_challenges.binary_search(&terms.challenge).is_ok())
                 && known.is_none_or(|known| known.expiry_date.is_some() && !known.has_terms(terms))
         });
-        if is_new
-            && terms.is_seeded()
-            && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
-            && self.find_owed_index(terms.slot).is_some()
-        {
+        let is_relevant = is_new && terms.is_seeded() && self.find_owed_index(terms.slot).is_some();
+        self.ignored_event_count += usize::from(!is_relevant);
+        if is_relevant && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES {
             self.uncertified_count += 1;
             let Context { now, view } = context;
             let round = view.clock.refine_estimate(self.sender.rounds).get_round(&view.timing, now);
@@ -268,7 +275,13 @@ impl Session {
         self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
         // In version 1 a response window can run without a status.
         if self.unused_event_count > MAX_UNUSED_EVENTS && context.view.config().version > 1 {
-            (self.subscription, self.stream_paused_at) = (None, Some(context.now));
+            // A closed stream is not blamed for hidden challenges, so junk must not close it for free.
+            if let Some((source, _)) = self.subscription.take()
+                && self.ignored_event_count > MAX_UNUSED_EVENTS / 2
+            {
+                self.sender.route.add_suspect(context, source);
+            }
+            self.stream_paused_at = Some(context.now);
         }
     }
 

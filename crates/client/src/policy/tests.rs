@@ -61,6 +61,8 @@ struct Summary {
     proof_receipt_p99: Duration,
     confirmation_p90: Duration,
     confirmation_p99: Duration,
+    /// The longest time from a response's provisional confirmation to its final one.
+    max_provisional_duration: Duration,
 }
 
 fn compute_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
@@ -111,6 +113,12 @@ fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -
                 summary.first_missed.get_or_insert((seed, obligation));
             }
             let (finished_at, is_confirmed) = outcomes.get(&obligation).copied().unzip();
+            if let Some((time, &provisional_at)) =
+                finished_at.zip(provisional_times.get(&obligation))
+            {
+                summary.max_provisional_duration =
+                    summary.max_provisional_duration.max(time - provisional_at);
+            }
             let finished_at =
                 finished_at.map(|time| *provisional_times.get(&obligation).unwrap_or(&time));
             if is_within_model && (is_counted || matches!(obligation, Obligation::Proof { .. })) {
@@ -216,6 +224,14 @@ fn byzantine_third_causes_no_miss_for_a_client_without_enough_cpu() {
 fn certified_receipts_confirm_without_a_status() {
     let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
     assert!(summary.confirmation_p90 <= Duration::from_millis(400), "{summary:?}");
+}
+
+/// The poll interval is 7.5 s, and a checkpoint comes every 2 s.
+#[test]
+fn final_confirmation_of_a_response_does_not_wait_for_the_regular_status() {
+    let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
+    let expected = Duration::from_millis(1)..=Duration::from_millis(5500);
+    assert!(expected.contains(&summary.max_provisional_duration), "{summary:?}");
 }
 
 #[test]

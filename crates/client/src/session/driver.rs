@@ -15,7 +15,7 @@ use super::load_queue::LoadQuery;
 use super::offers::AcceptorHandle;
 use super::status_queue::StatusQuery;
 use super::timers::{Tick, get_next_tick};
-use super::{EvidenceError, SessionConfig};
+use super::{EvidenceError, SessionConfig, catch_panic};
 use crate::policy::{
     Action, Answer, Attempt, Batch, BuildOutcome, Context, Job, MAX_BATCH_BYTES, Session,
 };
@@ -241,7 +241,8 @@ impl Driver {
     fn build_submissions(self: &Arc<Self>, jobs: &[Job]) {
         let SessionConfig { provider, evidence, .. } = &self.config;
         self.send_evidence(jobs.iter().filter_map(|job| {
-            let result = evidence.build_evidence(*provider, job.slot, &job.statement);
+            let result =
+                catch_panic(|| evidence.build_evidence(*provider, job.slot, &job.statement));
             Some((*job, result.map_err(|error| self.handle_evidence_error(job, error)).ok()?))
         }));
     }

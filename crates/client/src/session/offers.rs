@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use super::{Driver, EvidenceError, EvidenceRequest, SessionConfig};
+use super::{Driver, EvidenceError, EvidenceRequest, SessionConfig, catch_panic};
 use crate::Client;
 use crate::client::Shared;
 use crate::policy::{CheckpointPosition, OfferState, OfferTracker, PendingOffer};
@@ -187,7 +187,8 @@ impl Acceptor {
         let is_blocking = source.is_blocking();
         let build = move |mut job: AcceptanceJob| {
             if !job.is_cancelled() {
-                job.complete(source.build_acceptance(provider, job.offer.slot, &job.statement));
+                let build = || source.build_acceptance(provider, job.offer.slot, &job.statement);
+                job.complete(catch_panic(build));
             }
         };
         if !is_blocking {

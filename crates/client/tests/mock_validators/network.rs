@@ -27,6 +27,7 @@ pub struct Request {
     pub chain: Arc<Chain>,
     pub validator: ValidatorIndex,
     pub uri: hyper::Uri,
+    pub headers: hyper::HeaderMap,
     pub submissions: Vec<Submission>,
 }
 
@@ -272,7 +273,13 @@ impl Network {
         let body = body.collect().await.unwrap_or_default().to_bytes();
         let submissions =
             decode::<SubmitRequest>(&body).map_or(Vec::new(), |body| body.submissions);
-        let request = Request { chain: self.chain.clone(), validator, uri: head.uri, submissions };
+        let request = Request {
+            chain: self.chain.clone(),
+            validator,
+            uri: head.uri,
+            headers: head.headers.clone(),
+            submissions,
+        };
         self.requests.lock().push(request.clone());
         let (status, body) = match (self.script)(&request) {
             _ if body.len() > MAX_SUBMIT_BYTES => (413, Vec::new()),

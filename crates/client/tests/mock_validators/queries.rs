@@ -1,4 +1,4 @@
-use proofledger_client::ClientError;
+use proofledger_client::{ClientConfig, ClientError};
 use proofledger_types::api::*;
 use proofledger_types::*;
 
@@ -123,4 +123,23 @@ async fn slash_stream_resumes_without_gaps_or_repetitions() {
         assert_eq!(stream.receive_event().await.unwrap().sequence, sequence);
     }
     assert_eq!(stream.cursor(), 9);
+}
+
+#[tokio::test]
+async fn only_the_request_after_a_timeout_reports_it() {
+    let network = Network::start_with_tls(None, |request| match request.uri.path() {
+        "/metrics" => Response::Hang,
+        _ => request.answer_status(0),
+    })
+    .await;
+    let request_timeout = std::time::Duration::from_secs(1);
+    let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
+    let client = client.with_validator(FIRST);
+    client.get_metrics().await.unwrap_err();
+    wait_until(async || client.get_status().await.is_ok()).await;
+    _ = client.get_status().await;
+    let requests = network.list_requests("/v1/status");
+    let reports = [requests.first(), requests.last()]
+        .map(|request| request.unwrap().headers.contains_key(TIMED_OUT_HEADER));
+    assert_eq!(reports, [true, false]);
 }

@@ -75,7 +75,7 @@ pub fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligati
     }
 }
 
-/// Fails the first attempt for each obligation.
+/// Fails the first attempt for each obligation, for some with a panic.
 #[derive(Default)]
 struct UnreliableEvidence(Mutex<BTreeSet<Obligation>>);
 
@@ -87,6 +87,9 @@ impl EvidenceSource for UnreliableEvidence {
         statement: &Statement,
     ) -> Result<Evidence, EvidenceError> {
         if self.0.lock().insert(statement.obligation) {
+            if slot.0.is_multiple_of(10) {
+                std::panic::resume_unwind(Box::new("scripted panic"));
+            }
             return Err(EvidenceError::Failed("scripted read error".into()));
         }
         TokenEvidence.build_evidence(provider, slot, statement)

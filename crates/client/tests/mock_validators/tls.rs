@@ -1,9 +1,9 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use proofledger_client::{ClientConfig, ClientError};
-use proofledger_types::api::Credential;
-use proofledger_types::{CustomerId, Domain, SlotId, ValidatorId};
+use proofledger_client::{Client, ClientConfig, ClientError, SessionConfig, TokenEvidence};
+use proofledger_types::api::{CREDENTIAL_HEADER, Credential};
+use proofledger_types::{Checkpoint, CustomerId, Domain, ProviderId, SlotId, ValidatorId};
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
 };
@@ -25,11 +25,12 @@ fn build_ca_parameters(common_name: &str, alternative_name: Option<&str>) -> Cer
     parameters
 }
 
-async fn query_server(
+async fn start_server(
     certificate: &Certificate,
     key: &KeyPair,
     trusted_pem: Option<String>,
-) -> Result<(), ClientError> {
+    script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+) -> (Arc<Network>, Client) {
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let key =
         provider.key_provider.load_private_key(PrivateKeyDer::Pkcs8(key.serialize_der().into()));
@@ -38,12 +39,19 @@ async fn query_server(
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
     let mut tls = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
     tls.alpn_protocols = vec![b"h2".to_vec()];
-    let network =
-        Network::start_with_tls(Some(Arc::new(tls).into()), |request| request.answer_status(0))
-            .await;
+    let network = Network::start_with_tls(Some(Arc::new(tls).into()), script).await;
     let root_certificate_pem = trusted_pem.map(String::into_bytes);
     let client = network.create_client(ClientConfig { root_certificate_pem, ..Default::default() });
-    client.get_status().await.map(drop)
+    (network, client)
+}
+
+async fn query_server(
+    certificate: &Certificate,
+    key: &KeyPair,
+    trusted_pem: Option<String>,
+) -> Result<(), ClientError> {
+    let server = start_server(certificate, key, trusted_pem, |request| request.answer_status(0));
+    server.await.1.get_status().await.map(drop)
 }
 
 #[track_caller]
@@ -97,6 +105,48 @@ async fn certificate_issued_by_a_trusted_root_is_accepted() {
     let parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
     let certificate = parameters.signed_by(&key, &Issuer::new(root, root_key)).unwrap();
     query_server(&certificate, &key, Some(root_pem)).await.unwrap();
+}
+
+/// The client's clock is outside each validity period.
+#[tokio::test]
+async fn session_accepts_a_certificate_that_is_valid_at_the_certified_time() {
+    let [key, root_key] = std::array::from_fn(|_| KeyPair::generate().unwrap());
+    let root = build_ca_parameters("root", None);
+    let root_pem = root.self_signed(&root_key).unwrap().pem();
+    let issuer = Issuer::new(root, root_key);
+    for (year, certified_year, is_issued) in
+        [(2000, 2000, true), (3000, 3000, false), (2000, 2002, true)]
+    {
+        let mut parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
+        (parameters.not_before, parameters.not_after) =
+            (date_time_ymd(year, 1, 1), date_time_ymd(year + 1, 1, 1));
+        let certificate = match is_issued {
+            true => parameters.signed_by(&key, &issuer).unwrap(),
+            false => parameters.self_signed(&key).unwrap(),
+        };
+        let trusted_pem = if is_issued { root_pem.clone() } else { certificate.pem() };
+        let commit_time_ms = 1000 * date_time_ymd(certified_year, 6, 1).unix_timestamp() as u64;
+        let script = move |request: &Request| match request.uri.path() {
+            "/v1/certificates/latest" => encode_response(
+                &request.certify_checkpoint(Checkpoint { commit_time_ms, ..Default::default() }),
+            ),
+            _ => request.answer_status(0),
+        };
+        let (network, client) = start_server(&certificate, &key, Some(trusted_pem), script).await;
+        let (evidence, observer) = (Arc::new(TokenEvidence), Arc::new(|_, _| ()));
+        let config = SessionConfig::new(ProviderId(0), derive_client_key(), evidence, observer);
+        let _session = client.start_session(config);
+        if year == certified_year {
+            wait_until(async || client.get_status().await.is_ok()).await;
+            continue;
+        }
+        // Only an error at the certified time names that time.
+        let certified_seconds = &(commit_time_ms / 1000 / 1000).to_string();
+        let is_refused = |error: ClientError| error.to_string().contains(certified_seconds);
+        wait_until(async || is_refused(client.get_status().await.unwrap_err())).await;
+        let requests = network.list_requests("/v1/certificates/latest");
+        assert!(requests.iter().all(|request| !request.headers.contains_key(CREDENTIAL_HEADER)));
+    }
 }
 
 /// Sends the ALPN list of each handshake to a channel, and has no certificate.

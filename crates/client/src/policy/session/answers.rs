@@ -141,6 +141,7 @@ impl Session {
                         return session.report_confirmed(obligation, pending, stage);
                     }
                     session.set_stage(pending, stage);
+                    session.poller.request_terms(context, pending.learned_at);
                     session.report_event(SessionEvent::ProvisionallyConfirmed { obligation });
                 }
             });

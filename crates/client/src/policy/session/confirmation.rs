@@ -97,13 +97,19 @@ impl Session {
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
         self.sender.rounds = context.view.clock.estimate_rounds(checkpoint.into());
         self.poller.record_size(context, status);
-        (self.unused_event_count, self.stream_paused_at) = (0, None);
+        (self.unused_event_count, self.ignored_event_count, self.stream_paused_at) = (0, 0, None);
+        let deadline_round = checkpoint.get_deadline_round(&context.view.config().parameters);
+        let previous = self.certified.as_mut().filter(|it| it.progress.period == checkpoint.period);
+        let is_postponed = previous.is_some_and(|previous| {
+            previous.is_postponed |= deadline_round > previous.progress.deadline_round;
+            previous.is_postponed
+        });
         self.requeue_lost_proofs(checkpoint, status);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
         let progress = SessionProgress {
             period: checkpoint.period,
-            deadline_round: checkpoint.get_deadline_round(&context.view.config().parameters),
+            deadline_round,
             certified_round: checkpoint.commit_round,
             collateral: status.collateral,
             owed_count: status.owed_count,
@@ -125,6 +131,7 @@ impl Session {
             unseeded_challenges: unseeded.map(|terms| terms.challenge).collect(),
             owed_digest: status.owed_digest,
             proved: status.proved.clone(),
+            is_postponed,
         });
     }
 

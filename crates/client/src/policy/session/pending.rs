@@ -55,6 +55,7 @@ pub(super) enum Stage {
 pub(super) struct Pending {
     pub slot: SlotId,
     pub seed: Digest,
+    pub is_proof: bool,
     /// It is the response to a shared opening.
     pub is_shared: bool,
     pub content: Option<SlotContent>,
@@ -93,6 +94,7 @@ impl Pending {
         Self {
             slot,
             seed,
+            is_proof: false,
             is_shared: false,
             content: None,
             streamed_round: None,

@@ -146,7 +146,7 @@ impl Session {
         }
         let mut pending = self.create_pending(context, slot, Digest::default());
         let certified = self.certified.as_ref().expect("a period is open");
-        pending.seed = certified.period_seed;
+        (pending.is_proof, pending.seed) = (true, certified.period_seed);
         pending.seeded_round = Some(certified.period_opened_round);
         pending.deadline_round = certified.progress.deadline_round;
         match self.find_owed_index(slot) {

@@ -72,6 +72,47 @@ fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_i
 }
 
 #[test]
+fn stream_of_junk_loses_its_turn_and_a_burst_of_challenges_does_not() {
+    for (slot, expected_count) in [(1, 2), (0, 1)] {
+        let mut script = Script::new(3, 0, 1);
+        let challenges = Vec::from_iter((0..600).map(|challenge| build_terms(challenge, slot)));
+        for terms in &challenges {
+            script.update_session(|session, context| {
+                session.handle_streamed_challenge(context, terms)
+            });
+        }
+        script.now += Duration::from_secs(1);
+        serve_open_challenges(&mut script, if slot == 0 { challenges } else { Vec::new() });
+        assert_eq!(script.stream_sources.len(), 2);
+        script.stream_sources.dedup();
+        assert_eq!(script.stream_sources.len(), expected_count, "slot {slot}");
+    }
+}
+
+#[test]
+fn certified_response_goes_before_proofs_whose_deadline_keeps_moving() {
+    for (postponed_rounds, is_response_first) in [(0, false), (50, true)] {
+        let mut script = Script::new(3, 0, 100);
+        script.now += ROUND_INTERVAL * 790;
+        script.serve_status(&build_checkpoint(script.get_round()));
+        script.batch_bytes = 600 << 10;
+        let in_flight = script.request_proofs(0..100);
+        script.now += ROUND_INTERVAL * 10;
+        let mut checkpoint =
+            Checkpoint { challenge_count: 1, ..build_checkpoint(script.get_round()) };
+        checkpoint.extension.as_mut().unwrap().postponed_rounds = postponed_rounds;
+        let earliest_deadline_round = Round(PERIOD_ROUNDS + 100);
+        script.status.open_challenges =
+            vec![OpenChallenge { earliest_deadline_round, ..build_terms(0, 0) }];
+        script.serve_status(&checkpoint);
+        script.take_attempts();
+        in_flight.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
+        let first = script.attempts[0].batch.jobs[0].statement.obligation;
+        assert_eq!(matches!(first, Obligation::Response { .. }), is_response_first);
+    }
+}
+
+#[test]
 fn large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query() {
     let mut script = Script::new(3, 0, 1);
     while script.status_sources.is_empty() {
