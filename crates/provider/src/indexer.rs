@@ -1,7 +1,7 @@
 //! Computes the commitments of the files below some directories.
 
 use std::collections::{HashMap, HashSet};
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,12 @@ use anyhow::{Context, Error, Result};
 use futures::future::join_all;
 use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 
-use crate::catalog::{Catalog, CatalogCursor, FileVersion};
+use crate::catalog::{CatalogCursor, FileVersion};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::directory::DirectoryEntry;
 use crate::disk::{Demand, Scheduler};
 use crate::file_index::FileIndex;
-use crate::jobs::{IndexFile, IndexedFile, ReadFingerprint};
+use crate::jobs::{IndexFile, IndexedFile, ReadCatalog, ReadFingerprint};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
 use crate::walk::{DirectoryWalk, walk_directories};
 
@@ -31,10 +31,15 @@ pub struct FileSource<'a> {
 }
 
 impl FileSource<'_> {
-    pub(crate) fn read_catalog(&self) -> Result<FileIndex> {
+    pub(crate) async fn read_catalog(&self, scheduler: &Arc<Scheduler>) -> Result<FileIndex> {
         let mut index = FileIndex::default();
         if let Some(directory) = self.state_directory {
-            index.extend(Catalog::new(directory).read_records(&mut CatalogCursor::default())?);
+            let (path, job) = (absolute(directory)?.into(), ReadCatalog(CatalogCursor::default()));
+            let read = scheduler.run_job(&path, Demand::new_short(Round::MAX), &job);
+            let result = scheduler.run_until_stall(self.timeout, read).await.flatten();
+            let describe_failure =
+                || format!("cannot use the state directory {}", directory.display());
+            index.extend(result.with_context(describe_failure)?.0);
         }
         Ok(index)
     }
@@ -81,10 +86,11 @@ pub async fn index_directories(
     let scheduler = Scheduler::start(source.build_launcher_command)?;
     let DirectoryWalk { files, mut failures, .. } =
         walk_directories(&scheduler, source.directories, source.timeout).await;
+    let catalog = source.read_catalog(&scheduler).await?;
     if let Some(path) = source.state_directory {
         fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
     }
-    let (catalog, store) = (source.read_catalog()?, source.state_directory.map(TreeStore::new));
+    let store = source.state_directory.map(TreeStore::new);
     let assigned: HashSet<_> = assigned.flat_map(ContentKey::list_for_commitment).collect();
     let list_schemes = |plain| {
         let mut schemes = TREE_SCHEMES.to_vec();

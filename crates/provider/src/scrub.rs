@@ -53,7 +53,7 @@ pub async fn scrub_slots(
 ) -> Result<ScrubReport> {
     let scheduler = Scheduler::start(source.build_launcher_command)?;
     let walk = walk_directories(&scheduler, source.directories, source.timeout).await;
-    let mut index = source.read_catalog()?;
+    let mut index = source.read_catalog(&scheduler).await?;
     let mut paths_by_name: HashMap<_, Vec<_>> = HashMap::new();
     for (file, _) in &walk.files {
         file.slot.map(|slot| index.insert_name(slot, &file.path));

@@ -194,7 +194,7 @@ impl Request {
             self.source.kind != OperationKind::Deposit || self.first_row > last_number,
             "an unfinished command has applied {} rows of this file, up to row {}, and the file \
              has changed above or in those rows; restore it, or save the rows to apply under \
-             another name",
+             another name. If it is an unrelated file, add a new --idempotency-key",
             run.count_applied_rows(),
             last_number.unwrap_or_default()
         );

@@ -22,7 +22,10 @@ impl MountTable {
                 _ => resolved.push(component),
             }
         }
-        resolved.ancestors().filter_map(|ancestor| self.0.get(ancestor).copied()).collect()
+        // Hashing every ancestor would take time that is quadratic in the depth.
+        let max_length = self.0.keys().map(|point| point.as_os_str().len()).max().unwrap_or(0);
+        let ancestors = resolved.ancestors().filter(|it| it.as_os_str().len() <= max_length);
+        ancestors.filter_map(|ancestor| self.0.get(ancestor).copied()).collect()
     }
 
     pub fn find_mount(&self, path: &Path) -> i32 {

@@ -477,6 +477,22 @@ fn hung_state_disk_costs_no_slot() {
     agent.wait_for_output("the state directory hangs");
 }
 
+#[test]
+fn index_and_scrub_report_a_hung_state_disk() {
+    let network = start_network(1, 1, ProofScheme::Merkle, 36_000);
+    let directory = &network.directory;
+    directory.write_file("hang-state", "");
+    for command in ["index slots-0", "scrub --slot-directory slots-0"] {
+        let options = "--provider 0 --state-directory state-0 --read-timeout-seconds 1";
+        let mut process =
+            directory.spawn_configured(&format!("provider {command} {options}"), |it| {
+                it.env("LD_PRELOAD", directory.get_path("faults.so"));
+            });
+        process
+            .wait_for_output("cannot use the state directory state-0: the file or its disk hangs");
+    }
+}
+
 /// A retry of a timed-out job needs seven idle workers, and only six can start.
 #[test]
 fn hung_state_disk_costs_no_proof_when_few_workers_can_start() {
