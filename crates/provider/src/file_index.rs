@@ -18,6 +18,8 @@ pub struct FileIndex {
     latest_records: HashMap<Arc<Path>, FileRecord>,
     /// A damaged file stays under its old keys, whose trees still open the intact parts.
     paths_by_key: HashMap<ContentKey, Vec<Arc<Path>>>,
+    /// The last file whose hash or evidence showed the content. No hint displaces it.
+    verified_paths: HashMap<ContentKey, Arc<Path>>,
     /// The last digest and the first path of each version without its ctime.
     files_by_version: HashMap<FileVersion, (Digest, Arc<Path>)>,
     paths_by_name: HashMap<SlotId, Vec<Arc<Path>>>,
@@ -37,7 +39,7 @@ impl Extend<FileRecord> for FileIndex {
         for mut record in records {
             let (commitment, path) = (record.commitment, record.path.0.clone());
             for key in record.list_keys() {
-                self.insert_path(key, &path);
+                self.insert_verified_path(key, &path);
             }
             let entry = self.files_by_version.entry(record.version.without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
@@ -53,6 +55,12 @@ impl FileIndex {
     /// Makes `path` the first candidate for `key`.
     pub fn insert_path(&mut self, key: ContentKey, path: &Arc<Path>) {
         move_to_front(self.paths_by_key.entry(key).or_default(), path);
+    }
+
+    /// Like [`Self::insert_path`], for a file that has been read and has the content of `key`.
+    pub fn insert_verified_path(&mut self, key: ContentKey, path: &Arc<Path>) {
+        self.insert_path(key, path);
+        self.verified_paths.insert(key, path.clone());
     }
 
     /// Records that `path`, or a link to it, is named by the identifier of `slot`. Returns whether
@@ -90,9 +98,14 @@ impl FileIndex {
 
     /// Returns the files to try for `slot`, the most likely first.
     pub fn list_candidates(&self, slot: SlotId, key: ContentKey) -> Vec<Arc<Path>> {
-        let hashed = self.get_paths(key);
+        let mut paths = self.get_paths(key).to_vec();
         let named = self.paths_by_name.get(&slot).into_iter().flatten();
-        hashed.iter().chain(named.filter(|path| !hashed.contains(path))).cloned().collect()
+        for path in self.verified_paths.get(&key).into_iter().chain(named) {
+            if !paths.contains(path) {
+                paths.push(path.clone());
+            }
+        }
+        paths
     }
 
     /// `obsolete` has every key of the content to remove.
@@ -100,6 +113,7 @@ impl FileIndex {
         let is_kept = |digest: Digest| !obsolete.contains(&ContentKey(digest));
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
+        self.verified_paths.retain(|key, _| is_kept(key.0));
         self.files_by_version.retain(|_, (commitment, _)| is_kept(*commitment));
     }
 }

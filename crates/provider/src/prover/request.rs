@@ -262,7 +262,7 @@ impl Prover {
     fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
         let is_satisfied = |other: &Request| other.has_same_need(request);
         self.search.lock().missing.remove_entries(request.key, is_satisfied);
-        self.index.lock().insert_path(request.key, path);
+        self.index.lock().insert_verified_path(request.key, path);
         if request.is_large() {
             self.ensure_summary_copy(request, path);
         }

@@ -303,6 +303,21 @@ async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     }
 }
 
+/// The other files have the fingerprint of the slot's file, as disk images can.
+#[tokio::test]
+async fn files_with_an_equal_fingerprint_do_not_displace_the_proved_one() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+    let path = fixture.get_path("slots/image");
+    fs::rename(fixture.get_path("slots/7"), &path).unwrap();
+    fixture.prove_period(1).await.unwrap();
+    let mut index = fixture.prover.index.lock();
+    for name in 0..60 {
+        index
+            .insert_path(fixture.get_key(), &fixture.get_path(&format!("slots/{name}.img")).into());
+    }
+    assert!(index.list_candidates(SLOT, fixture.get_key()).contains(&path.into()));
+}
+
 #[tokio::test]
 async fn damaged_file_is_hashed_only_after_the_search_for_a_copy() {
     let fixture = Fixture::restart_after_proof(ProofScheme::Merkle, LARGE_BYTES).await;
