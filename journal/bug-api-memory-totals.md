@@ -16,5 +16,7 @@ The first and the last replace expected failures. The last now uses sockets, bec
 
 **Cost.** Submissions no longer have a total of their own. The fixed memory of connections is still a separate total, because requests would otherwise displace the new connections whose credentials are unread.
 
+**A limit of 0 or 1 was accepted,** as another model found, and the node then answered nothing. A node now refuses less than 1 MiB by name (`a_memory_limit_that_serves_no_client_is_refused_by_name`).
+
 **Still open: a flood of new connections exceeds its share of CPU time.** The work before a credential runs without a turn. [Three ways to make it wait](share-limits.md#a-flood-of-new-connections) locked honest connections out, and no further one was tried.
 The expected failure is `known_issue_polls_before_a_credential_are_charged_to_no_share`.

@@ -6,6 +6,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// Holds one connection with one submission of the SDK's size.
+const MIN_BUFFERED_BYTES: usize = 1 << 20;
+
 /// TLS and the limits of the client API.
 ///
 /// A client is a provider or a customer that has shown its credential, or else one IPv4 address or
@@ -67,6 +70,31 @@ impl Default for ApiConfig {
     }
 }
 
+impl ApiConfig {
+    /// Fails if a memory limit is too low to serve any client. The error names the key.
+    pub fn validate(&self) -> Result<(), String> {
+        let limits = [
+            ("max_buffered_bytes", self.max_buffered_bytes),
+            ("max_buffered_bytes_per_client", self.max_buffered_bytes_per_client),
+        ];
+        match limits.into_iter().find(|&(_, value)| value < MIN_BUFFERED_BYTES) {
+            Some((key, value)) => {
+                Err(format!("api.{key} is {value}, expected at least {MIN_BUFFERED_BYTES}"))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
 pub fn to_duration(milliseconds: NonZeroU32) -> Duration {
     Duration::from_millis(milliseconds.get().into())
+}
+
+#[test]
+fn a_memory_limit_that_serves_no_client_is_refused_by_name() {
+    assert_eq!(ApiConfig::default().validate(), Ok(()));
+    for key in ["max_buffered_bytes", "max_buffered_bytes_per_client"] {
+        let config: ApiConfig = toml::from_str(&format!("{key} = 1")).unwrap();
+        assert_eq!(config.validate(), Err(format!("api.{key} is 1, expected at least 1048576")));
+    }
 }

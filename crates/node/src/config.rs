@@ -97,6 +97,7 @@ impl NodeConfig {
             ensure!(!is_blank, "{}: {key} is empty, expected a path", path.display());
             *file = path.with_file_name(&file);
         }
+        config.api.validate().map_err(anyhow::Error::msg).with_context(describe_failure)?;
         Ok(config)
     }
 }

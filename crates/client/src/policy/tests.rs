@@ -185,15 +185,26 @@ fn adaptive_third_causes_no_miss() {
     }
 }
 
+const OVERLOAD_WITH_BYZANTINE_THIRD: Scenario = Scenario {
+    faults: &[Fault::Adaptive, Fault::Mislead],
+    avoids_failing: true,
+    queue_delay: Duration::from_millis(1200),
+    ..LONG_WINDOW
+};
+
 #[test]
 fn byzantine_third_causes_no_miss_in_an_overloaded_network() {
-    let summary = run_seeds(&Scenario {
-        faults: &[Fault::Adaptive, Fault::Mislead],
-        avoids_failing: true,
-        queue_delay: Duration::from_millis(1200),
-        ..LONG_WINDOW
+    assert_eq!(run_seeds(&OVERLOAD_WITH_BYZANTINE_THIRD).first_missed, None);
+}
+
+/// The queue takes 12 of the 20 rounds, and the model, like protocol version 2, moves no deadline.
+#[test]
+fn known_issue_late_proofs_are_missed_beside_a_byzantine_third_if_overload_moves_no_deadline() {
+    let scenario = Scenario { proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };
+    let missed_count = run_listed_seeds(&scenario, 0..40).missed_count;
+    proofledger_expected_failure::expect_failure("obligations are missed", || {
+        assert!(missed_count == 0, "{missed_count} obligations are missed");
     });
-    assert_eq!(summary.first_missed, None);
 }
 
 #[test]
