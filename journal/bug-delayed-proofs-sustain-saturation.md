@@ -25,3 +25,4 @@ saturated, and the late response gets `too_late`. In its control, no round is sa
 
 **Not solved.** The bursts themselves still saturate validators, and Byzantine validators can still admit challenges during a saturation. A burst is real, owed evidence that really
 waits, so it has the same inputs as an honest stampede, which must move deadlines. Each obligation can be spent once, and [every customer keeps an allowance](bug-colluding-customers-exclude-others.md) meanwhile.
+`known_issue_bursts_of_one_provider_keep_moving_challenge_deadlines` shows it.

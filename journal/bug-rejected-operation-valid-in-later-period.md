@@ -26,3 +26,7 @@ latest 65,536 operations. The SDK's cancellation is deleted. The CLI still cance
 
 **Cost.** Such a rejection takes a commit, and the next operation of the request then applies. Snapshot format 4 lists the retained rejections. Before version 4 the reason is hidden,
 and the SDK and the CLI retry for 30 s before they give up or cancel. Two equal `add_collateral` with one sequence remain one submission: no validator can tell them from a resubmission.
+
+**Found by the wider check.** In 2 of 1,150 random schedules (seeds 1276 and 2083), a validator that was still in version 1 answered an acceptance with `inactive_kind`, and the others counted it
+in version 2. That reason is now `undecided` for every kind (`acceptance_is_undecided_in_version_1`). By reading, a validator between the close of version 3 and the start of version 4 gave
+a valid key proof `invalid_evidence`. It now answers `not_ready` (`key_proof_for_the_first_period_of_version_4_gets_no_final_rejection`).

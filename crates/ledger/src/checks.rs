@@ -45,6 +45,8 @@ fn reject(reason: Rejection) -> ItemCheck {
 #[must_use]
 pub struct PendingChecks<'a> {
     epoch: Arc<Epoch>,
+    /// The result of `compact` evidence that is invalid under `epoch`.
+    invalid_compact_reason: Rejection,
     checks: Vec<ItemCheck>,
     /// The index in `checks` of each item whose result depends on its evidence.
     claims: Vec<(usize, Statement, &'a Evidence)>,
@@ -55,8 +57,13 @@ impl PendingChecks<'_> {
     pub fn verify_evidence(mut self) -> Vec<ItemCheck> {
         let claims = self.claims.iter().map(|&(_, statement, evidence)| (statement, evidence));
         let results = verify_evidence_batch(self.epoch.config(), claims);
-        for (&(index, ..), _) in self.claims.iter().zip(results).filter(|(_, is_valid)| !is_valid) {
-            self.checks[index] = reject(Rejection::InvalidEvidence);
+        for (&(index, _, evidence), _) in
+            self.claims.iter().zip(results).filter(|(_, is_valid)| !is_valid)
+        {
+            self.checks[index] = reject(match evidence {
+                Evidence::Compact(_) => self.invalid_compact_reason,
+                _ => Rejection::InvalidEvidence,
+            });
         }
         self.checks
     }
@@ -130,7 +137,18 @@ impl Ledger {
     }
 
     fn create_pending_checks<'a>(&self) -> PendingChecks<'a> {
-        PendingChecks { epoch: self.epoch.clone(), checks: Vec::new(), claims: Vec::new() }
+        // The open period of a closed epoch belongs to its successor, which may accept key proofs.
+        let invalid_compact_reason =
+            match self.is_closed() && !self.epoch.config().has_keyed_commitments {
+                true => Rejection::NotReady,
+                false => Rejection::InvalidEvidence,
+            };
+        PendingChecks {
+            epoch: self.epoch.clone(),
+            invalid_compact_reason,
+            checks: Vec::new(),
+            claims: Vec::new(),
+        }
     }
 
     fn append_check<'a>(

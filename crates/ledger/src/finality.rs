@@ -12,14 +12,14 @@ pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline
     };
     match (body.get_challenge(0), reason) {
         (Some(_), LimitExceeded) => true,
-        // Owners, quotas and versions change only when a period opens, which no commit up to its deadline sees.
-        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded | InactiveKind) => {
+        // Owners and quotas change only when a period opens, which no commit up to its deadline sees.
+        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
             request.expiry_round > period_deadline
         }
         // A deposit, or the withdrawal of another accepted offer, can follow in the same period.
         (_, InsufficientCollateral) => true,
-        // A market operation has no expiry, so a later version can apply it.
-        (_, InactiveKind) => matches!(body, SubmissionBody::Market { .. }),
+        // A later version can have the kind, and may have started at other validators.
+        (_, InactiveKind) => true,
         _ => false,
     }
 }

@@ -148,8 +148,10 @@ impl Admission {
                     Rejection::Overloaded => {
                         matches!(check, ItemCheck::Decided(ItemResult::Filed { .. }))
                     }
-                    // No later version applies an operation whose sequence is used.
-                    Rejection::InactiveKind => *check == reject(Rejection::SequenceUsed),
+                    // No later version lifts these.
+                    Rejection::InactiveKind => {
+                        [Rejection::SequenceUsed, Rejection::TooLate].map(reject).contains(check)
+                    }
                     _ => false,
                 };
                 for check in checks.iter_mut().filter(|check| !is_kept(check)) {

@@ -10,6 +10,7 @@ use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
 use proofledger_types::*;
 
 use crate::harness::*;
+use crate::upgrades::QUORUM;
 
 static FILE: [u8; 40_000] = [7; _];
 
@@ -110,6 +111,7 @@ fn start_small_slot(
 ) -> (Harness, Evidence) {
     let mut registry = build_registry();
     registry.slots[0].content = content;
+    registry.providers[0].collateral = Amount(1 << 40);
     let parameters = build_parameters().with_scheme(ProofScheme::Compact);
     let harness = Harness::start_version(version, parameters.clone(), registry);
     let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
@@ -163,6 +165,27 @@ fn key_proof_is_invalid_in_version_3() {
     harness.assert_rejected(&body, Rejection::InvalidEvidence);
     harness.settle_period(&[body]);
     assert_eq!(harness.list_missing_slots(0), [0, 1, 2]);
+}
+
+#[test]
+fn key_proof_for_the_first_period_of_version_4_gets_no_final_rejection() {
+    let header = compute_header(&SMALL_FILE);
+    let (content, scheme) = (header.compute_keyed_content(), ProofScheme::Compact);
+    let (mut harness, _) = start_small_slot(3, content, &SMALL_FILE);
+    let schedule = MarketOperation::ScheduleUpgrade { protocol_version: 4, first_period: 2 };
+    harness.commit_support(1, QUORUM, &harness.build_operations(&[schedule]));
+    harness.announce_first_period();
+    harness.close_period(QUORUM);
+    assert!(harness.close_period(QUORUM).next_epoch.is_some());
+    let obligation = Obligation::Proof { slot: SlotId(0), period: 2 };
+    let statement = Statement::new(obligation, harness.get_status().period_seed, content, scheme);
+    let read_file = |_, buffer: &mut [u8]| (&SMALL_FILE[..]).read_exact(buffer);
+    let parameters = harness.chain.latest_epoch().parameters();
+    let evidence = statement.open_leaves(parameters, &header, read_file, |_, _| Ok(())).unwrap();
+    let body = build_small_proof(2, &evidence);
+    harness.assert_rejected(&body, Rejection::NotReady);
+    harness.start_next_epoch();
+    assert!(harness.check_item(&body).is_admissible());
 }
 
 #[test]

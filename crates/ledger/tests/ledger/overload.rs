@@ -239,6 +239,49 @@ fn delayed_responses_start_no_saturation() {
     assert_eq!(harness.list_missed_challenges(), [(1, Round(50))]);
 }
 
+/// The provider reaches only saturated validators with at most 1/3 of stake, which carry 8 of its
+/// responses a round.
+#[test]
+fn known_issue_response_backlog_at_a_minority_of_stake_moves_no_deadline() {
+    let mut harness = start_period(400);
+    let (customer, slots) = (CustomerId(0), (0..400).map(SlotId).collect());
+    let expiry_round = Round(12);
+    let challenges = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
+    assert_eq!(harness.file_challenges(Round(12), &[challenges]), 400);
+    harness.streams.is_delayed = true;
+    for round in Round::iter(13..150) {
+        let ledger = harness.read_ledger();
+        let owed = ledger.iter_seeded_challenges(ProviderId(0), 0).take(8);
+        let challenges = Vec::from_iter(owed.map(|info| info.terms.challenge.0));
+        drop(ledger);
+        let bodies = Vec::from_iter(challenges.into_iter().map(|id| harness.build_response(id)));
+        let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
+        harness.commit_payloads(round, &[harness.build_payload(Some(certificate), &bodies)]);
+    }
+    let missed_count = harness.list_missed_challenges().len();
+    expect_failure("challenges are missed", || {
+        assert!(missed_count == 0, "{missed_count} challenges are missed");
+    });
+}
+
+/// Each burst of one provider's proofs makes validators report saturation for 25 of 80 rounds.
+#[test]
+fn known_issue_bursts_of_one_provider_keep_moving_challenge_deadlines() {
+    let mut harness = start_period(4000);
+    for round in 12..172 {
+        let (burst_index, offset) = ((round - 12) / 80, (round - 12) % 80);
+        harness.streams.is_saturated = offset < 25;
+        let first_slot = 80 * (25 * burst_index + offset);
+        let slots = Vec::from_iter(first_slot..first_slot + 80);
+        let body = harness.streams.is_saturated.then(|| harness.build_proofs(&slots));
+        harness.commit_bodies(Round(round.into()), body.as_slice());
+    }
+    let round_count = harness.get_status().saturated_rounds;
+    expect_failure("rounds move deadlines", || {
+        assert!(round_count <= 25, "{round_count} rounds move deadlines");
+    });
+}
+
 #[test]
 fn saturation_limits_new_openings_except_for_customers_with_few() {
     let build_challenges = |customer, slots: std::ops::Range<u32>, nonce| -> Vec<_> {
