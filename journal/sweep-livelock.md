@@ -47,3 +47,6 @@ requests, which are queued anyway.
 
 **The run on 100 machines has not been repeated.**
 That it had this cause is inferred from the matching symptoms.
+
+`partition-hundred-local.toml` later ran the same partition with 100 validators on eight busy cores, with 200 ms rounds, 500 submissions a second and no limit on the links.
+Every validator was starved, at 0.06 cores and 1.6 rounds a second. The one run passed, and the slowest validator caught up in 2.8 s. Sweeps are still charged to no peer.

@@ -94,9 +94,8 @@ define_limits! {
     equivocation_bytes: 16 << 10..=4 << 20,
     /// The queries of one fetch request, and the open queries that one peer causes.
     fetch_queries: 4..=256,
-    /// A fetch response ends with the block that takes it to this size. With only a few blocks in each,
-    /// a coalition that reveals a withheld history would stall commits for many round trips.
-    fetch_response_bytes: 128 << 10..=4 << 20,
+    /// A fetch response ends with the block that takes it to this size.
+    fetch_response_bytes: 4 << 10..=4 << 20,
     /// The blocks below the shared floor, which are kept only to serve fetches.
     retained_bytes: 0..=32 << 20,
     /// The unverified blocks at which verification no longer waits for a larger batch.

@@ -160,12 +160,6 @@ impl<'a> Checker<'a> {
         }
     }
 
-    /// Returns whether a block of `author` is ordered within `round_count` rounds of the last leader.
-    pub fn has_ordered_block(&self, author: ValidatorIndex, round_count: u64) -> bool {
-        let start = (self.leader_round.saturating_sub(round_count), ValidatorIndex(0));
-        self.ordered_positions.range(start..).any(|&(_, ordered)| ordered == author)
-    }
-
     pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {
         for &block_index in &summary.ignored_blocks {
             let author = self.commit_authors[&summary.index].get(block_index as usize);

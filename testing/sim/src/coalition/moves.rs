@@ -12,7 +12,7 @@ use crate::{Move, ParentSelection, choose_item};
 const MAX_HISTORY_ROUNDS: u64 = 7;
 const MAX_BLOCKS_PER_POSITION: usize = 8;
 const MAX_FLOOD_COPIES: usize = 40;
-/// With the lowest `fetch_response_bytes`, a response holds 16 such blocks.
+/// With a low `fetch_response_bytes`, a response holds one such block.
 pub const REVEALED_PAYLOAD_BYTES: usize = 8192;
 /// A shorter history is withheld further.
 const MIN_REVEALED_ROUNDS: u64 = 48;

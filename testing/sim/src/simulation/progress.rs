@@ -220,24 +220,13 @@ impl Simulation<'_> {
                 "a deadline that has not passed",
             ),
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
-            (
-                process.requests.are_resolved(target_round, self.is_excluded(process)),
-                "an unresolved request",
-            ),
+            (process.requests.are_resolved(target_round), "an unresolved request"),
             (
                 disk.has_certified_history(CheckpointIndex(target_index as u64)),
                 "incomplete history",
             ),
         ];
         conditions.into_iter().find_map(|(is_met, deficit)| (!is_met).then_some(deficit))
-    }
-
-    /// Returns whether the others advance without the blocks of `process`, which they can while a
-    /// Byzantine validator completes their quorums. Its clients then get only timeouts.
-    fn is_excluded(&self, process: &Process) -> bool {
-        let gc_depth = process.sequencer.epoch().parameters().gc_depth;
-        self.iter_active_faults().any(|fault| matches!(fault.kind, FaultKind::Byzantine(_)))
-            && !self.checker.has_ordered_block(process.id.validator, gc_depth)
     }
 
     fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {

@@ -73,10 +73,9 @@ impl Requests {
         }
     }
 
-    /// Returns whether every request that was admitted before `round` has all its outcomes or, with
-    /// `may_time_out`, its response.
-    pub fn are_resolved(&self, round: Round, may_time_out: bool) -> bool {
-        self.open.range(..(round, 0)).all(|(_, open)| may_time_out && open.unanswered.is_none())
+    /// Returns whether every request that was admitted before `round` has all its outcomes.
+    pub fn are_resolved(&self, round: Round) -> bool {
+        self.open.range(..(round, 0)).next().is_none()
     }
 
     pub fn get_next_completion(&self) -> Option<Duration> {

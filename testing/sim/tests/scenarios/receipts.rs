@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use proofledger_sim::{
     Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, SdkLoad, Trigger,
-    run_schedule,
 };
 use proofledger_types::{Round, ValidatorIndex};
 
@@ -119,9 +118,9 @@ fn proofs_in_collected_blocks_are_proposed_again() {
 }
 
 /// The blocks of validator 1 always arrive below the floor, and its responses stay admissible for
-/// 2,000 rounds. The liveness check excuses that only while a Byzantine validator is active.
+/// 2,000 rounds. Its clients get only timeouts meanwhile.
 #[test]
-fn validator_whose_blocks_are_never_ordered_answers_at_the_submit_timeout() {
+fn known_issue_validator_whose_blocks_are_never_ordered_resolves_no_request() {
     let mut schedule = Schedule::new(0, 4);
     (schedule.genesis_version, schedule.parameters.gc_depth) = (2, 3);
     (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (2000, 8 << 20);
@@ -129,11 +128,9 @@ fn validator_whose_blocks_are_never_ordered_answers_at_the_submit_timeout() {
         Load { late_probability: 1.0, late_rounds: 2100, min_lead_rounds: 2100, ..schedule.load };
     let slow_links = FaultKind::SlowLinks(Duration::from_secs(2));
     schedule.faults = vec![Fault::new(slow_links, [1], Round(5))];
-    let violation = run_schedule(&schedule).unwrap_err();
-    assert!(violation.message.contains("an unresolved request"), "{violation}");
-
-    schedule.faults.push(Fault::new(FaultKind::Byzantine(Attack::FalseWitness), [0], Round(1)));
-    assert!(crate::run_checked(&schedule).counters.get(Counter::TimedOutRequests) > 0);
+    proofledger_expected_failure::expect_failure("an unresolved request", || {
+        _ = crate::run_checked(&schedule)
+    });
 }
 
 /// The response window is too short for certified receipts, so each refusal would cost the SDK the

@@ -174,7 +174,7 @@ fn coalition_that_reveals_large_payloads_in_every_round_stalls_no_commit() {
     let reports = run_variants(4, |schedule| {
         schedule.stakes = [vec![Stake(9); 3], vec![Stake(1); 13]].concat();
         (schedule.parameters.gc_depth, schedule.max_heap_bytes) = (60, 64 << 20);
-        schedule.limits.fetch_response_bytes = 128 << 10;
+        schedule.limits.fetch_response_bytes = 4 << 10;
         let occasions = [Occasion::Broadcast, Occasion::UndecidedLeader];
         let strategy = Strategy {
             audiences: [(); 4].map(|()| vec![Audience::Nobody]),

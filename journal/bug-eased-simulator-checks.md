@@ -1,0 +1,16 @@
+# Simulator checks that had been eased after a failure
+
+**Found by** a model that wrote none of the product, in the git history. Each check was restored and run.
+
+| Commit | What was eased | Restored | Outcome |
+| --- | --- | --- | --- |
+| af069d7 | The commit timeout grew by the time to relay a revealed history | Yes | Passes with [the credit](bug-revealed-history-pauses-commits.md). In 2,500 schedules the longest pause took 58% of the timeout |
+| 06fe5a3 | Any Byzantine fault excused the unresolved requests of a validator whose blocks are not ordered | Yes | No failure in 2,800 schedules. Its own scenario fails, and is now `known_issue_validator_whose_blocks_are_never_ordered_resolves_no_request`. Such a validator can give no receipt, and its clients get a timeout after 8 s |
+| 3332cf4 | The tests of withheld histories no longer ran in version 2 | Yes | They pass with the credit |
+| 87ed4a9 | `fetch_response_bytes` was at least 128 KiB | Yes, 4 KiB | No failure in 2,800 schedules |
+| 87ed4a9 | `backlog_bytes` is at least 32 KiB | Only in a trial | No failure in 2,800 schedules. The old one was 1 in 97,000, with 97 bytes, at which each sync drops the blocks that arrive meanwhile. No node can have that value, so the minimum stays |
+| f5ac2cd | The SDK proved only one overloaded period | Yes | Passes |
+| b1df7e5 | Two million proofs were spread over 110 rounds | As a second scenario | The burst postpones the deadline, as version 3 specifies. The certificate follows the close within ten rounds |
+| e80f886 | Proofs in an overloaded network started 100 rounds before the deadline, instead of 20 | As an expected failure | 152 of 19,369 are missed. That model never postpones a deadline |
+
+**Cost.** A batch of 100,000 schedules will again report a few with an unresolved request: seed 44850 was one.
