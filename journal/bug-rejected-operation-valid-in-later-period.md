@@ -30,3 +30,6 @@ and the SDK and the CLI retry for 30 s before they give up or cancel. Two equal 
 **Found by the wider check.** In 2 of 1,150 random schedules (seeds 1276 and 2083), a validator that was still in version 1 answered an acceptance with `inactive_kind`, and the others counted it
 in version 2. That reason is now `undecided` for every kind (`acceptance_is_undecided_in_version_1`). By reading, a validator between the close of version 3 and the start of version 4 gave
 a valid key proof `invalid_evidence`. It now answers `not_ready` (`key_proof_for_the_first_period_of_version_4_gets_no_final_rejection`).
+
+**A regression of this fix**, found by a model that tested it. The CLI cancelled every `undecided` operation and told the user to correct or delete its row, also after an ordinary outage. It now does
+that only for `adopt-compact` before version 3, and otherwise reports an unknown result (`undecided_row_is_neither_cancelled_nor_blamed`).

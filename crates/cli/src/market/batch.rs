@@ -107,12 +107,18 @@ impl Session {
     pub async fn apply_batch(&mut self, is_resumed: bool) -> Result<()> {
         let batch = self.journal.state.batch.clone();
         let results = self.submit_operations(&batch, None).await?;
-        let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) else {
+        let Some((index, mut reason)) = find_rejection(&results, ItemResult::Applied) else {
             self.record_results(&results);
             return Ok(());
         };
-        // Before protocol version 4, an operation that only a later period allows stays undecided.
-        if reason.is_retryable() && reason != Rejection::Undecided {
+        // Validators leave an operation of a later version undecided until its sequence is used.
+        if reason == Rejection::Undecided
+            && matches!(batch[index].operation, MarketOperation::AdoptCompactScheme(_))
+            && self.fetch_state().await.is_ok_and(|state| state.version < 3)
+        {
+            reason = Rejection::InactiveKind;
+        }
+        if reason.is_retryable() {
             return Err(report_unknown_result(&batch[index], reason));
         }
         let results = self.cancel_batch().await?;
@@ -123,11 +129,6 @@ impl Session {
         };
         let position = format_position(&batch[first_index]);
         let cause = match first_index == index {
-            true if reason == Rejection::Undecided => {
-                "was cancelled, because it got no result. The \
-                active protocol version may lack it, or it may exceed a limit"
-                    .into()
-            }
             true => format!("was rejected: {reason}"),
             false => "was cancelled, because an earlier one was refused at first".into(),
         };

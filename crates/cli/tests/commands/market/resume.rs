@@ -53,6 +53,30 @@ fn send_withheld(withheld: &Mutex<Vec<Request>>) {
     }
 }
 
+/// Validators answer like this during an outage.
+#[test]
+fn undecided_row_is_neither_cancelled_nor_blamed() {
+    use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
+    let network = start_network(ProofScheme::Token);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    let first_body = std::sync::OnceLock::new();
+    proxy.set_rewrite(move |request| {
+        if request.method != "POST"
+            || *first_body.get_or_init(|| request.body.clone()) != request.body
+        {
+            return request.forward();
+        }
+        let results = vec![ItemResult::Rejected { reason: Rejection::Undecided }];
+        (200, proofledger_types::encode(&SubmitResponse { results, receipt: None }))
+    });
+    directory.write_file("deposits.csv", "provider,amount\n0,7\n");
+    let command = format!("{DEPOSIT_COMMAND} --genesis proxied.json");
+    directory.assert_error(&command, "the result is unknown");
+    directory.run_command(DEPOSIT_COMMAND);
+    assert_eq!(get_deposit(&network, 0), 7);
+    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 1);
+}
+
 #[test]
 fn files_that_are_interrupted_at_random_apply_exactly_once() {
     const ROW_COUNT: u64 = 4500;
