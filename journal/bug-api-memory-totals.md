@@ -11,6 +11,8 @@ The kernel's tuning keeps a high-water mark, so a released buffer gets its forme
 
 **A first version was too strict,** and two existing tests caught it. It refused a request for its own connection's small charge, and limited all of one provider's buffers to an eighth of the total.
 
+Another version also released sockets that the server had stopped reading, which made the test of their advance charge fail once on a busy machine. Only a socket that awaits input is idle.
+
 **Tests.** `all_uses_of_memory_by_many_providers_share_max_buffered_bytes`, `receive_buffers_of_many_providers_have_a_total_limit_beyond_their_minimum` and `idle_connections_leave_their_capacity_to_the_next_one`.
 The first and the last replace expected failures. The last now uses sockets, because the table alone cannot know that a connection is idle. The audit's measurements were not repeated.
 

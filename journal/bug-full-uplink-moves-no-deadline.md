@@ -22,6 +22,12 @@ If most active providers are late, and the late ones owe more than 1/3 of all sl
 
 A third of all slots is reached in a real fault, because a session without a current status asks every validator.
 
+**Three faults of the first version,** found by a model that wrote none of it. The meter took a provider's slots from its last credential. So slots assigned since then hid a saturation, and two providers that had given up theirs could claim one.
+It now reads the ledger. And it discarded the one timely sample that followed a short cut, so idle validators stayed saturated for a minute. Only a sample just after a refusal or a reported timeout is now set aside, and even that ends a silence.
+
+**A fourth showed only in steady state.** The SDK replaced a connection that had been idle for 90 s at its next use, and an uplink that delivers nothing admits no new one. So each validator saw only its own few providers, and every challenge was missed.
+All earlier runs had injected the fault sooner. The SDK now keeps its connections (`idle_connection_stays_open`), and a connection that is displaced for their number no longer counts as late.
+
 **Tests.** `only_lost_answers_to_several_providers_saturate_the_api`, in which strangers and providers that do not read have no effect, and `validators_whose_answers_are_lost_on_their_uplinks_postpone_a_response_window`.
 `providers_that_report_timeouts_saturate_the_api` covers the report. The second replaces an expected failure that was wrong: its clients had no credential, so it demanded that strangers who read slowly move deadlines.
 

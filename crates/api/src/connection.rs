@@ -36,7 +36,7 @@ pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 pub use self::socket::Socket;
 use self::socket::{KernelMemory, NEGLIGIBLE_KERNEL_BYTES};
-use crate::isolation::{Authenticator, Connection};
+use crate::isolation::{Authenticator, Connection, Delivery};
 
 /// Low, so that a handshake includes few requests after its first one.
 const HANDSHAKE_READ_BYTES_PER_POLL: u64 = 512;
@@ -166,12 +166,16 @@ impl ConnectionContext {
                 let (input_bytes, body_bytes) =
                     (activity.input_byte_count, self.requests.lock().body_bytes);
                 receive_buffer.update_size(socket, &self.resources, input_bytes, body_bytes);
-                if is_due && body_bytes == 0 {
+                if is_due && activity.is_awaiting_input && body_bytes == 0 {
                     receive_buffer.release_if_idle(socket, &self.resources, now);
                 }
             }
             if let Some(is_late) = probe.take_sample(now, || socket.measure_send_progress()) {
-                self.resources.record_delivery(is_late);
+                self.resources.record_delivery(if is_late {
+                    Delivery::Late
+                } else {
+                    Delivery::Timely
+                });
             }
             let output_bytes = activity.byte_count - activity.input_byte_count;
             probe.record_output(output_bytes, self.resources.is_provider(), now);

@@ -182,7 +182,11 @@ impl Server {
         loop {
             sleep(SATURATION_CHECK_INTERVAL).await;
             let (owed_count, now) = (context.ledger.read().get_status().owed_count, Instant::now());
-            let is_saturated = table.delivery_meter.update_saturation(owed_count, now.into());
+            let count_slots = |provider| {
+                context.ledger.read().get_provider(provider).map_or(0, |account| account.owed_count)
+            };
+            let is_saturated =
+                table.delivery_meter.update_saturation(owed_count, count_slots, now.into());
             if std::mem::replace(&mut was_saturated, is_saturated) == is_saturated {
                 continue;
             }

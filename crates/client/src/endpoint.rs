@@ -66,6 +66,9 @@ impl Endpoint {
         let http = HttpClient::builder(TokioExecutor::new())
             .timer(TokioTimer::new())
             .http2_only(true)
+            // A validator whose uplink fails can notice that only on connections that it already has.
+            .pool_idle_timeout(None)
+            .pool_timer(TokioTimer::new())
             .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .http2_keep_alive_interval(request_timeout)

@@ -23,7 +23,7 @@ use super::{ConnectionContext, OpenRequest, ReceivedAt, RequestTable};
 use crate::Api;
 use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode, check_size};
-use crate::isolation::{Reservation, Resource};
+use crate::isolation::{Delivery, Reservation, Resource};
 use crate::middleware::RouteLabel;
 use crate::routes::{get_max_body_bytes, is_submission};
 
@@ -51,7 +51,7 @@ pub fn accept_request(
     connection.authenticator.lock().read_credentials(&state.context, resources, &parts.headers);
     // The kernel cannot see answers that wait behind a proxy, or for the server's threads.
     if parts.headers.contains_key(TIMED_OUT_HEADER) {
-        resources.record_delivery(true);
+        resources.record_delivery(Delivery::Failed);
     }
 
     let mut destination = None;

@@ -6,10 +6,11 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use proofledger_types::ProviderId;
+use proofledger_types::api::Account;
 
 use super::client::{Client, ClientId};
 
@@ -18,24 +19,37 @@ const ACTIVE_DURATION: Duration = Duration::from_secs(5);
 /// A client's slots count for this long after a late sample. Its retries are further apart than
 /// [`ACTIVE_DURATION`].
 const LATE_SLOTS_DURATION: Duration = Duration::from_secs(60);
-/// A timely sample this soon after a late one is ignored. It may be that of a refusal.
-const MIN_LATE_DURATION: Duration = Duration::from_secs(1);
+/// A timely sample this soon after a failure is that of the failed or the reporting request.
+const FAILURE_DURATION: Duration = Duration::from_secs(1);
 /// One client's slow link looks the same as a full uplink.
 const MIN_LATE_CLIENTS: usize = 2;
 /// The longest saturation without a timely sample after the last one that the samples have shown.
 /// An uplink that delivers nothing ends all connections, and with them the samples.
 const MAX_SILENT_DURATION: Duration = Duration::from_secs(600);
 
+/// What became of an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    Timely,
+    Late,
+    /// A total limit has refused or displaced the request, or the client reports a timeout.
+    Failed,
+}
+
 struct ClientRecord {
-    /// The weight is read from it, because an account can move between gateways.
+    /// The accounts are read from it, because they can move between gateways.
     client: Arc<Client>,
-    sampled_at: Instant,
+    /// The last sample that counts.
+    sample: (Delivery, Instant),
+    /// The last one that was not timely.
     late_at: Option<Instant>,
 }
 
 #[derive(Default)]
 struct State {
     records: HashMap<ClientId, ClientRecord>,
+    /// When any client last acknowledged an answer in time.
+    timely_at: Option<Instant>,
     /// When the samples last showed a saturation that has not ended.
     saturated_at: Option<Instant>,
 }
@@ -44,43 +58,66 @@ struct State {
 pub struct DeliveryMeter(Mutex<State>);
 
 impl DeliveryMeter {
-    /// Records whether an answer to `client` was late or refused. It ignores all but providers.
-    pub fn record_sample(&self, client: &Arc<Client>, is_late: bool, now: Instant) {
+    /// Ignores all clients but providers.
+    pub fn record_sample(&self, client: &Arc<Client>, delivery: Delivery, now: Instant) {
         if !client.id.is_provider() {
             return;
         }
-        let mut state = self.0.lock();
-        let create = || ClientRecord { client: client.clone(), sampled_at: now, late_at: None };
-        let record = state.records.entry(client.id).or_insert_with(create);
-        if is_late {
-            (record.sampled_at, record.late_at) = (now, Some(now));
-        } else if record.late_at.is_none_or(|late_at| now >= late_at + MIN_LATE_DURATION) {
-            record.sampled_at = now;
+        let (State { records, timely_at, .. }, sample) = (&mut *self.0.lock(), (delivery, now));
+        let create = || ClientRecord { client: client.clone(), sample, late_at: None };
+        let record = records.entry(client.id).or_insert_with(create);
+        if delivery != Delivery::Timely {
+            (record.sample, record.late_at) = (sample, Some(now));
+            return;
+        }
+        *timely_at = Some(now);
+        if record.sample.0 != Delivery::Failed || now >= record.sample.1 + FAILURE_DURATION {
+            record.sample = sample;
         }
     }
 
-    /// Returns whether the API is saturated. All providers together owe `owed_count` slots.
-    pub fn update_saturation(&self, owed_count: u32, now: Instant) -> bool {
-        let State { records, saturated_at } = &mut *self.0.lock();
-        records.retain(|_, record| now < record.sampled_at + LATE_SLOTS_DURATION);
-        let (mut late_slot_count, mut late_count, mut timely_count) = (0, 0, 0);
-        for &ClientRecord { ref client, sampled_at, late_at } in records.values() {
+    /// Returns the providers that were late recently, if most of the active clients are late.
+    fn list_late_providers(&self, now: Instant) -> Vec<ProviderId> {
+        let records = &mut self.0.lock().records;
+        records.retain(|_, record| now < record.sample.1 + LATE_SLOTS_DURATION);
+        let samples = records.values().map(|record| record.sample);
+        let active = samples.filter(|&(_, time)| now < time + ACTIVE_DURATION);
+        let timely_count = active.clone().filter(|sample| sample.0 == Delivery::Timely).count();
+        let mut providers = Vec::new();
+        if active.count() - timely_count < MIN_LATE_CLIENTS.max(timely_count + 1) {
+            return providers;
+        }
+        for ClientRecord { client, late_at, .. } in records.values() {
             if late_at.is_some_and(|late_at| now < late_at + LATE_SLOTS_DURATION) {
-                late_slot_count += client.weight.load(Relaxed);
-            }
-            if now < sampled_at + ACTIVE_DURATION {
-                let is_late = late_at == Some(sampled_at);
-                late_count += usize::from(is_late);
-                timely_count += usize::from(!is_late);
+                providers.extend(client.accounts.lock().iter().filter_map(
+                    |account| match account {
+                        Account::Provider(provider) => Some(provider),
+                        Account::Customer(_) => None,
+                    },
+                ));
             }
         }
-        if late_count >= MIN_LATE_CLIENTS.max(timely_count + 1)
-            && 3 * late_slot_count > u64::from(owed_count)
-        {
+        providers
+    }
+
+    /// Returns whether the API is saturated. All providers together owe `total_slot_count` slots now,
+    /// and `count_slots` gives those of one.
+    pub fn update_saturation(
+        &self,
+        total_slot_count: u32,
+        count_slots: impl Fn(ProviderId) -> u32,
+        now: Instant,
+    ) -> bool {
+        let slot_counts = self.list_late_providers(now).into_iter().map(count_slots);
+        let late_slot_count: u64 = slot_counts.map(u64::from).sum();
+        let State { timely_at, saturated_at, .. } = &mut *self.0.lock();
+        if 3 * late_slot_count > u64::from(total_slot_count) {
             *saturated_at = Some(now);
         }
-        let duration = if timely_count == 0 { MAX_SILENT_DURATION } else { ACTIVE_DURATION };
-        saturated_at.take_if(|&mut time| now >= time + duration);
+        saturated_at.take_if(|&mut time| {
+            let is_silent = timely_at.is_none_or(|timely_at| timely_at + ACTIVE_DURATION < time);
+            now >= time + if is_silent { MAX_SILENT_DURATION } else { ACTIVE_DURATION }
+        });
         saturated_at.is_some()
     }
 }
@@ -89,25 +126,26 @@ impl DeliveryMeter {
 mod tests {
     use std::net::Ipv4Addr;
 
-    use proofledger_types::api::Account;
-    use proofledger_types::{CustomerId, ProviderId};
+    use proofledger_types::CustomerId;
 
+    use super::Delivery::{Failed, Late, Timely};
     use super::*;
 
-    const OWED_COUNT: u32 = 900;
+    const SLOT_COUNT: u32 = 900;
 
-    fn create_client(id: ClientId, weight: u64) -> Arc<Client> {
+    fn create_client(id: ClientId, provider: usize) -> Arc<Client> {
         let client = Client::new(id);
-        client.weight.store(weight, Relaxed);
+        client.accounts.lock().insert(Account::Provider(ProviderId(provider as u32)));
         client.into()
     }
 
-    fn create_provider(index: usize, slot_count: u64) -> Arc<Client> {
-        create_client(ClientId::Account(Account::Provider(ProviderId(index as u32))), slot_count)
+    fn create_provider(index: usize) -> Arc<Client> {
+        create_client(ClientId::Account(Account::Provider(ProviderId(index as u32))), index)
     }
 
+    /// The clients' weights are 0, because they are those of the last credential.
     #[test]
-    fn late_providers_must_be_a_majority_that_owes_a_third_of_the_slots() {
+    fn late_providers_must_be_a_majority_that_owes_a_third_of_the_slots_now() {
         for (late_slot_counts, timely_count, expected) in [
             (&[150, 151][..], 1, true),
             (&[150, 150], 0, false),
@@ -116,12 +154,12 @@ mod tests {
             (&[1; 300], 0, false),
         ] {
             let (meter, now) = (DeliveryMeter::default(), Instant::now());
-            let timely = std::iter::repeat_n((1, false), timely_count);
-            let samples = late_slot_counts.iter().map(|&count| (count, true)).chain(timely);
-            for (index, (slot_count, is_late)) in samples.enumerate() {
-                meter.record_sample(&create_provider(index, slot_count), is_late, now);
+            for index in 0..late_slot_counts.len() + timely_count {
+                let delivery = if index < late_slot_counts.len() { Late } else { Timely };
+                meter.record_sample(&create_provider(index), delivery, now);
             }
-            let actual = meter.update_saturation(OWED_COUNT, now);
+            let count_slots = |provider: ProviderId| late_slot_counts[provider.to_usize()];
+            let actual = meter.update_saturation(SLOT_COUNT, count_slots, now);
             assert_eq!(actual, expected, "{late_slot_counts:?} and {timely_count} timely");
         }
     }
@@ -132,31 +170,33 @@ mod tests {
         for index in 0..100 {
             let address = ClientId::Address(Ipv4Addr::from_bits(index).into());
             for id in [address, ClientId::Account(Account::Customer(CustomerId(index)))] {
-                meter.record_sample(&create_client(id, OWED_COUNT.into()), true, now);
+                meter.record_sample(&create_client(id, 0), Late, now);
             }
         }
-        assert!(!meter.update_saturation(OWED_COUNT, now));
+        assert!(!meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT, now));
     }
 
     #[test]
-    fn saturation_lasts_until_answers_arrive_or_the_silence_exceeds_its_limit() {
-        let providers = [0, 1].map(|index| create_provider(index, 450));
-        let (start, second) = (Instant::now(), Duration::from_secs(1));
-        for (timely_after, checked_after, expected) in [
-            (None, MAX_SILENT_DURATION - second, true),
-            (None, MAX_SILENT_DURATION, false),
-            (Some(MIN_LATE_DURATION / 2), ACTIVE_DURATION, true),
-            (Some(MIN_LATE_DURATION), ACTIVE_DURATION, false),
-            (Some(100 * second), 101 * second, false),
+    fn saturation_lasts_until_an_answer_arrives_or_the_silence_exceeds_its_limit() {
+        let (providers, start) = ([0, 1].map(create_provider), Instant::now());
+        for (delivery, timely_at_ms, expected_seconds) in [
+            (Late, None, 4 + MAX_SILENT_DURATION.as_secs()),
+            (Late, Some(500), 5),
+            (Failed, Some(500), 9),
+            (Failed, Some(1000), 5),
+            (Late, Some(100_000), 100),
         ] {
             let meter = DeliveryMeter::default();
-            providers.iter().for_each(|provider| meter.record_sample(provider, true, start));
-            assert!(meter.update_saturation(OWED_COUNT, start));
-            if let Some(delay) = timely_after {
-                meter.record_sample(&providers[0], false, start + delay);
-            }
-            let actual = meter.update_saturation(OWED_COUNT, start + checked_after);
-            assert_eq!(actual, expected, "{timely_after:?}, {checked_after:?}");
+            providers.iter().for_each(|provider| meter.record_sample(provider, delivery, start));
+            let mut timely_at = timely_at_ms.map(|ms| start + Duration::from_millis(ms));
+            let end_seconds = (0..).find(|&seconds| {
+                let now = start + Duration::from_secs(seconds);
+                if let Some(time) = timely_at.take_if(|time| *time <= now) {
+                    meter.record_sample(&providers[0], Timely, time);
+                }
+                !meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT / 2, now)
+            });
+            assert_eq!(end_seconds, Some(expected_seconds), "{delivery:?}, {timely_at_ms:?}");
         }
     }
 }

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId};
 use super::credential_log::CredentialScope;
-use super::delivery_meter::DeliveryMeter;
+use super::delivery_meter::{Delivery, DeliveryMeter};
 use super::input_gate::InputPermit;
 use super::purge_policy::PurgePolicy;
 use super::usage::{ConnectionId, UsageIndex};
@@ -227,7 +227,13 @@ impl ResourceTable {
         while index.get_total(resource) > total_limit
             && let Some(victim) = index.find_victim(client, resource, 0)
         {
-            self.displace_for_total_limit(index, victim);
+            match resource {
+                // The victim is the oldest connection, which usually awaits no answer.
+                Resource::Connections | Resource::ExtraConnections => {
+                    self.displace_connection(index, victim);
+                }
+                _ => self.displace_for_total_limit(index, victim),
+            }
         }
     }
 
@@ -242,7 +248,11 @@ impl ResourceTable {
     }
 
     fn displace_for_total_limit(&self, index: &mut UsageIndex, id: ConnectionId) {
-        self.delivery_meter.record_sample(index.get_connection_client(id), true, Instant::now());
+        self.delivery_meter.record_sample(
+            index.get_connection_client(id),
+            Delivery::Failed,
+            Instant::now(),
+        );
         self.displace_connection(index, id);
     }
 
@@ -286,9 +296,8 @@ impl Connection {
         self.client.lock().id.is_provider()
     }
 
-    /// Records whether an answer on the connection was late.
-    pub fn record_delivery(&self, is_late: bool) {
-        self.table.delivery_meter.record_sample(&self.get_client(), is_late, Instant::now());
+    pub fn record_delivery(&self, delivery: Delivery) {
+        self.table.delivery_meter.record_sample(&self.get_client(), delivery, Instant::now());
     }
 
     pub fn is_reading_client_hello(&self) -> bool {
@@ -469,7 +478,7 @@ impl Connection {
             )));
         }
         let report_overload = || -> ApiError {
-            table.delivery_meter.record_sample(&client, true, Instant::now());
+            table.delivery_meter.record_sample(&client, Delivery::Failed, Instant::now());
             ErrorCode::Overloaded.with_message(format_args!(
                 "this validator has reached {setting} = {total_limit}, and client {} has its share",
                 client.id

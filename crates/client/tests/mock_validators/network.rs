@@ -176,6 +176,7 @@ impl Request {
 
 pub struct Network {
     pub chain: Arc<Chain>,
+    pub connection_count: Mutex<usize>,
     requests: Mutex<Vec<Request>>,
     script: Box<dyn Fn(&Request) -> Response + Send + Sync>,
     tls: Option<TlsAcceptor>,
@@ -220,7 +221,8 @@ impl Network {
             listeners.push(listener);
         }
         let (chain, script) = (Arc::new(Chain::new(genesis).unwrap()), Box::new(script));
-        let network = Arc::new(Self { chain, requests: Mutex::default(), script, tls });
+        let (connection_count, requests) = Default::default();
+        let network = Arc::new(Self { chain, connection_count, requests, script, tls });
         for (listener, validator) in listeners.into_iter().zip((0..).map(ValidatorIndex)) {
             let network = network.clone();
             tokio::spawn(async move {
@@ -253,6 +255,7 @@ impl Network {
         validator: ValidatorIndex,
         socket: TcpStream,
     ) -> Option<()> {
+        *self.connection_count.lock() += 1;
         socket.set_nodelay(true).ok()?;
         let stream = match &self.tls {
             Some(acceptor) => Either::Left(acceptor.accept(socket).await.ok()?),

@@ -143,3 +143,17 @@ async fn only_the_request_after_a_timeout_reports_it() {
         .map(|request| request.unwrap().headers.contains_key(TIMED_OUT_HEADER));
     assert_eq!(reports, [true, false]);
 }
+
+#[tokio::test]
+async fn idle_connection_stays_open() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    let request_timeout = std::time::Duration::from_secs(36_000);
+    let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
+    for _ in 0..2 {
+        client.with_validator(FIRST).get_status().await.unwrap();
+        tokio::time::pause();
+        tokio::time::sleep(request_timeout / 10).await;
+        tokio::time::resume();
+    }
+    assert_eq!(*network.connection_count.lock(), 1);
+}

@@ -307,7 +307,7 @@ fn providers_that_a_total_limit_refuses_or_displaces_saturate_the_api() {
         let _reservations = [(0, first_amount), (1, first_amount), (2, 1), (3, 1)]
             .map(|(index, amount)| connections[index].reserve_resource(Resource::Streams, amount));
         assert_eq!(
-            table.delivery_meter.update_saturation(4, Instant::now()),
+            table.delivery_meter.update_saturation(4, |_| 1, Instant::now()),
             expected,
             "{settings}"
         );
