@@ -223,6 +223,10 @@ impl FaultInjector {
                 victims.validators.iter().map(|&victim| (victim, (Instant::now(), commit_index)));
             self.catching_up.extend(entries);
         }
+        if let Stage::Active { .. } = stage {
+            // Victims are killed one after another, which can take many rounds on a busy machine.
+            self.update_record();
+        }
         self.apply_conditions()
     }
 

@@ -1,0 +1,34 @@
+# Late certificates and postponed deadlines in random workloads
+
+**Found in** the project's own records ([workload 381](overload-measurements.md), [four postponements](random-workloads.md)). Neither had been traced.
+
+## Workload 381
+
+**How it showed.** Certificates came 11 and 23 rounds after their close. It repeats with eight runs at once on three busy cores: 5 of 16 runs, at 11 to 19 rounds, always for a checkpoint of round 240 or 252.
+
+**Cause.** The checker, not the validators. While 30% of stake sends bad votes, the workload kills five validators in round 248, so no correct quorum is left. `bench` kills them one after another and waits for each exit.
+In the traced run that took 2.8 s, during which the others reached round 268. The span without a quorum was recorded only afterwards, from round 268, so it excused nothing. The certificate came five rounds after the restart.
+
+**Fix.** The span starts before the first victim is killed.
+
+**Test.** There is no deterministic one. The same load passed 16 of 16 runs afterwards, seven of them with such a lag. The machine was less busy during those.
+
+**Cost.** A certificate is also excused if the first victims of a fault leave a quorum, and the last ones die after its ten rounds.
+
+The 16 earlier runs also slashed honest providers, whose generator lagged by 2.5 to 12 s at p99, against a response window of 5 s. None of the later ones did, with lags of up to 1.7 s.
+
+## Postponements without a fault
+
+Seeds 20234, 21067 and 21205 send 1,000 `merkle` proofs within 20 rounds to ten validators. That saturates validators that are short of CPU, and a saturated network moves its deadline as specified.
+
+| Runs | Cores per validator | Postponed rounds for 20234, 21067, 21205, 21272 |
+| --- | --- | --- |
+| Five at once on four cores | 0.07; all 40 logged CPU starvation | 190, 194, 101, 0 |
+| One at a time on six shared cores | 0.25 | 91, 0, 0, not run |
+
+Every verdict was exact. Nothing was changed. The postponement of 21272 did not repeat.
+
+## Not rerun
+
+The seeds of the simulator's first batch (1074372 and the slow catch-ups) no longer give the same schedules, because the generator has changed. In about 7,500 new schedules no certificate was late, and no epoch failed to end.
+One backfill was too slow, because a silent peer cost 2 s for the customers of each batch.
