@@ -9,6 +9,8 @@ checkpoint of more than 1/3 of stake, over separate connections that check every
 
 **Rejected.** Ignoring validity periods would make every leaked old key good forever. One validator's checkpoint would let the holder of one such key turn the time back.
 
+**The first version trusted a sample for 60 s,** even one from a halted chain. Another model renewed the certificates during a halt, and the daemon missed a challenge after it. The query now repeats, with a backoff, while both clocks fail and the head does not advance.
+
 **Test.** `session_accepts_a_certificate_that_is_valid_at_the_certified_time`, which also shows that a certificate that has expired by both clocks stays refused.
 
 **Script.** No proof is missing in two periods.

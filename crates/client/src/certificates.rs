@@ -76,7 +76,7 @@ impl Shared {
         });
         // The first head can be that of a halted chain.
         if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
-            self.network_time.record_commit_time(clock.head.commit_time_ms);
+            self.network_time.record_advance(clock.head.commit_time_ms);
         }
         // In a gap, a recovery can have replaced the last handover with another.
         let gap = clock.head_received_at.saturating_sub(previous.head_received_at);

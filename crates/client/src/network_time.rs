@@ -17,13 +17,15 @@ use crate::backoff::Backoff;
 use crate::client::Shared;
 use crate::credentials::Credentials;
 
-/// An older sample is replaced when a TLS certificate is not valid at its time.
-const MAX_SAMPLE_AGE: Duration = Duration::from_secs(60);
+/// No query is needed for this long after the head has advanced.
+const MAX_SAMPLE_AGE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
 pub(crate) struct NetworkTime {
     /// A commit time, and when it was the newest.
     sample: Mutex<Option<(SystemTime, Instant)>>,
+    /// When the chain was last seen to advance. The commit time of a halted chain is behind.
+    advanced_at: Mutex<Option<Instant>>,
     query_request: Notify,
 }
 
@@ -32,6 +34,12 @@ impl NetworkTime {
     pub fn record_commit_time(&self, commit_time_ms: u64) {
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(commit_time_ms);
         *self.sample.lock() = Some((time, Instant::now()));
+    }
+
+    /// Records the commit time of a head that has just advanced.
+    pub fn record_advance(&self, commit_time_ms: u64) {
+        self.record_commit_time(commit_time_ms);
+        *self.advanced_at.lock() = Some(Instant::now());
     }
 
     pub fn estimate_time(&self) -> Option<SystemTime> {
@@ -48,9 +56,9 @@ impl NetworkTime {
         self.estimate_time().filter(is_far).unwrap_or(local_time)
     }
 
-    /// Asks for a sample, unless there is a recent one.
+    /// Asks for a sample, because a TLS certificate is valid by neither clock.
     pub fn request_sample(&self) {
-        if self.sample.lock().is_none_or(|(_, sampled_at)| sampled_at.elapsed() > MAX_SAMPLE_AGE) {
+        if self.advanced_at.lock().is_none_or(|time| time.elapsed() > MAX_SAMPLE_AGE) {
             self.query_request.notify_one();
         }
     }
@@ -58,7 +66,7 @@ impl NetworkTime {
 
 impl Shared {
     pub async fn run_time_queries(self: Arc<Self>) {
-        let mut backoff = Backoff::new(self.timing.query_interval, self.timing.poll_interval);
+        let mut backoff = Backoff::new(self.timing.query_interval, self.timing.poll_interval / 2);
         loop {
             self.network_time.query_request.notified().await;
             if let Some(commit_time_ms) = self.fetch_commit_time().await {

@@ -123,13 +123,19 @@ impl ServerCertVerifier for Verifier {
         };
         let other_time = match &self.validity_check {
             ValidityCheck::LocalOrNetworkTime(network_time) => {
-                network_time.request_sample();
                 let time = network_time.estimate_time();
                 time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
             }
             ValidityCheck::Skipped => find_valid_time(end_entity, now),
         };
-        other_time.map_or(Err(error), |time| verify_at(UnixTime::since_unix_epoch(time)))
+        let result =
+            other_time.map_or(Err(error), |time| verify_at(UnixTime::since_unix_epoch(time)));
+        if let ValidityCheck::LocalOrNetworkTime(network_time) = &self.validity_check
+            && result.as_ref().is_err_and(is_validity_error)
+        {
+            network_time.request_sample();
+        }
+        result
     }
 
     fn verify_tls12_signature(

@@ -1,4 +1,5 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::SystemTime;
 
 use proofledger_client::{Client, ClientConfig, ClientError, SessionConfig, TokenEvidence};
@@ -115,7 +116,7 @@ async fn session_accepts_a_certificate_that_is_valid_at_the_certified_time() {
     let root_pem = root.self_signed(&root_key).unwrap().pem();
     let issuer = Issuer::new(root, root_key);
     for (year, certified_year, is_issued) in
-        [(2000, 2000, true), (3000, 3000, false), (2000, 2002, true)]
+        [(2000, 2000, true), (3000, 3000, false), (3000, 3000, true), (2000, 2002, true)]
     {
         let mut parameters = CertificateParams::new([HOST.to_owned()]).unwrap();
         (parameters.not_before, parameters.not_after) =
@@ -126,10 +127,15 @@ async fn session_accepts_a_certificate_that_is_valid_at_the_certified_time() {
         };
         let trusted_pem = if is_issued { root_pem.clone() } else { certificate.pem() };
         let commit_time_ms = 1000 * date_time_ymd(certified_year, 6, 1).unix_timestamp() as u64;
+        let query_count = AtomicUsize::new(0);
         let script = move |request: &Request| match request.uri.path() {
-            "/v1/certificates/latest" => encode_response(
-                &request.certify_checkpoint(Checkpoint { commit_time_ms, ..Default::default() }),
-            ),
+            "/v1/certificates/latest" => {
+                // The first answers are those of a chain that has halted before the validity period.
+                let is_halted = query_count.fetch_add(1, Relaxed) < 4;
+                let commit_time_ms = if is_halted { 0 } else { commit_time_ms };
+                let checkpoint = Checkpoint { commit_time_ms, ..Default::default() };
+                encode_response(&request.certify_checkpoint(checkpoint))
+            }
             _ => request.answer_status(0),
         };
         let (network, client) = start_server(&certificate, &key, Some(trusted_pem), script).await;
