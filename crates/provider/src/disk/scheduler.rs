@@ -342,7 +342,7 @@ impl Scheduler {
         }
         let spare = async {
             let lease_parked = self.lease_parked.notified();
-            if self.state.lock().parked_counts == [0; LANES.len()] {
+            if !self.has_parked_leases() {
                 lease_parked.await;
             }
             Box::pin(self.acquire_in_lane(path, demand, SPARE_LANE)).await
@@ -384,6 +384,10 @@ impl Scheduler {
     /// No first attempt of a proof starts until the result is dropped. Other jobs use the spare lane.
     pub fn pause_proofs(self: &Arc<Self>) -> ParkedLease {
         self.park_leases(FIRST_LANES[0], LANES[FIRST_LANES[0]].0)
+    }
+
+    pub fn has_parked_leases(&self) -> bool {
+        self.state.lock().parked_counts != [0; LANES.len()]
     }
 
     fn park_leases(self: &Arc<Self>, lane: usize, count: usize) -> ParkedLease {

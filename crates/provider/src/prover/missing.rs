@@ -23,6 +23,8 @@ pub(super) struct MissingContent {
     pub since: Instant,
     /// Whether it is owed, and a request has failed for another cause than a file that hangs.
     pub is_lost: bool,
+    /// Whether a response has failed.
+    is_challenged: bool,
     /// `None` until its summary was looked for.
     pub fingerprint: Option<Option<Digest>>,
 }
@@ -101,9 +103,16 @@ impl MissingSet {
             *self.size_counts.entry(request.statement.content.size_bytes).or_default() += 1;
             let fingerprint = (!request.is_large()).then_some(None);
             entries.reserve_exact(1);
-            entries.push(MissingContent { request, since: now, is_lost: false, fingerprint });
+            entries.push(MissingContent {
+                request,
+                since: now,
+                is_lost: false,
+                is_challenged: false,
+                fingerprint,
+            });
             entries.len() - 1
         });
+        entries[index].is_challenged |= !request.is_proof() && !request.is_acceptance;
         if !is_hung && !request.is_acceptance && !entries[index].is_lost {
             (entries[index].is_lost, self.has_new_loss) = (true, true);
             if self.full_scan_timer.is_none_or(|(_, delay)| delay > HINTED_SEARCH_DURATION) {
@@ -144,6 +153,16 @@ impl MissingSet {
         if let Some((_, total)) = &mut self.last_scan {
             *total = total.saturating_add(count);
         }
+    }
+
+    /// Returns whether a scan can wait for the proofs of intact files, which need the CPU time more.
+    /// It can while owed content only hangs, for a period, or for half of a challenge's window.
+    pub fn can_defer_scan(&self, deadlines: Deadlines, now: Instant) -> bool {
+        let is_challenged = self.iter_entries().any(|entry| entry.is_challenged);
+        let max_pause =
+            if is_challenged { deadlines.shortest_window / 2 } else { deadlines.period };
+        self.last_scan.is_some_and(|(started_at, _)| now < started_at + max_pause)
+            && self.iter_entries().all(|entry| !entry.is_lost && !entry.request.is_acceptance)
     }
 
     /// Returns `None` unless a scan is due, and otherwise whether it is a full one. The pause after a

@@ -261,7 +261,12 @@ impl Prover {
 
     fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
         let is_satisfied = |other: &Request| other.has_same_need(request);
-        self.search.lock().missing.remove_entries(request.key, is_satisfied);
+        let mut search = self.search.lock();
+        search.missing.remove_entries(request.key, is_satisfied);
+        if request.is_proof() {
+            search.last_proof_at = Some(Instant::now().into_std());
+        }
+        drop(search);
         self.index.lock().insert_verified_path(request.key, path);
         if request.is_large() {
             self.ensure_summary_copy(request, path);

@@ -32,6 +32,8 @@ use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
+/// Proofs count as in progress for this long after one was built.
+const PROOF_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
 /// Every set is bounded by the owed slots, the offers, the open challenges or the slot directories.
 #[derive(Default)]
@@ -55,6 +57,7 @@ pub(super) struct SearchState {
     /// The steps that are queued or running. A later scan does not repeat them.
     pending_steps: HashSet<(Arc<Path>, Step)>,
     catalog_cursor: CatalogCursor,
+    pub last_proof_at: Option<Instant>,
     log_limit: LogLimit,
 }
 
@@ -191,7 +194,13 @@ impl Prover {
             search.unlikely_paths = HashSet::new();
             return None;
         }
-        let is_full = search.missing.start_scan(self.get_deadlines(), Instant::now())?;
+        let (deadlines, now) = (self.get_deadlines(), Instant::now());
+        let is_proving = self.scheduler.has_parked_leases()
+            || search.last_proof_at.is_some_and(|time| now < time + PROOF_ACTIVITY_DURATION);
+        if is_proving && search.missing.can_defer_scan(deadlines, now) {
+            return None;
+        }
+        let is_full = search.missing.start_scan(deadlines, now)?;
         Some(Arc::new(Scan { is_full, ..Scan::default() }))
     }
 

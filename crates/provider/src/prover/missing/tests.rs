@@ -44,3 +44,22 @@ fn every_response_window_has_a_scan_while_owed_content_is_missing() {
         }
     }
 }
+
+#[test]
+fn only_the_scan_for_hung_files_waits_for_proofs_and_never_for_a_whole_window() {
+    let (mut missing, start) = (MissingSet::default(), Instant::now());
+    let count_deferred_seconds = |missing: &MissingSet| {
+        let times = (0..10_000).map(|second| start + Duration::from_secs(second));
+        times.take_while(|&now| missing.can_defer_scan(DEADLINES, now)).count()
+    };
+    let mut request = build_request(0, false);
+    missing.insert_request(&request, true, start);
+    assert_eq!(count_deferred_seconds(&missing), 0);
+    missing.start_scan(DEADLINES, start).unwrap();
+    assert_eq!(count_deferred_seconds(&missing), 3600);
+    request.statement.obligation = Obligation::Response { challenge: Default::default() };
+    missing.insert_request(&request, true, start);
+    assert_eq!(count_deferred_seconds(&missing), 30);
+    missing.insert_request(&build_request(1, false), false, start);
+    assert_eq!(count_deferred_seconds(&missing), 0);
+}
