@@ -15,6 +15,9 @@ copies has the same timeouts and backoff as the state directory. Where the state
 **Third fix: receipts.** A failed write lost its batch at once, so a disk that was full for a second lost evidence. The batch now stays queued, and is written again each second. A full
 queue refused the newest receipt, whatever it held. It now evicts receipts whose obligations are all confirmed, because only a missed obligation makes a receipt evidence.
 
+**A regression**, which another model found: the search looked for each missing content in every slot directory. With 36 directories and 10,000 offers that took over a minute, and a renamed file missed its
+challenge. The directories are now listed once per period and full scan, and an offer gets no lookup (`content_without_a_summary_costs_no_job_per_slot_directory`).
+
 **Tests.** `lost_trees_are_rebuilt_after_a_restart_before_any_request`, `proof_needs_no_full_hash_without_the_state_directory` (the former expected failure, for every scheme),
 `summary_copy_is_private_and_is_restored_until_its_content_is_obsolete`, `receipts_are_stored_once_the_disk_accepts_writes_again` and `evidence_against_a_censor_outlasts_a_hung_disk`.
 

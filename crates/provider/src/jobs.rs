@@ -22,7 +22,7 @@ use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, WirePath, report_progress};
 use crate::fingerprint::FingerprintBuilder;
-use crate::prover::{RemoveSummaryCopies, StoreSummaryCopy};
+use crate::prover::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::receipts::AppendReceipts;
 use crate::state_file::{ReadStateFile, WriteStateFile};
 use crate::state_lock::LockStateDirectory;
@@ -42,7 +42,8 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath, RebuildTree);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
     try_jobs!(OpenDirectory, LockStateDirectory, AppendReceipts, ReadStateFile, WriteStateFile);
-    try_jobs!(ListState, CheckExistence, RemoveState, StoreSummaryCopy, RemoveSummaryCopies);
+    try_jobs!(ListState, CheckExistence, RemoveState);
+    try_jobs!(ListSummaryCopies, StoreSummaryCopy, RemoveSummaryCopies);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))

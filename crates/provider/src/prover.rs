@@ -31,8 +31,8 @@ use self::request::Request;
 use self::search::SearchState;
 use self::state_disk::CacheDisk;
 use self::summaries::MAX_SUMMARY_BYTES;
-use self::summary_copies::SummaryCopies;
-pub use self::summary_copies::{RemoveSummaryCopies, StoreSummaryCopy};
+use self::summary_copies::{CopyListing, SummaryCopies};
+pub use self::summary_copies::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::TASK_LIMIT_HINT;
 use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
@@ -66,6 +66,7 @@ pub struct Prover {
     state_disk: CacheDisk,
     /// One for each of `slot_directories`.
     summary_copies: Vec<Arc<SummaryCopies>>,
+    copy_listing: Mutex<CopyListing>,
     store: TreeStore,
     get_parameters: ParameterSource,
     metrics: Metrics,
@@ -129,6 +130,7 @@ impl Prover {
         let prover = Arc::new_cyclic(|weak_self| Self {
             summary_copies: slot_directories.iter().map(|root| SummaryCopies::new(root)).collect(),
             slot_directories,
+            copy_listing: Mutex::default(),
             state_timeout,
             state_disk: CacheDisk::new(state_directory),
             scheduler,
@@ -193,6 +195,7 @@ impl Prover {
         self.dispatcher.notify_new_period();
         self.rebuilt_keys.lock().clear();
         self.summary_copies.iter().for_each(|copies| copies.open_period());
+        self.reset_copy_listing();
         self.scheduler.refresh_paths();
     }
 

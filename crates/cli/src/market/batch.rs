@@ -134,11 +134,18 @@ impl Session {
         };
         ensure!(batch[0].row_number.is_some(), "the operation at {position} {cause}");
         let is_faulty = first_index == index && !is_taken;
+        // The journal recognizes an applied row by its position.
+        let advice = match results[first_index..].iter().copied().any(has_taken_effect) {
+            _ if !is_faulty => "",
+            true => {
+                "correct that row if necessary, but keep it, because later ones are applied, and "
+            }
+            false => "correct or delete that row, and ",
+        };
         bail!(
-            "the operation at {position} {cause}. {} rows of the file are applied; {}run the same \
+            "the operation at {position} {cause}. {} rows of the file are applied; {advice}run the same \
              command again for the others",
             self.journal.get_newest_run().count_applied_rows(),
-            if is_faulty { "correct or delete that row, and " } else { "" }
         )
     }
 

@@ -201,6 +201,9 @@ impl Prover {
             return None;
         }
         let is_full = search.missing.start_scan(deadlines, now)?;
+        if is_full {
+            self.reset_copy_listing();
+        }
         Some(Arc::new(Scan { is_full, ..Scan::default() }))
     }
 

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::{FutureExt, select_ok};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::{ProofScheme, Round};
-use tokio::sync::Semaphore;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 use super::Prover;
@@ -23,11 +23,14 @@ use crate::content_key::ContentKey;
 use crate::disk::{Demand, Job, report_progress};
 use crate::jobs::LoadSummary;
 use crate::summary::Summary;
-use crate::trees::TreeStore;
+use crate::trees::{SUMMARY_DIRECTORY, TreeStore};
 
 /// Like every name that starts with a dot, it is neither searched nor indexed.
 pub const COPY_DIRECTORY: &str = ".proofledger";
 const WRITE_DEMAND: Demand = Demand::new_short(Round::MAX);
+
+/// The index of a slot directory with a copy, for each content. The first lookup lists the directories.
+pub(super) type CopyListing = Arc<OnceCell<HashMap<ContentKey, usize>>>;
 
 /// The copies in one slot directory.
 pub(super) struct SummaryCopies {
@@ -59,7 +62,21 @@ impl SummaryCopies {
     }
 }
 
-/// The path of this job and of the next one is a `COPY_DIRECTORY`.
+/// The path of this and the following jobs is a `COPY_DIRECTORY`.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ListSummaryCopies;
+
+impl Job for ListSummaryCopies {
+    type Output = Vec<ContentKey>;
+
+    fn run(self, directory: &Arc<Path>) -> Result<Self::Output> {
+        let entries =
+            fs::read_dir(directory.join(SUMMARY_DIRECTORY))?.inspect(|_| report_progress());
+        let names = entries.flatten().filter_map(|entry| entry.file_name().into_string().ok());
+        Ok(names.filter_map(|name| name.parse().ok().map(ContentKey)).collect())
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct StoreSummaryCopy(ProofScheme, Arc<Summary>);
 
@@ -100,14 +117,34 @@ impl Prover {
         self.summary_copies.get(index.unwrap_or(0))
     }
 
-    /// Returns the first copy that any slot directory yields.
+    /// Returns the copy in any slot directory. An acceptance needs a full hash anyway, and gets none.
     pub(super) async fn load_summary_copy(&self, request: &Request) -> Option<Arc<Summary>> {
-        let loads = self.summary_copies.iter().map(|copies| {
-            self.read_summary_copy(copies, request).map(|summary| summary.ok_or(())).boxed()
-        });
-        let loads = Some(Vec::from_iter(loads)).filter(|loads| !loads.is_empty())?;
+        if request.is_acceptance {
+            return None;
+        }
+        let listing = self.copy_listing.lock().clone();
+        let index = *listing.get_or_init(|| self.list_summary_copies()).await.get(&request.key)?;
         // A dead mount may never get a worker.
-        Some(timeout(2 * self.state_timeout, select_ok(loads)).await.ok()?.ok()?.0)
+        let read = self.read_summary_copy(&self.summary_copies[index], request);
+        timeout(2 * self.state_timeout, read).await.ok()?
+    }
+
+    /// Makes the next lookup list the slot directories again.
+    pub(super) fn reset_copy_listing(&self) {
+        *self.copy_listing.lock() = CopyListing::default();
+    }
+
+    async fn list_summary_copies(&self) -> HashMap<ContentKey, usize> {
+        let lists = self.summary_copies.iter().map(|copies| {
+            let list =
+                self.run_disk_job(&copies.disk, Demand::new_short(Round(0)), &ListSummaryCopies);
+            timeout(2 * self.state_timeout, list)
+        });
+        let mut listing = HashMap::new();
+        for (index, result) in join_all(lists).await.into_iter().enumerate() {
+            listing.extend(result.into_iter().flatten().flatten().map(|key| (key, index)));
+        }
+        listing
     }
 
     async fn read_summary_copy(

@@ -478,6 +478,24 @@ async fn summary_copy_is_private_and_is_restored_until_its_content_is_obsolete()
     wait_until(|| !path.exists()).await;
 }
 
+#[tokio::test]
+async fn content_without_a_summary_costs_no_job_per_slot_directory() {
+    let (directory, scheduler) = (TempDir::new().unwrap(), start_scheduler());
+    let roots = (0..36).map(|name| directory.path().join(format!("disk-{name}"))).collect();
+    let (get_parameters, metrics) = (Box::new(Parameters::default), Metrics::default());
+    let prover =
+        Prover::start(scheduler.clone(), roots, directory.path(), get_parameters, metrics).unwrap();
+    for index in 0..100 {
+        let content = SlotContent { commitment: Digest([index; 32]), size_bytes: 1 << 30 };
+        let obligation = Obligation::Proof { slot: SLOT, period: 0 };
+        let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Merkle);
+        let (key, deadline_round) = (ContentKey(content.commitment), Round(1));
+        let request = Request { slot: SLOT, statement, key, deadline_round, is_acceptance: false };
+        assert!(prover.load_summary(&request).await.is_none());
+    }
+    assert!(scheduler.count_queued_jobs() <= 100 + 36, "{} jobs", scheduler.count_queued_jobs());
+}
+
 /// A known issue. Only a hash of the whole file yields the nodes of an opening.
 #[test]
 fn proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too() {

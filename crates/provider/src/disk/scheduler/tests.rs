@@ -29,6 +29,10 @@ impl Scheduler {
         state.probe_budgets.insert(mount_id, ProbeBudget { next_probe_at, credit_count: 0 });
     }
 
+    pub fn count_queued_jobs(&self) -> u64 {
+        self.state.lock().next_sequence
+    }
+
     /// Records that a call on `path` has timed out. Its worker exits when the result is dropped.
     pub fn simulate_timeout(&self, path: &Arc<Path>) -> impl Sized + use<> {
         let mut state = self.state.lock();
