@@ -13,3 +13,6 @@ The skeleton of version 4, which had no new rule, failed the same two. Both now 
 
 The second failure is open, and not traced. It needs a coalition that clears nothing, `gc_depth = 3`, and needed validators behind links of 2 s. Rounds slow down only once 128 are
 unsettled, so runs that pass also close up to 225 rounds late. `known_issue_distant_validators_delay_a_close_by_more_than_a_minute` runs a failing seed.
+
+Both scenarios now have a counterpart in the latest version. The first measures the close from the certified deadline, which a delayed proof may move by up to 96 rounds. The second runs six seeds and
+accepts only the failure above; none showed it when the test was added.

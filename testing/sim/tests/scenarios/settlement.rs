@@ -117,6 +117,34 @@ fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
     });
 }
 
+/// The Byzantine validator has valid proofs promised, never lists them, and clears nothing. So the
+/// close needs every witness, and they must first forward those proofs over their limited links.
+#[test]
+fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
+    let reports = run_variants(4, |schedule| {
+        use_long_deadlines(schedule, 45, 45);
+        schedule.max_heap_bytes = 16 << 20;
+        schedule.load = Load {
+            provider_count: 1,
+            slot_count: 12_000,
+            proofs_per_submission: 200,
+            target_count: Some(1),
+            ..schedule.load
+        };
+        let rate = [35_000, 40_000, 45_000, 50_000][schedule.seed as usize];
+        let links = Fault::new(FaultKind::LimitedLinks(rate), 1..4, Round(10));
+        schedule.faults =
+            vec![build_stream_attack([0], build_idle_witness()), links.with_duration_ms(100_000)];
+    });
+    let checkpoints =
+        reports.iter().flat_map(|report| &report.records).map(|record| &record.checkpoint);
+    let lags = checkpoints.map(|checkpoint| checkpoint.round - checkpoint.get_closed_round());
+    let max_lag = lags.max().unwrap();
+    allow_failure("rounds late", || {
+        assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
+    });
+}
+
 /// The first submission takes 11 s on the author's link. The second takes over 25 s, so its fragments
 /// expire until a retry has enough lead.
 #[test]
