@@ -30,3 +30,5 @@ A tree of conflicting blocks is fetched in one round trip per 256 blocks. In ver
 | One growth for all keys together | The coalition's keys dilute it, so the stall is k times as long and admits the same bytes |
 
 A bound needs blocks that wait on disk, or a reliable broadcast of each validator's choice.
+
+Receive windows are still per key too, and signed duplicates can fill them (`known_issue_small_key_can_fill_a_whole_receive_window_with_signed_duplicates`). No fix was tried.

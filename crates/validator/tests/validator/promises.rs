@@ -295,6 +295,20 @@ fn author_of_forged_submissions_is_suspended_in_proportion_to_their_size() {
     }
 }
 
+/// Every validator stores the copies and verifies their signatures, up to the author's receive window.
+#[test]
+fn known_issue_small_key_can_fill_a_whole_receive_window_with_signed_duplicates() {
+    let mut cluster = start_cluster();
+    let body = build_body(vec![cluster.encode_proof(); 100]);
+    let answer = cluster.send_fragment(0, &body);
+    assert_eq!(answer.promises.len(), 1, "the duplicates are not held");
+    let (granted_bytes, limits) = (answer.limit_offset - answer.synced_offset, Limits::default());
+    proofledger_expected_failure::expect_failure("0.025% of stake", || {
+        let max_bytes = limits.receive_window_bytes as u64 / 100;
+        assert!(granted_bytes <= max_bytes, "0.025% of stake may send {granted_bytes} bytes");
+    });
+}
+
 #[test]
 fn author_with_an_overdue_promise_gets_no_other() {
     let mut cluster = start_cluster();
