@@ -46,14 +46,17 @@ pub fn recover_directory(
 ) -> Result<String> {
     let own = Storage::open_unshared(own_path, &identity.chain, identity.own_id)?;
     let own_name = own_path.display();
+    let mut state = replay_log(identity, registry, &own)?;
+    // Peers in a later epoch cannot show that a directory is stale, and its promises have all ended.
+    let is_of_closed_epoch = matches!(state.obstacle, Some(RecoveryObstacle::UnreachedHandover(_)));
     ensure!(
         own.read_signing_floor()?.is_none()
+            || is_of_closed_epoch
             || own.read_recovery_plan()?.is_some()
             || request.discards_unevaluated,
         "{own_name} is neither empty nor known to be stale, so it needs no recovery; \
          start `proofledger node`, which checks it against the other validators"
     );
-    let mut state = replay_log(identity, registry, &own)?;
     let (mut source, mut owner) = (None, identity.own_id);
     let mut last_certified_index = own.find_last_certified_index()?;
     if let Some(path) = &request.source_directory {

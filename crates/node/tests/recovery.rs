@@ -342,3 +342,54 @@ fn survivor_that_discards_its_commits_keeps_its_own_promises() {
     let slashes = &cluster.get_validator(SURVIVOR).slashes;
     assert_eq!(slashes.iter().find(|slash| slash.period == 1), None);
 }
+
+#[test]
+fn node_that_has_caught_up_with_two_survivors_needs_no_copy() {
+    for step_count in 0..8 {
+        let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+        cluster.run_with_load(Round(40));
+        (0..step_count).for_each(|_| cluster.run_step());
+        for index in 2..4 {
+            cluster.stop_validator(index);
+            cluster.erase_disk(index);
+        }
+        (2..4).for_each(|index| cluster.start_validator(index));
+        cluster.run_with_timeout(10, |_| false);
+        (0..4).for_each(|index| cluster.stop_validator(index));
+        (2..4)
+            .for_each(|index| _ = cluster.run_recover(index, &RecoveryRequest::default()).unwrap());
+        cluster.assert_chain_continues("");
+    }
+}
+
+#[test]
+fn backups_of_a_closed_epoch_ask_for_the_operators_and_are_recovered() {
+    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION - 1);
+    let backups = [1, 2, 3].map(|index| (index, cluster.take_backup(index)));
+    let operation = MarketOperation::ScheduleUpgrade {
+        protocol_version: LATEST_PROTOCOL_VERSION,
+        first_period: 0,
+    };
+    let key = SEED.derive_market_seed().to_signing_key();
+    cluster.submit_and_wait(
+        1,
+        SubmissionBody::Market { sequence: 0, operation }.sign(&cluster.chain, &key),
+    );
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period == 3);
+    assert_eq!(cluster.get_validator(SURVIVOR).sequencer.epoch().index(), EpochIndex(1));
+    let source = cluster.lose_other_disks();
+    cluster.start_validator(SURVIVOR);
+    for (index, backup) in backups {
+        cluster.restore_backup(index, backup);
+        cluster.start_validator(index);
+        cluster.run_with_timeout(2, |_| false);
+    }
+    let wait = cluster.get_validator(1).sequencer.get_status().recovery_wait;
+    assert_eq!(
+        wait,
+        Some(api::RecoveryWait::Operator { lost_stake: Stake(3), total_stake: Stake(4) })
+    );
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    (1..4).for_each(|index| _ = cluster.run_recover(index, &build_request(&source)).unwrap());
+    cluster.assert_chain_continues("");
+}

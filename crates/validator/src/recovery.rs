@@ -59,6 +59,8 @@ pub(crate) struct Recovery {
     proposals: VecDeque<BlockRef>,
     /// The latest answer of each peer, without its block.
     answers: BTreeMap<ValidatorIndex, RecoveryAnswer>,
+    /// The `commit_index` of each peer's latest answer, unless that peer signs. `answers` keeps the lowest.
+    commit_indexes: BTreeMap<ValidatorIndex, CommitIndex>,
     /// When a quorum had answered.
     quorum_at: Option<Duration>,
     wait: Option<RecoveryWait>,
@@ -83,6 +85,7 @@ impl Recovery {
             known_round: epoch.descriptor().first_round - 1,
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
+            commit_indexes: BTreeMap::new(),
             quorum_at: None,
             wait: None,
             next_log_at: now + WAIT_LOG_INTERVAL,
@@ -118,10 +121,10 @@ impl Recovery {
         self.plan = plan;
     }
 
-    /// Returns the peers for which a query is due, if they still need one.
-    pub fn take_due_queries(&mut self, now: Duration) -> Vec<ValidatorIndex> {
+    /// Returns the peers for which a query is due, if they still need one, once per `QUERY_INTERVAL`.
+    pub fn take_due_queries(&mut self, now: Duration) -> Option<Vec<ValidatorIndex>> {
         if now < self.next_query_at {
-            return Vec::new();
+            return None;
         }
         self.next_query_at = now + QUERY_INTERVAL;
         let is_refresh = now >= self.next_refresh_at;
@@ -129,7 +132,7 @@ impl Recovery {
             self.next_refresh_at = now + REFRESH_INTERVAL;
         }
         let peers = self.epoch.committee().iter_validators();
-        peers.filter(|&peer| is_refresh || !self.is_peer_confirmed(peer)).collect()
+        Some(peers.filter(|&peer| is_refresh || !self.is_peer_confirmed(peer)).collect())
     }
 
     /// Returns whether the validator must not sign blocks or make promises.
@@ -158,11 +161,20 @@ impl Recovery {
         peer != self.own_index && !is_excluded && !is_settled
     }
 
+    pub fn is_peer_lost(&self, peer: ValidatorIndex) -> bool {
+        self.answers.get(&peer).is_some_and(|answer| answer.disk_state == DiskState::Lost)
+    }
+
     fn is_peer_confirmed(&self, peer: ValidatorIndex) -> bool {
         self.answers.get(&peer).is_some_and(|answer| answer.disk_state == DiskState::Confirmed)
     }
 
     pub fn record_answer(&mut self, peer: ValidatorIndex, mut answer: RecoveryAnswer) {
+        if answer.disk_state == DiskState::Confirmed {
+            self.commit_indexes.remove(&peer);
+        } else {
+            self.commit_indexes.insert(peer, answer.commit_index);
+        }
         // The lowest informed report stays, or the round to wait for would rise with the network's.
         if let Some(earlier) = self.answers.get(&peer)
             && earlier.disk_state != DiskState::Lost
@@ -235,13 +247,35 @@ impl Recovery {
                 (self.disk_state, self.plan) = (DiskState::Confirmed, None);
                 self.known_round = signing_floor;
             }
-            Err(wait) if now >= self.next_log_at => {
-                self.next_log_at = now + WAIT_LOG_INTERVAL;
-                warn!(round = consensus.highest_round().0, "no block is signed: {wait}");
-            }
-            Err(_) => {}
+            Err(_) => self.log_wait(now, consensus),
         }
         outcome.ok()
+    }
+
+    /// Replaces [`Self::poll_signing_floor`] once the epoch is known to close at `closing_index`. More
+    /// than 1/3 of stake has synced that commit, so disks are lost if fewer can still hold it.
+    pub fn check_closing_commit(
+        &mut self,
+        now: Duration,
+        consensus: &Consensus,
+        closing_index: CommitIndex,
+    ) {
+        let (committee, own_index) = (self.epoch.committee(), consensus.commit_state().index());
+        let indexes = self.commit_indexes.iter().chain([(&self.own_index, &own_index)]);
+        let lacking = indexes.filter(|&(_, &index)| index < closing_index);
+        let lost_stake: Stake = lacking.map(|(&validator, _)| committee.get_stake(validator)).sum();
+        let total_stake = committee.total_stake();
+        let is_lost =
+            own_index < closing_index && !committee.exceeds_one_third(total_stake - lost_stake);
+        self.wait = is_lost.then_some(RecoveryWait::Operator { lost_stake, total_stake });
+        self.log_wait(now, consensus);
+    }
+
+    fn log_wait(&mut self, now: Duration, consensus: &Consensus) {
+        if let Some(wait) = self.wait.filter(|_| now >= self.next_log_at) {
+            self.next_log_at = now + WAIT_LOG_INTERVAL;
+            warn!(round = consensus.highest_round().0, "no block is signed: {wait}");
+        }
     }
 
     /// Returns whether the validator follows a plan that ends with the agreement on a cutoff.

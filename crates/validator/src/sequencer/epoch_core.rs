@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
-use proofledger_types::{Epoch, Round, Stake, ValidatorIndex};
+use proofledger_types::{Epoch, FragmentRef, Round, Stake, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
@@ -33,6 +33,8 @@ pub(super) struct EpochCore {
     pub catch_up: CatchUp,
     pub recovery: Recovery,
     pub cutoffs: Cutoffs,
+    /// The last request for what the uncommitted blocks order, during a halt.
+    pub requested_fragments: Vec<FragmentRef>,
     pub boundary: Boundary,
     pub is_connected: Vec<bool>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
@@ -71,6 +73,7 @@ impl EpochCore {
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             recovery: Recovery::new(epoch.clone(), own_index, now),
             cutoffs: Cutoffs::new(epoch.clone(), own_index),
+            requested_fragments: Vec::new(),
             boundary: Boundary::new(committee.size()),
             is_connected: committee.iter_validators().map(|peer| peer == own_index).collect(),
             new_votes,

@@ -153,7 +153,7 @@ impl<Ticket> Sequencer<Ticket> {
                 self.answer_request(from, request);
             }
             PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)) => {
-                self.core.assembler.handle_response(now, from, response);
+                self.handle_fragment_response(now, from, response);
             }
             PeerMessage::CatchUpResponse(response) => {
                 let EpochCore { catch_up, cutoffs, recovery, .. } = &mut self.core;

@@ -3,14 +3,19 @@
 use std::time::Duration;
 
 use proofledger_consensus::{Commit, Message, get_securing_distance};
-use proofledger_types::{CommitIndex, EpochIndex, Round, ValidatorIndex, decode};
+use proofledger_types::api::RecoveryWait;
+use proofledger_types::{CommitIndex, EpochIndex, FragmentRef, Round, ValidatorIndex, decode};
 use tracing::info;
 
 use super::{Effect, EpochCore, Sequencer};
+use crate::catch_up::draw_by_stake;
 use crate::{
-    CutoffReport, Evaluator, FatalError, LogCommand, PeerMessage, RecoveryAnswer, RecoveryObstacle,
-    Store,
+    CatchUpRequest, CutoffReport, Evaluator, FatalError, FragmentRequest, FragmentResponse,
+    LogCommand, PayloadOrder, PeerMessage, RecoveryAnswer, RecoveryObstacle, Store,
 };
+
+/// The assembler counts its requests from 0.
+const UNCOMMITTED_REQUEST_ID: u64 = u64::MAX;
 
 impl<Ticket> Sequencer<Ticket> {
     /// Returns why the chain cannot continue if `store`, which [`crate::restore`] has just turned into
@@ -20,7 +25,7 @@ impl<Ticket> Sequencer<Ticket> {
         evaluator: &Evaluator,
         store: &impl Store,
     ) -> Result<Option<RecoveryObstacle>, FatalError> {
-        let EpochCore { epoch, consensus, witness, .. } = &self.core;
+        let EpochCore { epoch, consensus, .. } = &self.core;
         let reached_epoch = EpochIndex(epoch.index().0 + u32::from(evaluator.is_closed()));
         if self.config.chain.latest_epoch().index() > reached_epoch {
             return Ok(Some(RecoveryObstacle::UnreachedHandover(EpochIndex(reached_epoch.0 + 1))));
@@ -33,18 +38,8 @@ impl<Ticket> Sequencer<Ticket> {
         for index in CommitIndex::iter(evaluator.commit_state().index() + 1..=state.index()) {
             commits.push(decode(&store.read_commit(index)?.unwrap_or_default())?);
         }
-        // The votes in uncommitted blocks can order a fragment that only the lost disks held.
-        let (index, blocks) = (state.index() + 1, consensus.list_uncommitted_blocks());
-        if !blocks.is_empty() {
-            commits.push(Commit { index, previous_digest: state.digest(), blocks });
-        }
-        let mut order = evaluator.payload_order().clone();
-        for commit in &commits {
-            let payload = order.apply_commit(epoch, commit);
-            if payload.iter_fragments().any(|listed| witness.get_fragment(&listed.digest).is_none())
-            {
-                return Ok(Some(RecoveryObstacle::MissingFragments(commit.index)));
-            }
+        if let Some((index, _)) = self.find_missing_fragments(evaluator.payload_order(), commits) {
+            return Ok(Some(RecoveryObstacle::MissingFragments(index)));
         }
         let expired_round = state.leader_round().saturating_sub(get_securing_distance(epoch));
         Ok(epoch.committee().iter_validators().find_map(|author| {
@@ -52,6 +47,81 @@ impl<Ticket> Sequencer<Ticket> {
             let is_orphan = round > consensus.get_accepted_round(author).max(expired_round);
             is_orphan.then_some(RecoveryObstacle::OrphanBlock { author, round })
         }))
+    }
+
+    /// Returns the first commit that orders fragments which the witness lacks, with those. `commits`
+    /// follow `order`. The uncommitted blocks count as one more, because their votes can order fragments.
+    fn find_missing_fragments(
+        &self,
+        order: &PayloadOrder,
+        mut commits: Vec<Commit>,
+    ) -> Option<(CommitIndex, Vec<FragmentRef>)> {
+        let EpochCore { epoch, consensus, witness, .. } = &self.core;
+        let (state, blocks) = (consensus.commit_state(), consensus.list_uncommitted_blocks());
+        if !blocks.is_empty() {
+            commits.push(Commit {
+                index: state.index() + 1,
+                previous_digest: state.digest(),
+                blocks,
+            });
+        }
+        let mut order = order.clone();
+        commits.iter().find_map(|commit| {
+            let mut missing =
+                Vec::from_iter(order.apply_commit(epoch, commit).iter_fragments().copied());
+            missing.retain(|listed| witness.get_fragment(&listed.digest).is_none());
+            (!missing.is_empty()).then_some((commit.index, missing))
+        })
+    }
+
+    /// While no quorum runs, no commit makes the assembler fetch what the uncommitted blocks order.
+    /// `recover` refuses a directory without those fragments, although another survivor may hold them.
+    fn request_uncommitted_fragments(&mut self, now: Duration) {
+        let EpochCore { epoch, own_index, recovery, order, is_connected, .. } = &self.core;
+        if epoch.config().uses_streams
+            && matches!(
+                recovery.wait(),
+                Some(RecoveryWait::Quorum { .. } | RecoveryWait::Operator { .. })
+            )
+            && let Some((commit, fragments)) = self.find_missing_fragments(order, Vec::new())
+            && let Some(peer) =
+                draw_by_stake(epoch.committee(), &now.as_nanos().to_le_bytes(), |peer| {
+                    peer != *own_index
+                        && is_connected[peer.to_usize()]
+                        && !recovery.is_peer_lost(peer)
+                })
+        {
+            self.core.requested_fragments.clone_from(&fragments);
+            let request = FragmentRequest { id: UNCOMMITTED_REQUEST_ID, commit, fragments };
+            self.send_message(
+                peer,
+                PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)),
+            );
+        }
+    }
+
+    pub(super) fn handle_fragment_response(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        response: FragmentResponse,
+    ) {
+        if response.request_id != UNCOMMITTED_REQUEST_ID {
+            return self.core.assembler.handle_response(now, peer, response);
+        }
+        if self.core.requested_fragments.is_empty() {
+            return;
+        }
+        for fragment in response.fragments.into_iter().take(FragmentRequest::MAX_FRAGMENTS) {
+            if self.core.requested_fragments.contains(&fragment.reference())
+                && self.core.witness.hold_fetched(&fragment)
+            {
+                self.log.add_bytes(fragment.count_bytes());
+                let command = LogCommand::AppendStreamFragment { fragment, is_promised: false };
+                self.effects.push_back(Effect::Log(command));
+                self.log.request_sync();
+            }
+        }
     }
 
     pub(super) fn send_recovery_query(&mut self, peer: ValidatorIndex) {
@@ -147,11 +217,18 @@ impl<Ticket> Sequencer<Ticket> {
             self.adopt_cutoffs();
             self.broadcast_message(self.build_cutoff_message(true));
         }
-        if self.is_superseded() {
+        let handover = self.config.chain.iter_handovers().nth(self.core.epoch.index().to_usize());
+        let closing_index = handover.map(|handover| handover.certified.checkpoint.commit_index);
+        if closing_index.is_some() && !self.core.recovery.is_active() {
             return false;
         }
-        for peer in self.core.recovery.take_due_queries(now) {
-            self.send_recovery_query(peer);
+        if let Some(peers) = self.core.recovery.take_due_queries(now) {
+            peers.into_iter().for_each(|peer| self.send_recovery_query(peer));
+            self.request_uncommitted_fragments(now);
+        }
+        if let Some(index) = closing_index {
+            self.core.recovery.check_closing_commit(now, &self.core.consensus, index);
+            return false;
         }
         if !self.core.recovery.is_active() {
             return false;

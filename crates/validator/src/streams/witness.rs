@@ -152,6 +152,15 @@ impl Witness {
         is_held.then_some(is_promised)
     }
 
+    /// Holds a fragment that a quorum has voted for, and returns whether it is new.
+    pub fn hold_fetched(&mut self, fragment: &Arc<Fragment>) -> bool {
+        let is_new = self.epoch.committee().contains(fragment.author) && self.is_needed(fragment);
+        if is_new {
+            self.hold_fragment(fragment.clone());
+        }
+        is_new
+    }
+
     fn is_expired(&self, round: Round) -> bool {
         self.leader_round > round.saturating_add(self.epoch.config().get_fragment_expiry_rounds())
     }
