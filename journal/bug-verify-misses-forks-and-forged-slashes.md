@@ -7,12 +7,19 @@ line.
 **Cause.** A checkpoint commits only to its predecessor. Version 1 serves a slash without a proof if its checkpoint lists more than 128.
 
 **Fix.** A slash for a challenge that had not been filed by the end of its period is now refused. The rest cannot be fixed offline for
-released formats. Two distant checkpoints with consistent counters look the same whether or not one descends from the other; that needs an
-accumulator of all earlier checkpoints in each one. A consistent forged slash has the form of an authentic answer of version 1, so refusing
+released formats. Two distant checkpoints with consistent counters look the same whether or not one descends from the other; that needs more
+in each checkpoint. A consistent forged slash has the form of an authentic answer of version 1, so refusing
 it would refuse those.
 
-**Test.** `verify::fork_between_distant_checkpoints_is_reported` and the end of `forged_slash_beside_a_verdict_of_version_1_is_refused` are
-expected failures. The script of the slash now passes, because its slash names such a challenge. That of the fork still fails. Both controls
-pass.
+**Second fix.** Within the fault model only `recover` forks the chain. In protocol version 4, blocks announce its [cutoff](bug-abandoned-blocks-halt-chain.md),
+and every later checkpoint lists the round and time of an early commit after it. Commit times never decrease, so `verify` reports a checkpoint
+from that round on with an earlier time. The point is a fact of the own history whatever was announced, so it cannot accuse a checkpoint of that
+history. `verify` now also compares the commit times of any two checkpoints.
 
-**Cost.** None.
+**Test.** `verify::checkpoint_that_a_recovery_has_abandoned_is_reported_as_a_fork` and `checkpoints_after_a_recovery_contradict_only_the_abandoned_ones`.
+`verify::fork_between_distant_checkpoints_is_reported`, which has no recovery point, and the end of `forged_slash_beside_a_verdict_of_version_1_is_refused` are
+expected failures. Both scripts pass, with and without their controls; that of the slash because its slash names a challenge that was not filed.
+
+**Cost.** A further encoding of checkpoints, used only after a recovery, with 16 bytes for each of the last 16.
+
+**Attempts and wrong guesses.** An accumulator of all earlier checkpoints was rejected: two files alone would still lack the path between them.

@@ -85,6 +85,7 @@ impl Ledger {
             postponed_rounds: self.state.postponed_rounds,
             scheduled_upgrade: self.get_scheduled_upgrade(),
             timing,
+            recovery_points: self.state.recovery_points.clone(),
         })
     }
 

@@ -269,6 +269,10 @@ impl Executor {
                 Some((block.0, payload.as_ref()?.announced_version))
             });
         ledger.record_support(commit.leader_round, announcements);
+        let recoveries = commit.blocks.iter().zip(payloads).filter_map(|(block, payload)| {
+            Some((block.0, payload.as_ref()?.announced_recovery_ms?))
+        });
+        ledger.record_recovery(commit, recoveries);
         let seeded =
             ledger.apply_commit(commit, payloads.iter().flatten(), self.log.certified_index());
         let ledger = RwLockWriteGuard::downgrade(ledger);

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
     ChallengeId, ChallengeRequest, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod,
-    CommitIndex, Digest, Epoch, MarketOperation, MissingSet, ProviderId, Registry, Round, SlotId,
+    CommitIndex, Digest, Epoch, MarketOperation, MissingSet, ProviderId, RecoveryPoint, Registry,
+    Round, SlotId,
 };
 
 use crate::OrderedCommit;
@@ -56,6 +57,8 @@ pub struct State {
     pub overload: Overload,
     #[borsh(skip)]
     pub seed_schedule: SeedSchedule,
+    #[borsh(skip)]
+    pub recovery_points: Vec<RecoveryPoint>,
 }
 
 impl State {
@@ -97,6 +100,7 @@ impl Ledger {
             closure: Closure::default(),
             overload: Overload::default(),
             seed_schedule: SeedSchedule::default(),
+            recovery_points: Vec::new(),
         };
         let mut ledger = Self::from_state(epoch, state);
         ledger.start_streams();

@@ -27,6 +27,7 @@ mod payload;
 mod period;
 mod prefetch;
 mod queries;
+mod recovery_points;
 mod seed_chain;
 mod signatures;
 mod slashing;

@@ -75,6 +75,7 @@ pub enum Item {
 pub struct ParsedPayload<'a> {
     pub certificate: Option<Certificate>,
     pub announced_version: Option<ProtocolVersion>,
+    pub announced_recovery_ms: Option<u64>,
     /// The `is_delayed` of a fragment.
     pub is_delayed: bool,
     pub items: Vec<Item>,
@@ -141,6 +142,8 @@ impl<'a> Parser<'a, '_> {
                 let inline = if self.epoch.config().uses_streams { &[] } else { rest };
                 payload.announced_version =
                     header.votes.iter().filter_map(Vote::get_announced_version).max();
+                payload.announced_recovery_ms =
+                    header.votes.iter().filter_map(Vote::get_announced_recovery_ms).max();
                 payload.certificate = header.certificate;
                 payload.items.reserve(inline.len() / TYPICAL_SUBMISSION_BYTES);
                 self.add_submissions(index, iter_inline_submissions(inline))

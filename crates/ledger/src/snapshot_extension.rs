@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CompactAdoption, encode};
+use proofledger_types::{CompactAdoption, RecoveryPoint, encode};
 
 use crate::challenges::ChallengeTimes;
 use crate::deadlines::Closure;
@@ -79,6 +79,7 @@ impl StreamExtension {
 pub struct Version4Extension {
     delayed_counts: DelayedCounts,
     recent_rejections: RecentRejections,
+    recovery_points: Vec<RecoveryPoint>,
 }
 
 impl Version4Extension {
@@ -86,11 +87,13 @@ impl Version4Extension {
         Self {
             delayed_counts: state.overload.delayed_counts,
             recent_rejections: state.market.recent_rejections().clone(),
+            recovery_points: state.recovery_points.clone(),
         }
     }
 
     pub fn restore_state(self, state: &mut State) {
         state.overload.delayed_counts = self.delayed_counts;
         state.market.restore_rejections(self.recent_rejections);
+        state.recovery_points = self.recovery_points;
     }
 }

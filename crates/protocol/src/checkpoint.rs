@@ -7,8 +7,8 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Epoch, EpochIndex, Obligation, Parameters, Period, ProtocolVersion, Round, ScheduledUpgrade,
-    Stake, ValidatorId, ValidatorIndex,
+    Epoch, EpochIndex, Obligation, Parameters, Period, ProtocolVersion, RecoveryPoint, Round,
+    ScheduledUpgrade, Stake, ValidatorId, ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -84,6 +84,12 @@ enum CheckpointTail {
     V2(CheckpointExtension),
     V2WithSnapshot(SnapshotSummary, CheckpointExtension),
     V3(Option<SnapshotSummary>, CheckpointExtension, CheckpointTiming),
+    Recovered(
+        Option<SnapshotSummary>,
+        CheckpointExtension,
+        Option<CheckpointTiming>,
+        Vec<RecoveryPoint>,
+    ),
 }
 
 impl CheckpointTail {
@@ -91,6 +97,10 @@ impl CheckpointTail {
         match (snapshot, extension) {
             (None, None) => Self::V1,
             (Some(snapshot), None) => Self::V1WithSnapshot(snapshot),
+            (_, Some(extension)) if !extension.recovery_points.is_empty() => {
+                let (timing, points) = (extension.timing, extension.recovery_points.clone());
+                Self::Recovered(snapshot, extension, timing, points)
+            }
             (_, Some(extension @ CheckpointExtension { timing: Some(timing), .. })) => {
                 Self::V3(snapshot, extension, timing)
             }
@@ -99,8 +109,8 @@ impl CheckpointTail {
         }
     }
 
-    fn into_fields(self) -> (Option<SnapshotSummary>, Option<CheckpointExtension>) {
-        match self {
+    fn into_fields(self) -> io::Result<(Option<SnapshotSummary>, Option<CheckpointExtension>)> {
+        Ok(match self {
             Self::V1 => (None, None),
             Self::V1WithSnapshot(snapshot) => (Some(snapshot), None),
             Self::V2(extension) => (None, Some(extension)),
@@ -108,7 +118,13 @@ impl CheckpointTail {
             Self::V3(snapshot, extension, timing) => {
                 (snapshot, Some(CheckpointExtension { timing: Some(timing), ..extension }))
             }
-        }
+            Self::Recovered(.., points) if points.is_empty() => {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "recovery_points is empty"));
+            }
+            Self::Recovered(snapshot, extension, timing, recovery_points) => {
+                (snapshot, Some(CheckpointExtension { timing, recovery_points, ..extension }))
+            }
+        })
     }
 }
 
@@ -126,7 +142,7 @@ macro_rules! impl_checkpoint_encoding {
         impl BorshDeserialize for Checkpoint {
             fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
                 $(let $field = BorshDeserialize::deserialize_reader(reader)?;)*
-                let (snapshot, extension) = CheckpointTail::deserialize_reader(reader)?.into_fields();
+                let (snapshot, extension) = CheckpointTail::deserialize_reader(reader)?.into_fields()?;
                 Ok(Self { $($field,)* snapshot, extension })
             }
         }
@@ -160,6 +176,10 @@ pub struct CheckpointExtension {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<CheckpointTiming>,
+    /// Where the chain continued after its latest recoveries, from protocol version 4.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub recovery_points: Vec<RecoveryPoint>,
 }
 
 /// Where deadlines stand at a checkpoint, from protocol version 3 on.

@@ -30,6 +30,7 @@ pub mod merkle;
 mod offer;
 mod queue_delay;
 mod receipt;
+mod recovery_point;
 mod registry;
 mod reveal;
 mod slash;
@@ -64,6 +65,7 @@ pub use limits::{LimitError, Limits, MAX_CHECKPOINT_BYTES, MAX_SUBMIT_BYTES, MAX
 pub use offer::*;
 pub use queue_delay::QueueDelay;
 pub use receipt::*;
+pub use recovery_point::{MAX_RECOVERY_POINTS, RecoveryPoint};
 pub use registry::*;
 pub use reveal::{hash_reveal, sign_reveal};
 pub use slash::*;

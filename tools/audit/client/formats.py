@@ -186,6 +186,11 @@ class CheckpointTiming(Struct):
         return pack("<QQQ", *astuple(self)[:3]) + deadline
 
 
+class RecoveryPoint(Struct):
+    commit_round: int
+    commit_time_ms: int
+
+
 class CheckpointExtension(Struct):
     epoch: int
     protocol_version: int
@@ -195,9 +200,14 @@ class CheckpointExtension(Struct):
     details_root: Digest | None = None
     scheduled_upgrade: ScheduledUpgrade | None = None
     timing: CheckpointTiming | None = None
+    recovery_points: tuple[RecoveryPoint, ...] = ()
 
     def encode(self) -> bytes:
         upgrade = self.scheduled_upgrade
+        tail = self.timing.encode() if self.timing else b""
+        if points := self.recovery_points:
+            tail = encode_option(tail or None) + pack("<I", len(points))
+            tail += b"".join(pack("<QQ", *astuple(point)) for point in points)
         return (
             pack("<II", self.epoch, self.protocol_version)
             + encode_option(bytes.fromhex(self.next_epoch) if self.next_epoch else None)
@@ -207,7 +217,7 @@ class CheckpointExtension(Struct):
             + pack("<Q", self.opening_count)
             + encode_option(pack("<II", *astuple(upgrade)) if upgrade else None)
             + pack("<Q", self.postponed_rounds)
-            + (self.timing.encode() if self.timing else b"")
+            + tail
         )
 
 
@@ -274,8 +284,8 @@ class Checkpoint(Struct):
             bytes.fromhex(self.slashes_digest),
             pack("<I", self.provider_count),
             bytes.fromhex(self.provider_root),
-            bytes([4, bool(snapshot)])
-            if self.get_extension().timing
+            bytes([4 + bool(self.get_extension().recovery_points), bool(snapshot)])
+            if self.get_extension().timing or self.get_extension().recovery_points
             else bytes([bool(snapshot) + 2 * bool(self.extension)]),
             bytes.fromhex(snapshot.state_digest) + pack("<Q", snapshot.byte_count)
             if snapshot

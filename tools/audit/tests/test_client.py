@@ -238,3 +238,9 @@ def test_challenge_deadline_includes_saturated_rounds():
     )
     terms = compute_response_terms(checkpoint, CHAIN.parameters, challenge)
     assert terms.deadline_round == VERSION_3["challenge_deadline_round"]
+
+
+def test_checkpoint_after_a_recovery():
+    vector = VERSION_3["recovered_checkpoint"]
+    checkpoint = msgspec.convert(vector["checkpoint"]["json"], formats.Checkpoint)
+    assert checkpoint.compute_digest() == vector["digest"]

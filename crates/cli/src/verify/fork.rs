@@ -1,6 +1,6 @@
 //! Finds certified checkpoints that cannot be part of one history.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use proofledger_types::{Certificate, Checkpoint, ValidatorIndex};
 
@@ -15,7 +15,34 @@ pub struct CertifiedSegment {
 
 /// Returns one conflict among `segments`, if they have any.
 pub fn find_fork(segments: &[CertifiedSegment]) -> Option<Finding> {
-    find_digest_conflict(segments).or_else(|| find_order_conflict(segments))
+    find_digest_conflict(segments)
+        .or_else(|| find_order_conflict(segments))
+        .or_else(|| find_recovery_conflict(segments))
+}
+
+/// Finds a checkpoint that a recovery abandoned, by the recovery points of another.
+fn find_recovery_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
+    let entries = segments.iter().flat_map(|segment| {
+        segment.checkpoints.iter().map(move |checkpoint| (checkpoint, segment))
+    });
+    let mut points = BTreeMap::new();
+    for (checkpoint, segment) in entries.clone() {
+        for point in checkpoint.get_recovery_points() {
+            points.entry((point.commit_round, point.commit_time_ms)).or_insert((
+                point,
+                checkpoint.index,
+                segment,
+            ));
+        }
+    }
+    points.into_values().find_map(|(point, index, second)| {
+        let (abandoned, first) = entries.clone().find(|(checkpoint, _)| point.contradicts(checkpoint))?;
+        let cause = format!(
+            "checkpoint {} was abandoned by the recovery at round {} that checkpoint {index} follows",
+            abandoned.index, point.commit_round
+        );
+        Some(build_finding([first, second], cause))
+    })
 }
 
 /// Compares the digests that certificates sign and that checkpoints name as their predecessor.
@@ -72,6 +99,7 @@ fn describe_conflict(earlier: &Checkpoint, later: &Checkpoint) -> Option<String>
         ("provider count", earlier.provider_count.into(), later.provider_count.into()),
         ("commit index", earlier.commit_index.0, later.commit_index.0),
         ("commit round", earlier.commit_round.0, later.commit_round.0),
+        ("commit time", earlier.commit_time_ms, later.commit_time_ms),
     ];
     let (name, before, after) = counters.into_iter().find(|(_, before, after)| after < before)?;
     Some(format!("make the {name} decrease from {before} to {after}"))

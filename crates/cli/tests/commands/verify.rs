@@ -202,7 +202,44 @@ fn conflicting_histories_are_reported_as_a_fork() {
     }
 }
 
-/// A checkpoint commits only to its predecessor, so the two files could be of one history.
+#[test]
+fn checkpoint_that_a_recovery_has_abandoned_is_reported_as_a_fork() {
+    let directory = WorkingDirectory::new();
+    build_evidence(&directory, 1);
+    let write_checkpoint = |name, index: u64, commit_time_ms, recovery_points| {
+        let extension =
+            CheckpointExtension { protocol_version: 4, recovery_points, ..Default::default() };
+        let checkpoint = Checkpoint {
+            chain_id: CHAIN.id(),
+            index: CheckpointIndex(index),
+            commit_index: CommitIndex(10 * index),
+            commit_round: Round(10 * index),
+            commit_time_ms,
+            extension: Some(extension),
+            ..Default::default()
+        };
+        directory.write_file(name, json!(certify_checkpoints(&[checkpoint], 0b111)).to_string());
+    };
+    let point = RecoveryPoint { commit_round: Round(30), commit_time_ms: 500 };
+    write_checkpoint("latest", 9, 900, vec![point]);
+    for (index, commit_time_ms, cause) in [
+        (2, 499, None),
+        (3, 500, None),
+        (3, 499, Some("checkpoint 3 was abandoned by the recovery at round 30")),
+        (12, 499, Some("make the commit time decrease from 900 to 499")),
+    ] {
+        write_checkpoint("other", index, commit_time_ms, Vec::new());
+        let output = directory.build_command("verify other latest").output().unwrap();
+        assert_eq!(output.status.success(), cause.is_none(), "checkpoint {index}");
+        assert_contains(&String::from_utf8(output.stdout).unwrap(), cause.unwrap_or_default());
+    }
+    let text = std::fs::read_to_string(directory.get_path("latest")).unwrap();
+    directory
+        .write_file("latest", text.replace("\"commit_time_ms\":500", "\"commit_time_ms\":501"));
+    directory.assert_error("verify latest", "is NOT valid");
+}
+
+/// Without a recovery point, as before protocol version 4, the two files could be of one history.
 #[test]
 fn fork_between_distant_checkpoints_is_reported() {
     let directory = WorkingDirectory::new();

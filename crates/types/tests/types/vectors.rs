@@ -180,10 +180,19 @@ fn describe_version_3(chain: &Chain) -> Value {
         "verdict": proof.verify(chain).unwrap(),
         "missing_provider": proof.find_missing_provider(obligation),
         "open_challenge": describe_value(&terms),
+        "recovered_checkpoint": describe_recovered_checkpoint(record.checkpoint.clone()),
         "challenge_deadline_round":
             terms.get_deadline_round(&record.checkpoint, &chain.genesis().parameters),
         "certified_receipt": describe_certified_receipt(chain),
     })
+}
+
+fn describe_recovered_checkpoint(mut checkpoint: Checkpoint) -> Value {
+    let extension = checkpoint.extension.as_mut().unwrap();
+    extension.protocol_version = 4;
+    extension.recovery_points = vec![RecoveryPoint { commit_round: Round(700), commit_time_ms: 5 }];
+    assert_eq!(decode::<Checkpoint>(&encode(&checkpoint)).unwrap(), checkpoint);
+    json!({"checkpoint": describe_value(&checkpoint), "digest": checkpoint.compute_digest()})
 }
 
 fn describe_certified_receipt(chain: &Chain) -> Value {

@@ -3,10 +3,13 @@
 use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
-use proofledger_types::{Round, encode};
+use proofledger_types::{Round, Vote, encode};
 use tracing::error;
 
 use super::Sequencer;
+
+/// Blocks announce a cutoff until the commit time is this far past it.
+const RECOVERY_ANNOUNCEMENT_MS: u64 = 10_000;
 
 impl<Ticket> Sequencer<Ticket> {
     pub(super) fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
@@ -30,6 +33,12 @@ impl<Ticket> Sequencer<Ticket> {
         let (epoch, mut header) = (&self.core.epoch, self.outbox.take_header(round));
         if !self.must_withhold_support(round) {
             header.announce_version(self.config.max_protocol_version, epoch.config());
+        }
+        if let Some(cutoff) = self.core.cutoffs.adopted().last()
+            && self.core.consensus.commit_state().time_ms()
+                < cutoff.start_ms.saturating_add(RECOVERY_ANNOUNCEMENT_MS)
+        {
+            header.append_vote(Vote::announce_recovery(cutoff.start_ms), epoch.limits());
         }
         if self.core.consensus.commit_state().get_first_leader(epoch, round) == self.core.own_index
         {

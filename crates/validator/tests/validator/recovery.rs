@@ -605,3 +605,24 @@ fn one_validator_cannot_impose_a_cutoff() {
         assert!(validator.error.is_none() && validator.storage.read_cutoffs().unwrap().is_empty());
     }
 }
+
+#[test]
+fn checkpoints_after_a_recovery_contradict_only_the_abandoned_ones() {
+    let mut cluster = start_cluster(4);
+    let directory = cluster.abandon_history().0;
+    let abandoned = Storage::open_unshared(directory.path(), &cluster.chain, to_id(0)).unwrap();
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 220);
+    // The points are part of a snapshot, or this validator would diverge.
+    cluster.snapshot_threshold_commits = 1;
+    cluster.restart_with_empty_disk(1);
+    cluster.run_until_ready(1);
+    let storage = &cluster.get_validator(1).storage;
+    let latest = storage.history().get_latest_checkpoint().unwrap().unwrap().checkpoint;
+    let [point] = latest.get_recovery_points() else { panic!("{latest:?}") };
+    for index in (1..=25).map(CheckpointIndex) {
+        let [continued, other] = [&**storage, &abandoned]
+            .map(|storage| storage.read_checkpoint(index).unwrap().unwrap().0);
+        assert!(!point.contradicts(&continued), "checkpoint {index}");
+        assert_eq!(point.contradicts(&other), other.commit_round > 25, "checkpoint {index}");
+    }
+}
