@@ -56,6 +56,12 @@ impl Cutoffs {
         self.adopted = adopted;
     }
 
+    /// A new connection can be from another process, with another disk or plan.
+    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
+        self.reports.remove(&peer);
+        (self.has_contact[peer.to_usize()], self.next_request_at) = (false, Duration::ZERO);
+    }
+
     pub fn record_contact(&mut self, peer: ValidatorIndex) {
         self.has_contact[peer.to_usize()] = true;
     }

@@ -215,6 +215,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
         self.core.budgets.charge_input(peer, cost::CONNECTION_COST);
         self.core.set_connected(peer, true);
+        self.core.cutoffs.forget_peer(peer);
         self.next_tick_at = now;
         self.send_initial_messages(now, peer);
     }

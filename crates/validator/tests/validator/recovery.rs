@@ -626,3 +626,26 @@ fn checkpoints_after_a_recovery_contradict_only_the_abandoned_ones() {
         assert_eq!(point.contradicts(&other), other.commit_round > 25, "checkpoint {index}");
     }
 }
+
+#[test]
+fn nodes_that_run_on_empty_disks_and_recover_in_turn_agree_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(3);
+    cluster.run_until_round(Round(60));
+    (0..3).for_each(|index| cluster.restart_with_empty_disk(index));
+    let survivor = cluster.take_backup(3);
+    cluster.start_validator(3);
+    for index in 0..2 {
+        cluster.run_with_timeout(2, |_| false);
+        cluster.recover_from(index, &survivor, &[]);
+        // The answers of the new process arrive long before its reports.
+        cluster.run_with_timeout(1, |cluster| {
+            cluster.packets.retain(|packet| !matches!(packet.message, PeerMessage::Cutoffs(_)));
+            false
+        });
+    }
+    cluster.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+    for validator in cluster.validators.iter().flatten() {
+        assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
+    }
+}
