@@ -13,3 +13,5 @@
 **Cost.** Two round trips for each group of records that closes challenges, or for each 65,536 of them. Such a group needs an answer from more than 1/3 of stake that holds the customers, or from a quorum.
 
 **Attempts and wrong guesses.** Certifying the customers would change the verdict details and every verifier, for a report. Earlier versions are left out, because their validators never answer, which would block the backfill of verdicts.
+
+**Second fix.** A model that wrote none of the product found three gaps in the first version. One row spanned several checkpoints, so a salvage lost or hid it. Two peers that each lacked a different checkpoint made a new disk drop the whole group. A snapshot that closed version 3 was backfilled without customers. Rows now follow checkpoints, a failed group is requested by checkpoint, and the latest known epoch decides. `customers_are_fetched_and_stored_by_checkpoint_if_peers_lack_different_ones` shows the second, and the scenarios of the first two pass. The second failed once more, by reading because a holder had not connected yet, so a range that such a peer could decide now waits 6 s for it, once per group. A silent peer that cannot decide it costs no wait.

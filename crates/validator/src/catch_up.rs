@@ -137,9 +137,9 @@ impl CatchUp {
             network: PeerClaims::default(),
             round_trips: RoundTrips::new(validator_count),
             downloader: Downloader::new(epoch.committee(), limits.blob_chunk_bytes),
-            commits: CommitFetch::new(epoch.clone()),
+            commits: CommitFetch::new(epoch),
             snapshot: SnapshotFetch::default(),
-            backfill: Backfill::new(limits, epoch.config().backfills_customers),
+            backfill: Backfill::new(limits),
             progress: (CommitIndex(0), now),
             last_probe: (CommitIndex(0), now),
             next_log_at: now,
@@ -192,7 +192,6 @@ impl CatchUp {
 
     pub fn inherit_backfill(&mut self, previous: Self) {
         self.backfill = previous.backfill;
-        self.backfill.needs_customers = self.epoch.config().backfills_customers;
         self.backfill.cancel_search();
     }
 
@@ -333,6 +332,7 @@ impl CatchUp {
         if !prefers_snapshot || is_stalled || self.needs_commits_too {
             blobs.extend(self.commits.plan_blobs(link));
         }
+        self.backfill.needs_customers = self.chain.latest_epoch().config().backfills_customers;
         self.finish_backfill_search();
         let customer_requests = self.plan_customer_requests(now, link.round_trip);
         blobs.extend(self.backfill.plan_blob());

@@ -175,7 +175,9 @@ impl Cutoffs {
         let max_start_ms =
             self.adopted.iter().map(|cutoff| cutoff.start_ms + 1).fold(max_start_ms, u64::max);
         let held_rounds = consensus.list_held_rounds();
-        let mut proposal = self.proposal.clone().unwrap_or_else(|| Cutoff {
+        // A proposal after `max_start_ms` is from before a correction of the clock.
+        let earlier = self.proposal.clone().filter(|cutoff| cutoff.start_ms <= max_start_ms);
+        let mut proposal = earlier.unwrap_or_else(|| Cutoff {
             start_ms: max_start_ms,
             epoch: self.epoch.index(),
             last_rounds: held_rounds.clone(),

@@ -81,10 +81,10 @@ pub(super) struct Backfill {
 }
 
 impl Backfill {
-    pub fn new(limits: Limits, needs_customers: bool) -> Self {
+    pub fn new(limits: Limits) -> Self {
         Self {
             limits,
-            needs_customers,
+            needs_customers: false,
             pending_group: None,
             gaps: Vec::new(),
             headers: Vec::new(),
@@ -403,11 +403,13 @@ impl Backfill {
 
     fn add_records(&mut self, records: Vec<CheckpointRecord>) {
         let (start, record_count) = (self.headers.len() - records.len(), records.len() as u64);
-        let first_challenge =
-            records[0].checkpoint.closed_challenge_start.0.max(self.first_retained_challenge);
-        let challenges =
-            first_challenge..records[records.len() - 1].checkpoint.closed_challenge_end.0;
-        let customers = CustomerFetch::new(if self.needs_customers { challenges } else { 0..0 });
+        let ranges = records.iter().filter(|_| self.needs_customers).map(
+            |CheckpointRecord { checkpoint, .. }| {
+                checkpoint.closed_challenge_start.0.max(self.first_retained_challenge)
+                    ..checkpoint.closed_challenge_end.0
+            },
+        );
+        let customers = CustomerFetch::new(ranges);
         let mut commands = Vec::new();
         // Newest first, so that a crash leaves a single gap that ends at a trusted digest.
         for (record, header) in records.into_iter().zip(self.headers.drain(start..)).rev() {
@@ -436,7 +438,7 @@ fn adjacent_gaps_are_fetched_from_the_digest_of_the_newer_snapshot() {
         last_index: CheckpointIndex(last),
         last_digest: proofledger_types::Digest([last as u8; 32]),
     };
-    let mut backfill = Backfill::new(Limits::default(), true);
+    let mut backfill = Backfill::new(Limits::default());
     for gap in [build_gap(1, 40), build_gap(41, 80), build_gap(82, 100)] {
         backfill.add_gap(gap, ChallengeId(0));
     }

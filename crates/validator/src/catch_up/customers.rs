@@ -1,7 +1,7 @@
 //! Fetches the customers of backfilled challenges. No certificate covers them, so more than 1/3 of
 //! stake must attest the digest of each range. One of those peers then sends the values.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -22,20 +22,30 @@ pub fn hash_customers(customers: &[CustomerId]) -> Digest {
 
 #[derive(Default)]
 pub(super) struct CustomerFetch {
-    /// The challenges that are neither fetched nor given up. Requests name the first ones.
-    remaining: Range<u64>,
+    /// The challenges that are neither fetched nor given up. Requests name the first ones. No range
+    /// spans two checkpoints, because the history stores and salvages customers by checkpoint.
+    remaining: VecDeque<Range<u64>>,
+    /// A request for several ranges has failed. Peers can lack different ones, so each is requested alone.
+    is_split: bool,
     /// The digest that each peer attests, or `None` if it lacks a customer.
     answers: BTreeMap<ValidatorIndex, Option<Digest>>,
     /// The digest that more than 1/3 of stake attests.
     attested: Option<Digest>,
+    /// The peers that have not answered two attempts, connected or not. No further range waits for them.
+    silent_peers: Vec<ValidatorIndex>,
     attempt_count: u32,
     retry_at: Duration,
     commands: Vec<ArchiveCommand>,
 }
 
 impl CustomerFetch {
-    pub fn new(challenges: Range<u64>) -> Self {
-        Self { remaining: challenges, ..Self::default() }
+    /// `ranges` are the closed challenges of consecutive checkpoints.
+    pub fn new(ranges: impl Iterator<Item = Range<u64>>) -> Self {
+        let split_range = |Range { start, end }: Range<u64>| {
+            let starts = (start..end).step_by(MAX_CUSTOMER_COUNT as usize);
+            starts.map(move |start| start..end.min(start + u64::from(MAX_CUSTOMER_COUNT)))
+        };
+        Self { remaining: ranges.flat_map(split_range).collect(), ..Self::default() }
     }
 
     /// Returns the commands that store the customers, once no challenge remains.
@@ -45,19 +55,36 @@ impl CustomerFetch {
 
     /// Forgets the answers, whose peers belong to an earlier committee or range.
     pub fn clear_answers(&mut self) {
-        let commands = std::mem::take(&mut self.commands);
-        *self = Self { commands, ..Self::new(self.remaining.clone()) };
+        (self.answers, self.attested, self.attempt_count, self.retry_at) = Default::default();
+    }
+
+    /// Returns how many of the remaining ranges a request names.
+    fn count_requested_ranges(&self) -> usize {
+        let fits =
+            |range: &&Range<u64>| range.end - self.remaining[0].start <= MAX_CUSTOMER_COUNT.into();
+        self.remaining
+            .iter()
+            .take_while(fits)
+            .take(if self.is_split { 1 } else { usize::MAX })
+            .count()
     }
 
     fn build_request(&self, needs_values: bool) -> CustomerRequest {
-        let Range { start, end } = self.remaining;
-        let count = end.saturating_sub(start).min(MAX_CUSTOMER_COUNT.into()) as u32;
-        CustomerRequest { first: ChallengeId(start), count, needs_values }
+        let ranges = self.remaining.range(..self.count_requested_ranges());
+        let count = ranges.map(|range| (range.end - range.start) as u32).sum();
+        let first = ChallengeId(self.remaining.front().map_or(0, |range| range.start));
+        CustomerRequest { first, count, needs_values }
     }
 
-    fn finish_range(&mut self) {
-        self.remaining.start += u64::from(self.build_request(false).count);
-        self.clear_answers();
+    /// Returns the digest with the most stake, and that stake.
+    fn find_leading_digest(&self, committee: &Committee) -> Option<(Digest, Stake)> {
+        let mut stakes = BTreeMap::<Digest, Stake>::new();
+        for (&peer, digest) in &self.answers {
+            if let Some(digest) = digest {
+                *stakes.entry(*digest).or_default() += committee.get_stake(peer);
+            }
+        }
+        stakes.into_iter().max_by_key(|&(_, stake)| stake)
     }
 
     pub fn handle_response(
@@ -70,18 +97,18 @@ impl CustomerFetch {
             return;
         }
         if request.needs_values && self.attested == Some(hash_customers(&customers)) {
-            let first = request.first;
-            self.commands.push(ArchiveCommand::AddChallengeCustomers { first, customers });
-            return self.finish_range();
+            let mut values = customers.into_iter();
+            for Range { start, end } in self.remaining.drain(..self.count_requested_ranges()) {
+                let (first, customers) =
+                    (ChallengeId(start), values.by_ref().take((end - start) as usize).collect());
+                self.commands.push(ArchiveCommand::AddChallengeCustomers { first, customers });
+            }
+            return self.clear_answers();
         }
         self.answers.insert(peer, digest);
-        let mut stakes = BTreeMap::<Digest, Stake>::new();
-        for (&peer, digest) in &self.answers {
-            if let Some(digest) = digest {
-                *stakes.entry(*digest).or_default() += committee.get_stake(peer);
-            }
-        }
-        let attested = stakes.into_iter().find(|&(_, stake)| committee.exceeds_one_third(stake));
+        let attested = self
+            .find_leading_digest(committee)
+            .filter(|&(_, stake)| committee.exceeds_one_third(stake));
         let attested = attested.map(|(digest, _)| digest);
         if self.attested.is_none() && attested.is_some() {
             self.retry_at = Duration::ZERO;
@@ -90,7 +117,7 @@ impl CustomerFetch {
     }
 
     /// Returns the requests to send to `peers`, which are connected. A range without an attested digest
-    /// is given up once a quorum has answered, and the other peers have answered or timed out.
+    /// is given up once a quorum has answered, and the other peers cannot change that or are `silent_peers`.
     pub fn plan_requests(
         &mut self,
         now: Duration,
@@ -99,11 +126,23 @@ impl CustomerFetch {
         peers: &[ValidatorIndex],
     ) -> Vec<(ValidatorIndex, CustomerRequest)> {
         let answered = self.answers.keys().copied().chain([own_index]);
-        if self.attested.is_none()
-            && committee.is_quorum(StakeTally::from_validators(committee, answered).stake())
-            && (now >= self.retry_at || peers.iter().all(|peer| self.answers.contains_key(peer)))
+        let is_unanswered =
+            |peer: &ValidatorIndex| *peer != own_index && !self.answers.contains_key(peer);
+        let unanswered = Vec::from_iter(committee.iter_validators().filter(is_unanswered));
+        if self.attested.is_none() && self.attempt_count >= 2 && now >= self.retry_at {
+            self.silent_peers.clone_from(&unanswered);
+        }
+        let awaited = unanswered.into_iter().filter(|peer| !self.silent_peers.contains(peer));
+        let reachable_stake = StakeTally::from_validators(committee, awaited).stake()
+            + self.find_leading_digest(committee).unwrap_or_default().1;
+        if committee.is_quorum(StakeTally::from_validators(committee, answered).stake())
+            && !committee.exceeds_one_third(reachable_stake)
         {
-            self.finish_range();
+            match self.count_requested_ranges() {
+                2.. => self.is_split = true,
+                _ => _ = self.remaining.pop_front(),
+            }
+            self.clear_answers();
         }
         if self.remaining.is_empty() || now < self.retry_at {
             return Vec::new();

@@ -429,6 +429,48 @@ fn one_peer_cannot_replace_or_withhold_the_customers_of_challenges() {
 }
 
 #[test]
+fn customers_are_fetched_and_stored_by_checkpoint_if_peers_lack_different_ones() {
+    let mut cluster = start_cluster(3);
+    let (customer, key) =
+        (CustomerId(0), SEED.derive_customer_seed(CustomerId(0)).to_signing_key());
+    for (first_nonce, index) in [3, 7, 11].into_iter().enumerate() {
+        cluster.run_until_checkpoint(0, index);
+        let expiry_round = cluster.get_consensus(0).own_round() + 40;
+        let body = SubmissionBody::Challenges {
+            customer,
+            slots: vec![SlotId(first_nonce as u32)],
+            first_nonce: first_nonce as u64,
+            expiry_round,
+        };
+        cluster.submit_and_wait(0, body.sign(&cluster.chain, &key));
+    }
+    let list_challenges = |cluster: &mut Cluster, index| {
+        let filter = ChallengeFilter { slot: None, customer: Some(customer) };
+        cluster.get_validator(index).storage.history().list_challenges(filter, 0, 10).unwrap().items
+    };
+    cluster.run_until(|cluster| list_challenges(cluster, 0).len() == 3);
+    let expected = list_challenges(&mut cluster, 0);
+    assert!(expected[0].checkpoint < expected[2].checkpoint, "{expected:?}");
+    cluster.run_until_checkpoint(0, expected[2].checkpoint.0.next_multiple_of(20) + 5);
+    cluster.restart_with_empty_disk(3);
+    cluster.run_until(|cluster| {
+        for packet in &mut cluster.packets {
+            if let PeerMessage::CatchUpResponse(CatchUpResponse::Customers(response)) =
+                &mut packet.message
+            {
+                let CustomerRequest { first, count, .. } = response.request;
+                // Validator 0 lacks the first customer, and validator 2 the last.
+                let is_lacking =
+                    (first.0..first.0 + u64::from(count)).contains(&(packet.from as u64));
+                response.digest = response.digest.filter(|_| packet.from == 1 || !is_lacking);
+            }
+        }
+        cluster.get_readiness(3) == (NodePhase::Ready, 0)
+    });
+    assert_eq!(list_challenges(&mut cluster, 3), expected);
+}
+
+#[test]
 fn customers_that_too_few_peers_hold_do_not_block_the_backfill() {
     assert_eq!(count_backfilled_challenges(1..3, |response| response.digest = None), None);
 }

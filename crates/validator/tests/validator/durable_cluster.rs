@@ -41,6 +41,7 @@ pub struct Validator {
     pub pending_archive: Vec<ArchiveCommand>,
     pub is_archive_paused: bool,
     pub allows_fork: bool,
+    pub clock_offset_ms: u64,
     pub writer: LogWriter,
 }
 
@@ -162,6 +163,7 @@ impl Cluster {
             pending_archive: Vec::new(),
             is_archive_paused: false,
             allows_fork: false,
+            clock_offset_ms: 0,
             admission,
             outcome,
             storage,
@@ -237,7 +239,7 @@ impl Cluster {
         if matches!(validator.error, Some(FatalError::AbandonedHistory { .. })) {
             return;
         }
-        validator.sequencer.advance(now, now.as_millis() as u64);
+        validator.sequencer.advance(now, now.as_millis() as u64 + validator.clock_offset_ms);
         while self.remaining_durable_writes != Some(0)
             && let Some(effect) = validator.sequencer.poll_effect()
         {
@@ -273,7 +275,9 @@ impl Cluster {
                     validator.writer.execute([command]).unwrap();
                     if is_sync {
                         validator.sequencer.handle_log_synced(now);
-                        validator.sequencer.advance(now, now.as_millis() as u64);
+                        validator
+                            .sequencer
+                            .advance(now, now.as_millis() as u64 + validator.clock_offset_ms);
                     }
                 }
                 Effect::Archive(command) => validator.pending_archive.push(command),

@@ -649,3 +649,36 @@ fn nodes_that_run_on_empty_disks_and_recover_in_turn_agree_on_a_cutoff() {
         assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
     }
 }
+
+#[test]
+fn recovery_ends_once_a_clock_that_was_ahead_is_corrected() {
+    let mut cluster = start_cluster(4);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let survivor = cluster.take_backup(3);
+    (0..3).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+    cluster.get_validator(0).clock_offset_ms = 3_600_000;
+    let is_resumed = |cluster: &mut Cluster| cluster.get_consensus(3).own_round() > 30;
+    assert!(!cluster.run_with_timeout(3, is_resumed));
+    cluster.get_validator(0).clock_offset_ms = 0;
+    assert!(cluster.run_with_timeout(10, is_resumed));
+}
+
+#[test]
+fn recovery_from_a_restored_backup_agrees_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(0);
+    cluster.run_until_round(Round(25));
+    cluster.run_step();
+    let [backup, source] = [(); 2].map(|()| cluster.take_backup(2));
+    cluster.run_until_round(Round(60));
+    (1..4).for_each(|index| cluster.stop_validator(index));
+    cluster.start_validator(0);
+    cluster.restart_with_disk(2, backup);
+    cluster.restart_with_empty_disk(3);
+    cluster.recover_from(1, &source, &[]);
+    cluster.run_until_ready(1);
+    let cutoffs = cluster.get_validator(1).storage.read_cutoffs().unwrap();
+    expect_failure("without a cutoff", || {
+        assert!(!cutoffs.is_empty(), "it signs without a cutoff")
+    });
+}
