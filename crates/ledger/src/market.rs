@@ -1,6 +1,6 @@
 //! The genesis registry plus the changes that market operations and evictions have made to it.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
@@ -42,9 +42,9 @@ pub struct Market {
     /// The rejected ones among them, by sequence. Snapshot format 4 appends it.
     #[borsh(skip)]
     recent_rejections: RecentRejections,
-    /// The references of the applied deposits among them.
+    /// Each credited reference among them, with the sequence of its latest deposit or duplicate.
     #[borsh(skip)]
-    deposit_references: HashSet<Digest>,
+    deposit_references: HashMap<Digest, u64>,
     #[borsh(skip)]
     pub offers: OfferTable,
 }
@@ -53,9 +53,15 @@ fn get_record<'a, T>(initial: &'a [T], added: &'a [T], index: usize) -> Option<&
     initial.get(index).or_else(|| added.get(index - initial.len()))
 }
 
-fn get_deposit_reference(operation: &MarketOperation) -> Option<Digest> {
-    match *operation {
-        MarketOperation::Deposit { reference, .. } => Some(reference),
+/// Returns the reference of a deposit that is credited, by `operation` or by one that it duplicates.
+fn find_credited_reference(
+    operation: &MarketOperation,
+    rejection: Option<Rejection>,
+) -> Option<Digest> {
+    match (operation, rejection) {
+        (&MarketOperation::Deposit { reference, .. }, None | Some(Rejection::DuplicateDeposit)) => {
+            Some(reference)
+        }
         _ => None,
     }
 }
@@ -136,9 +142,13 @@ impl Market {
     /// Completes a decoded snapshot.
     pub fn restore_rejections(&mut self, rejections: RecentRejections) {
         let operations = (self.get_first_retained_sequence()..).zip(&self.recent_operations);
-        let applied = operations.filter(|(sequence, _)| !rejections.contains_key(sequence));
-        self.deposit_references =
-            applied.filter_map(|(_, operation)| get_deposit_reference(operation)).collect();
+        let references = operations.filter_map(|(sequence, operation)| {
+            Some((
+                find_credited_reference(operation, rejections.get(&sequence).copied())?,
+                sequence,
+            ))
+        });
+        self.deposit_references = references.collect();
         self.recent_rejections = rejections;
     }
 
@@ -164,16 +174,17 @@ impl Market {
         if self.recent_operations.len() == config.retained_operation_count {
             let sequence = self.get_first_retained_sequence();
             let oldest = self.recent_operations.pop_front().expect("the count is not 0");
-            if self.recent_rejections.remove(&sequence).is_none()
-                && let Some(reference) = get_deposit_reference(&oldest)
+            let oldest_rejection = self.recent_rejections.remove(&sequence);
+            if let Some(reference) = find_credited_reference(&oldest, oldest_rejection)
+                && self.deposit_references[&reference] == sequence
             {
                 self.deposit_references.remove(&reference);
             }
         }
-        match rejection {
-            Some(reason) => self.recent_rejections.extend([(self.next_sequence, reason)]),
-            None => self.deposit_references.extend(get_deposit_reference(operation)),
-        }
+        let (sequence, reference) =
+            (self.next_sequence, find_credited_reference(operation, rejection));
+        self.recent_rejections.extend(rejection.map(|reason| (sequence, reason)));
+        self.deposit_references.extend(reference.map(|reference| (reference, sequence)));
         self.recent_operations.push_back(operation.clone());
         self.next_sequence += 1;
     }
@@ -210,7 +221,7 @@ impl Market {
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::Deposit { reference, .. }
-                if self.deposit_references.contains(&reference) =>
+                if self.deposit_references.contains_key(&reference) =>
             {
                 Err(Rejection::DuplicateDeposit)
             }

@@ -180,7 +180,10 @@ fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
         for operations in vec![MarketOperation::CANCELLATION; count].chunks(1 << 14) {
             validator.apply_operations(operations);
         }
-        validator.apply_operations(&[0, 1, 0].map(build_deposit));
+        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
+        // Both operations with reference 1 leave, and the last duplicate keeps reference 0.
+        validator.apply_operations(&[MarketOperation::CANCELLATION; 2]);
+        validator.apply_operations(&[0, 1, 1].map(build_deposit));
         assert_eq!(get_pending_deposit(validator), Amount(15));
     }
 }
