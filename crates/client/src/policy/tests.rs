@@ -237,11 +237,11 @@ fn certified_receipts_confirm_without_a_status() {
     assert!(summary.confirmation_p90 <= Duration::from_millis(400), "{summary:?}");
 }
 
-/// The poll interval is 7.5 s, and a checkpoint comes every 2 s.
+/// The bound is half of the poll interval.
 #[test]
 fn final_confirmation_of_a_response_does_not_wait_for_the_regular_status() {
     let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
-    let expected = Duration::from_millis(1)..=Duration::from_millis(5500);
+    let expected = Duration::from_millis(1)..=Duration::from_millis(3750);
     assert!(expected.contains(&summary.max_provisional_duration), "{summary:?}");
 }
 

@@ -82,6 +82,25 @@ fn status_corrects_a_response_that_was_covered_under_false_terms() {
     }
 }
 
+/// A checkpoint takes 1 s, and the poll interval is 7.5 s.
+#[test]
+fn provisional_confirmation_causes_one_status_query_at_the_first_checkpoint_with_its_terms() {
+    let mut script = Script::new(3, 0, 1);
+    script.advance_time(ROUND_INTERVAL);
+    script.status_sources.clear();
+    stream_challenge(&mut script, build_terms(1));
+    let attempt = script.take_attempts().remove(0);
+    script.certify_attempt(&attempt, 0);
+    for (duration_ms, expected_count) in [(1000, 0), (2800, 1)] {
+        script.advance_time(Duration::from_millis(duration_ms));
+        assert_eq!(script.status_sources.len(), expected_count, "after {duration_ms} ms");
+    }
+    script.status.open_challenges = vec![build_terms(1)];
+    script.serve_status(&Checkpoint { challenge_count: 1, ..build_checkpoint(script.get_round()) });
+    script.advance_time(Duration::from_secs(5));
+    assert_eq!((script.count_confirmations(), script.status_sources.len()), (1, 1));
+}
+
 #[test]
 fn plain_receipt_that_a_later_status_contradicts_goes_to_a_third_of_stake() {
     let mut script = Script::new(2, 0, 1);
