@@ -1,4 +1,4 @@
-# Hung files cost the intact slots of another directory when the CPU was short
+# Hung files cost the intact slots of another directory when the CPU was short (partly open)
 
 **Found by** the project's own records. A model that wrote none of the product then showed it with a script.
 
@@ -15,3 +15,29 @@ The test with 30,000 files passed with periods of 15 s on 4 cores of a busy mach
 **Cost.** A directory that has had timeouts gets fewer workers for 10 s, while another has a backlog.
 
 **A wrong guess.** The earlier record blamed the CPU time of the forks. That was about half of the daemon's, and does not explain why the control, with twice the proofs, passed.
+
+## Second attempt
+
+With 20 busy loops the script still failed, with [2913, 1014, 1527] intact slots missed. Forks were counted each second in the test with 30,000 files, beside a profile.
+
+| Cause | Fix |
+| --- | --- |
+| The hung directory kept 4 to 7 workers, and the lanes for retries all of theirs. That was 50 to 200 forks a second, or 12% of three cores | A timeout counts without a limit for 1 s. While first attempts wait, recent timeouts also keep their places in the other lanes |
+| The workers outran the spawning of requests, so the intact directory often had no backlog, and the hung one got every worker | No proof starts until a large batch is queued. Responses use the spare lane meanwhile |
+| At the start every request reported a lost file, because the catalog was not yet read | Requests wait for its first read |
+| The scans for copies of hung files ran four times a period | They wait while proofs are being built: for at most a period, or half the window of a challenge |
+
+**Tests.** `hung_directory_times_out_seldom_while_another_has_a_backlog`, `pause_stops_proofs_and_no_other_job` and `only_the_scan_for_hung_files_waits_for_proofs_and_never_for_a_whole_window`. A backlog now has
+about 16 forks a second. The script passes with 12 and with 20 busy loops (one run each). At 20 it failed until the last of these fixes, and its control missed slots in one period of three.
+
+**Cost.** The first proof of 60,000 starts 1 to 2 s later. A copy of a hung file can be found later. A directory with both hung and intact files gets about 5 timeouts a second while another has a backlog.
+
+**Still open.** The test with 30,000 files and periods of 15 s failed in all seven complete runs on 3 cores, one before these fixes and six with some or all of them, by period 8 at the latest. The machine's load average was 40 to 350, and
+the cores proved 2,200 to 3,000 slots a second, so the intact slots alone took 10 to 14 s. The hung files add two things:
+
+- 2 to 2.5 s at a period's start, in which their requests are cancelled and spawned again beside the intact ones, on one thread.
+- 2 s for a full scan, which a challenge to a hung file lets start during the backlog (`hung_file_causes_no_full_scan_while_proofs_are_being_built`, an expected failure).
+
+**Left to try.** Keep a deferred scan from being a full one. Spawn the requests of a directory with timeouts last, outside the pause.
+
+**What failed.** Interleaving the requests of the two directories left 130 forks a second, because the intact queue still ran empty.

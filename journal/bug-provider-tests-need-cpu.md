@@ -16,6 +16,9 @@ With five or six tests on those cores, all three passed in both runs.
 the intact directory got four to five times as many proofs as the slow one (565 and 145, 1,083 and 228). So the sharing worked, and the CPU did not suffice. The other
 two race their own commands against periods that advance in real time. That was not reproduced.
 
+By reading, the two have fixed windows. The first must remove its files before period 1 opens, 8 s after genesis, and restore them within period 2. The second needs its proofs in period 0, of 5 s, and its
+challenge before the slashes release the slot. Period 0 starts with the validators, so the start of the daemon counts against it.
+
 **Fix.** None, and the tests are unchanged. The [drained worker pool](bug-hung-files-drain-the-workers.md) was the one fault of the daemon that a short CPU had exposed.
 
 **Rejected.** With an endless period, the first test could assert only the order of the proofs. That needs no CPU, but it would no longer check several periods, their

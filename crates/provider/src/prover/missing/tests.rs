@@ -1,3 +1,4 @@
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Obligation, ProofScheme, Round, SlotContent, Statement};
 
 use super::*;
@@ -62,4 +63,16 @@ fn only_the_scan_for_hung_files_waits_for_proofs_and_never_for_a_whole_window() 
     assert_eq!(count_deferred_seconds(&missing), 30);
     missing.insert_request(&build_request(1, false), false, start);
     assert_eq!(count_deferred_seconds(&missing), 0);
+}
+
+/// A known issue. A full scan has a job for every file, and takes the CPU from the proofs.
+#[test]
+fn hung_file_causes_no_full_scan_while_proofs_are_being_built() {
+    let (mut missing, start) = (MissingSet::default(), Instant::now());
+    missing.insert_request(&build_request(0, false), true, start);
+    missing.start_scan(DEADLINES, start).unwrap();
+    let now = start + DEADLINES.period;
+    let is_full =
+        !missing.can_defer_scan(DEADLINES, now) && missing.start_scan(DEADLINES, now) == Some(true);
+    expect_failure("a full scan starts", || assert!(!is_full, "a full scan starts"));
 }
