@@ -32,7 +32,7 @@ about 16 forks a second. The script passes with 12 and with 20 busy loops (one r
 
 **Cost.** The first proof of 60,000 starts 1 to 2 s later. A copy of a hung file can be found later. A directory with both hung and intact files gets about 5 timeouts a second while another has a backlog.
 
-**Still open.** The test with 30,000 files and periods of 15 s failed in all seven complete runs on 3 cores, one before these fixes and six with some or all of them, by period 8 at the latest. The machine's load average was 40 to 350, and
+**Still open.** The test with 30,000 files and periods of 15 s failed in all eight complete runs on 3 cores, one before these fixes and seven with some or all of them, by period 8 at the latest. The machine's load average was 40 to 350, and
 the cores proved 2,200 to 3,000 slots a second, so the intact slots alone took 10 to 14 s. The hung files add two things:
 
 - 2 to 2.5 s at a period's start, in which their requests are cancelled and spawned again beside the intact ones, on one thread.
