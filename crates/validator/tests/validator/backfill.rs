@@ -178,7 +178,10 @@ fn known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill() 
 }
 
 fn start_cluster_with_closed_challenge() -> Cluster {
-    let mut cluster = start_cluster(1);
+    close_challenge(start_cluster(1))
+}
+
+fn close_challenge(mut cluster: Cluster) -> Cluster {
     cluster.run_until_checkpoint(0, 5);
     let (customer, slots, expiry_round) = (CustomerId(0), vec![SlotId(0)], Round(60));
     let body = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
@@ -410,6 +413,17 @@ fn count_backfilled_challenges(
 #[test]
 fn backfill_restores_the_customers_of_challenges() {
     assert_eq!(count_backfilled_challenges(0..0, |_| {}), Some(1));
+}
+
+#[test]
+fn backfill_in_version_3_restores_the_customers_of_challenges() {
+    let mut cluster = close_challenge(start_cluster_in_version(1, 3));
+    cluster.backfill_from_omitting_peers(0..0, |_| {});
+    let filter = ChallengeFilter { slot: None, customer: Some(CustomerId(0)) };
+    let [peer_page, page] = [0, 3]
+        .map(|index| cluster.get_validator(index).storage.history().list_challenges(filter, 0, 10));
+    assert_eq!(peer_page.unwrap().items.len(), 1);
+    expect_failure("ChallengeNotRecorded", || assert_eq!(page.unwrap().items.len(), 1));
 }
 
 #[test]

@@ -387,6 +387,14 @@ impl Cluster {
         (abandoned, blocks)
     }
 
+    fn restart_recovered_validators(&mut self) {
+        for index in 0..3 {
+            self.stop_validator(index);
+            self.start_validator(index);
+            self.run_until_ready(index);
+        }
+    }
+
     /// Validator 3 sends each of `blocks` to its author. Returns whether commits continue.
     fn replay_abandoned_blocks(&mut self, blocks: Vec<BlockEnvelope>) -> bool {
         for envelope in blocks {
@@ -412,11 +420,7 @@ fn abandoned_own_blocks_do_not_halt_the_recovered_chain() {
 fn abandoned_own_blocks_do_not_halt_the_recovered_chain_after_a_restart() {
     let mut cluster = start_cluster(4);
     let blocks = cluster.abandon_history().1;
-    for index in 0..3 {
-        cluster.stop_validator(index);
-        cluster.start_validator(index);
-        cluster.run_until_ready(index);
-    }
+    cluster.restart_recovered_validators();
     assert!(cluster.replay_abandoned_blocks(blocks));
 }
 
@@ -681,4 +685,35 @@ fn recovery_from_a_restored_backup_agrees_on_a_cutoff() {
     expect_failure("without a cutoff", || {
         assert!(!cutoffs.is_empty(), "it signs without a cutoff")
     });
+}
+
+/// Version 3 has no cutoff.
+#[test]
+fn abandoned_own_blocks_do_not_halt_a_chain_of_version_3_after_a_restart() {
+    let parameters = Parameters {
+        period_rounds: 100,
+        signatures: SignatureMode::Simulated,
+        ..Parameters::default()
+    };
+    let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
+    let genesis =
+        Genesis { version: 3, ..SEED.build_genesis(parameters, &[Stake(1); 4], &registry) };
+    let mut cluster = Cluster::new(genesis, registry);
+    cluster.initialize_validators(4);
+    cluster.run_until_round(Round(20));
+    let blocks = cluster.abandon_history().1;
+    assert!(cluster.replay_abandoned_blocks(blocks.clone()));
+    cluster.restart_recovered_validators();
+    let has_continued = cluster.replay_abandoned_blocks(blocks);
+    expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
+}
+
+#[test]
+fn abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain() {
+    let mut cluster = start_cluster(4);
+    (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = 3_600_000);
+    let blocks = cluster.abandon_history().1;
+    cluster.restart_recovered_validators();
+    let has_continued = cluster.replay_abandoned_blocks(blocks);
+    expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
 }
