@@ -122,3 +122,8 @@ They had 53,344 handovers and no safety failure. Two failed, both in protocol ve
 No schedule failed among 5,805 from seed 1,000,000 at d333c95, 10,500 with [those fixes](conflicting-histories.md), 2,366 at e7746dd and 4,500 at 76bdb12. That bounds the
 rate only to about 1 in 8,000. The closest runs used 58% of the commit timeout and 49% of the catch-up timeout, and two certificates took 9 of their 10 rounds.
 Thirty other timings of each of seven such schedules passed too, with at most 60%, 46% and 9 rounds.
+
+## Seed 5001470: overload in version 2
+
+One of 1,500 fresh schedules failed `Punctuality`. It runs version 2 with `block_items = 1`, and 8 of 11 validators are down from round 35. Three items a round then carry a load of about five.
+The missed proof had been sent to all three running validators by about round 76 of 133. That matches the known overload of that version. The generator gives SDK schedules default byte limits, but leaves `block_items`.
