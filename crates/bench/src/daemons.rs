@@ -49,7 +49,11 @@ fn files_and_keys_are_those_of_the_last_providers_in_genesis() {
         assert_eq!(public_key, (provider >= 3).then_some(record.public_key));
     }
     let paths = fs::read_dir(directory.join("slots")).unwrap().map(|entry| entry.unwrap().path());
-    let compute_content = |path| ProofScheme::Compact.compute_content(fs::File::open(path)?);
-    let contents: Vec<_> = paths.map(compute_content).collect::<Result<_, _>>().unwrap();
+    // The load generator uses unkeyed commitments.
+    let compute_content = |path| {
+        let file = fs::File::open(path).unwrap();
+        ProofScheme::Compact.compute_content_and_header(file).unwrap().1.unwrap().get_content()
+    };
+    let contents: Vec<_> = paths.map(compute_content).collect();
     assert!(registry.slots.iter().all(|record| contents.contains(&record.content)));
 }
