@@ -347,7 +347,9 @@ fn survivor_that_discards_its_commits_keeps_its_own_promises() {
 fn node_that_has_caught_up_with_two_survivors_needs_no_copy() {
     for step_count in 0..8 {
         let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
-        cluster.run_with_load(Round(40));
+        cluster.run_until_round(Round(100));
+        // The receipt precedes the list and the votes, so some runs end before the commit.
+        cluster.obtain_receipt(2);
         (0..step_count).for_each(|_| cluster.run_step());
         for index in 2..4 {
             cluster.stop_validator(index);
