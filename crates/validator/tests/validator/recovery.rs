@@ -717,3 +717,46 @@ fn abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain(
     let has_continued = cluster.replay_abandoned_blocks(blocks);
     expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
 }
+
+#[test]
+fn cutoff_abandons_a_checkpoint_within_two_rounds_of_it() {
+    let mut cluster = start_cluster(4);
+    cluster.run_until_round(Round(28));
+    let directory = cluster.abandon_history().0;
+    let abandoned = Storage::open_unshared(directory.path(), &cluster.chain, to_id(0)).unwrap();
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 60);
+    let storage = &cluster.get_validator(3).storage;
+    let [continued, other] = [&**storage, &abandoned]
+        .map(|storage| storage.read_checkpoint(CheckpointIndex(3)).unwrap().unwrap().0);
+    assert_ne!(continued, other);
+    let is_abandoned = storage.read_cutoffs().unwrap()[0].abandons_checkpoint(&other);
+    expect_failure("stays valid", || assert!(is_abandoned, "checkpoint 3 stays valid"));
+}
+
+/// Only validator 1 has a plan. Validator 3 claims one too, until validator 0 has adopted the proposal.
+#[test]
+fn faulty_participant_cannot_split_the_agreement_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    (1..3).for_each(|index| cluster.stop_validator(index));
+    cluster.recover_from(1, &cluster.take_backup(0), &[2]);
+    let read_cutoffs =
+        |cluster: &mut Cluster, index| cluster.get_validator(index).storage.read_cutoffs().unwrap();
+    cluster.run_until(|cluster| {
+        let is_claiming = read_cutoffs(cluster, 0).is_empty();
+        let mut copies = Vec::new();
+        cluster.packets.retain_mut(|Packet { from, to, epoch, message }| {
+            let PeerMessage::Cutoffs(report) = message else { return true };
+            report.has_plan |= *from == 3 && is_claiming;
+            let is_delayed = !report.adopted.is_empty();
+            if (*from, *to) == (1, 0) {
+                copies.push(Packet { from: 3, to: 0, epoch: *epoch, message: message.clone() });
+            }
+            !is_delayed
+        });
+        cluster.packets.extend(copies);
+        cluster.is_ready(1)
+    });
+    cluster.run_with_timeout(5, |_| false);
+    let [first, second] = [0, 1].map(|index| read_cutoffs(&mut cluster, index));
+    expect_failure("disagree", || assert_eq!(first, second, "the validators disagree"));
+}
