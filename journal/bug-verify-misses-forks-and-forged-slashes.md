@@ -23,3 +23,6 @@ expected failures. Both scripts pass, with and without their controls; that of t
 **Cost.** A further encoding of checkpoints, used only after a recovery, with 16 bytes for each of the last 16.
 
 **Attempts and wrong guesses.** An accumulator of all earlier checkpoints was rejected: two files alone would still lack the path between them.
+
+**Still open.** A model that wrote none of the product showed that a checkpoint in the 2 to 4 rounds between the survivor's last commit and the point
+is not reported. The continued chain's own commits there have old times too.
