@@ -37,3 +37,5 @@ All earlier runs had injected the fault sooner. The SDK now keeps its connection
 saturation at no cost. So can a lost datacenter of that size, until its connections time out.
 
 **Remains.** If a network has a single provider or gateway, its own slow link and full uplinks give the validators the same observations. Counting it would let any dominant provider move its own deadlines, so it is not counted.
+A period's deadline moves only 96 rounds unless proofs keep counting. That limit is what stops a false claim from holding a period open, and no change of it was tried.
+These two and the free claim each have an expected failure, in `delivery_meter.rs` and the ledger's tests of overload.

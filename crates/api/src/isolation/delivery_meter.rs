@@ -126,6 +126,7 @@ impl DeliveryMeter {
 mod tests {
     use std::net::Ipv4Addr;
 
+    use proofledger_expected_failure::expect_failure;
     use proofledger_types::CustomerId;
 
     use super::Delivery::{Failed, Late, Timely};
@@ -150,18 +151,42 @@ mod tests {
             (&[150, 151][..], 1, true),
             (&[150, 150], 0, false),
             (&[150, 151], 2, false),
-            (&[900], 0, false),
             (&[1; 300], 0, false),
         ] {
-            let (meter, now) = (DeliveryMeter::default(), Instant::now());
-            for index in 0..late_slot_counts.len() + timely_count {
-                let delivery = if index < late_slot_counts.len() { Late } else { Timely };
-                meter.record_sample(&create_provider(index), delivery, now);
-            }
-            let count_slots = |provider: ProviderId| late_slot_counts[provider.to_usize()];
-            let actual = meter.update_saturation(SLOT_COUNT, count_slots, now);
+            let slot_counts = [late_slot_counts, &vec![1; timely_count]].concat();
+            let actual = is_saturated(&slot_counts, late_slot_counts.len());
             assert_eq!(actual, expected, "{late_slot_counts:?} and {timely_count} timely");
         }
+    }
+
+    /// Provider `i` owes `slot_counts[i]` slots. The first `late_count` are late.
+    fn is_saturated(slot_counts: &[u32], late_count: usize) -> bool {
+        let (meter, now) = (DeliveryMeter::default(), Instant::now());
+        for index in 0..slot_counts.len() {
+            let delivery = if index < late_count { Late } else { Timely };
+            meter.record_sample(&create_provider(index), delivery, now);
+        }
+        meter.update_saturation(SLOT_COUNT, |provider| slot_counts[provider.to_usize()], now)
+    }
+
+    #[test]
+    fn one_large_provider_cannot_claim_saturation() {
+        assert!(!is_saturated(&[800], 1));
+    }
+
+    #[test]
+    fn known_issue_full_uplink_is_not_detected_with_a_sole_provider() {
+        expect_failure("no saturation is reported", || {
+            assert!(is_saturated(&[SLOT_COUNT], 1), "no saturation is reported");
+        });
+    }
+
+    /// Two providers delay their own acknowledgements. The third shows that the uplink works.
+    #[test]
+    fn known_issue_providers_with_a_third_of_the_slots_can_claim_saturation() {
+        expect_failure("the claim moves deadlines", || {
+            assert!(!is_saturated(&[160, 160, 580], 2), "the claim moves deadlines");
+        });
     }
 
     #[test]

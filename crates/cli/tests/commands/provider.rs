@@ -145,3 +145,16 @@ fn agent_recovers_from_a_missed_period_a_late_restart_and_a_dead_validator() {
     let _restarted_agent = network.start_agent(0, "--validator 3");
     assert_eq!(network.collect_slashes(2), [(1, 0, 0), (1, 1, 0), (1, 2, 0)]);
 }
+
+#[test]
+fn final_confirmation_of_a_response_is_counted_in_the_metrics() {
+    let network = Network::start(ProofScheme::Compact);
+    let mut agent = network.start_agent(0, "--metrics-address 127.0.0.1:0");
+    agent.wait_for_output("a certificate confirms every proof");
+    assert_eq!(fetch_metric(&agent, "confirmed_responses_total"), 0);
+    // Each command waits for its verdict, which comes after the final confirmation.
+    wait_until(|| {
+        network.directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 0"));
+        fetch_metric(&agent, "confirmed_responses_total") > 0
+    });
+}

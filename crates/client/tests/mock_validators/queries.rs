@@ -136,12 +136,12 @@ async fn only_the_request_after_a_timeout_reports_it() {
     let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
     let client = client.with_validator(FIRST);
     client.get_metrics().await.unwrap_err();
-    wait_until(async || client.get_status().await.is_ok()).await;
-    _ = client.get_status().await;
-    let requests = network.list_requests("/v1/status");
-    let reports = [requests.first(), requests.last()]
-        .map(|request| request.unwrap().headers.contains_key(TIMED_OUT_HEADER));
-    assert_eq!(reports, [true, false]);
+    let list_reports = || {
+        let requests = network.list_requests("/v1/status").into_iter();
+        Vec::from_iter(requests.map(|request| request.headers.contains_key(TIMED_OUT_HEADER)))
+    };
+    wait_until(async || client.get_status().await.is_ok() && list_reports().contains(&false)).await;
+    assert!(list_reports()[0]);
 }
 
 #[tokio::test]

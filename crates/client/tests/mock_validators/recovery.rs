@@ -148,3 +148,18 @@ async fn session_follows_a_recovery_whose_clocks_are_behind_the_abandoned_commit
     assert_session_follows([None, None], -3_600_000).await;
     assert_session_follows([Some(7), Some(8)], -3_600_000).await;
 }
+
+#[tokio::test]
+async fn client_without_a_session_leaves_an_epoch_that_a_recovery_has_undone() {
+    let period_seed = Digest::default();
+    let abandoned = History { slash_amount: Some(Amount(7)), start_time_ms: 0, period_seed };
+    let history = Arc::new(Mutex::new(abandoned));
+    let script_history = history.clone();
+    let (_, client) =
+        Network::start(move |request| script_history.lock().answer_request(request, 0)).await;
+    client.get_latest_certificate().await.unwrap();
+    assert_eq!(client.chain().latest_epoch().index(), EpochIndex(1));
+    *history.lock() = History { slash_amount: None, start_time_ms: 60_000, period_seed };
+    client.get_latest_certificate().await.unwrap();
+    wait_until(async || client.chain().latest_epoch().index() == EpochIndex(0)).await;
+}

@@ -53,6 +53,17 @@ fn saturation_without_proofs_postpones_each_period_by_at_most_96_rounds() {
     assert_eq!(closing_rounds, [296, 592]);
 }
 
+/// No proof arrives while the validators' uplinks deliver nothing, from round 105 to round 400.
+#[test]
+fn known_issue_full_uplinks_through_the_end_of_a_period_cost_its_unsent_proofs() {
+    let mut harness = start_period(10);
+    harness.streams.is_saturated = true;
+    harness.certify_each_round(Round(400));
+    expect_failure("the period has closed", || {
+        assert_eq!(harness.get_status().period, 0, "the period has closed");
+    });
+}
+
 #[test]
 fn saturated_commits_keep_the_deadline_96_rounds_away_while_proofs_count() {
     let mut harness = start_period(1000);
