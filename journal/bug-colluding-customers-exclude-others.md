@@ -18,5 +18,5 @@ allows that of 20, which leaves room for a customer that has used nothing.
 
 **Tests.** `colluding_customers_cannot_keep_another_from_challenging_a_provider`, and `more_flooders_get_no_more_challenges_through_and_leave_a_share`, whose earlier form asserted the 0. The scripts of the limit and of the saturation still pass.
 
-**Cost.** The most responses that a provider can owe grow by a fifth. A saturated validator admits up to a quarter more challenges. With 2,000 customers and a provider that is under such
+**Cost.** The most responses that a provider can owe grow by a fifth. A saturated validator admits up to a quarter more challenges, and keeps one entry for each registered customer that is using its allowance, instead of at most 512. With 2,000 customers and a provider that is under such
 an attack, a customer can wait 32 response windows for its turn. Many flooders that start together still hold the allowances until each has been charged.

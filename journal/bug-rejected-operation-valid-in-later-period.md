@@ -34,5 +34,5 @@ a valid key proof `invalid_evidence`. It now answers `not_ready` (`key_proof_for
 **A regression of this fix**, found by a model that tested it. The CLI cancelled every `undecided` operation and told the user to correct or delete its row, also after an ordinary outage. It now does
 that only for `adopt-compact` before version 3, and otherwise reports an unknown result (`undecided_row_is_neither_cancelled_nor_blamed`).
 
-Another tester ran a file of 40,000 deposits three times without its journal, and it paid twice: the duplicates pushed the references out of the retained operations. A duplicate now renews its
+Another model ran a file of 40,000 deposits three times without its journal, and it paid twice: the duplicates pushed the references out of the retained operations. A duplicate now renews its
 reference (`reference_is_credited_once_while_it_is_retained_also_after_a_snapshot`).

@@ -620,12 +620,7 @@ def reject_counted_acceptance(record):
 
 @register_mutation("acceptances")
 def reject_acceptance_that_counts_after_a_deposit(record):
-    acceptance = next(
-        entry
-        for entry in record.acceptances
-        if entry.refusal_count and entry.evidence == "valid"
-    )
-    acceptance.result = "insufficient_collateral"
+    find_effective_acceptance(record).result = "insufficient_collateral"
 
 
 @register_mutation("acceptances")

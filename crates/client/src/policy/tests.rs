@@ -198,6 +198,7 @@ fn byzantine_third_causes_no_miss_in_an_overloaded_network() {
 }
 
 /// The queue takes 12 of the 20 rounds, and the model, like protocol version 2, moves no deadline.
+/// So this is the known issue of overload in versions 1 and 2.
 #[test]
 fn known_issue_late_proofs_are_missed_beside_a_byzantine_third_if_overload_moves_no_deadline() {
     let scenario = Scenario { proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };

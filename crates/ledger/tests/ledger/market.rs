@@ -1,5 +1,6 @@
 //! Market operations and eviction.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::ItemCheck;
 use proofledger_types::MarketOperation::*;
 use proofledger_types::api::{ItemResult, Rejection};
@@ -106,9 +107,12 @@ fn operation_applies_once_and_only_in_sequence() {
 }
 
 #[test]
-fn invalid_operations_are_rejected_with_their_cause_and_use_a_sequence_only_if_they_could_apply_later()
- {
-    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
+fn invalid_operations_are_rejected_with_their_cause_and_use_a_sequence_only_if_recorded() {
+    (2..=LATEST_PROTOCOL_VERSION).for_each(check_invalid_operations);
+}
+
+fn check_invalid_operations(version: ProtocolVersion) {
+    let mut harness = Harness::with_version(version);
     let large_deposit = AddCollateral { provider: ProviderId(0), amount: Amount::MAX / 2 };
     harness
         .commit_bodies(Round(1), &harness.build_operations(std::slice::from_ref(&large_deposit)));
@@ -181,11 +185,37 @@ fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
             validator.apply_operations(operations);
         }
         validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
-        // Both operations with reference 1 leave, and the last duplicate keeps reference 0.
-        validator.apply_operations(&[MarketOperation::CANCELLATION; 2]);
-        validator.apply_operations(&[0, 1, 1].map(build_deposit));
-        assert_eq!(get_pending_deposit(validator), Amount(15));
+        // The first duplicate has left too, and the last one keeps the reference.
+        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
+        assert_eq!(get_pending_deposit(validator), Amount(10));
     }
+}
+
+#[test]
+fn known_issue_reference_is_credited_again_after_the_retained_operations() {
+    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
+    harness.apply_operations(&[build_deposit(0)]);
+    let count = ProtocolConfig::default().retained_operation_count;
+    for operations in vec![MarketOperation::CANCELLATION; count].chunks(1 << 14) {
+        harness.apply_operations(operations);
+    }
+    harness.apply_operations(&[build_deposit(0)]);
+    let actual = get_pending_deposit(&harness);
+    expect_failure("is paid twice", || assert_eq!(actual, Amount(5), "the deposit is paid twice"));
+}
+
+#[test]
+fn known_issue_equal_concurrent_deposits_both_get_applied_for_one_deposit_in_version_3() {
+    let mut harness = Harness::with_version(3);
+    let deposit = [AddCollateral { provider: ProviderId(0), amount: Amount(5) }];
+    let bodies = [(); 2].map(|()| harness.build_operations(&deposit)).concat();
+    harness.commit_in_next_round(&bodies);
+    let is_applied = |body: &_| harness.check_item(body) == ItemCheck::Decided(ItemResult::Applied);
+    let reported_amount = Amount(5 * bodies.iter().filter(|body| is_applied(body)).count() as u64);
+    let actual = get_pending_deposit(&harness);
+    expect_failure("a reported deposit is lost", || {
+        assert_eq!(actual, reported_amount, "a reported deposit is lost");
+    });
 }
 
 #[test]

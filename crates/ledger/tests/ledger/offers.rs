@@ -58,7 +58,7 @@ impl Harness {
     }
 
     /// Asserts that `operation` has no result before its commit, which rejects it for `reason` and
-    /// uses its sequence number. Returns its body.
+    /// uses its sequence number. Before version 4, it stays undecided and uses none. Returns its body.
     pub fn commit_rejected_operation(
         &mut self,
         operation: MarketOperation,
@@ -66,10 +66,11 @@ impl Harness {
     ) -> SubmissionBody {
         let (sequence, bodies) =
             (self.get_status().market_sequence, self.build_operations(&[operation]));
-        assert!(self.check_item(&bodies[0]).is_admissible());
+        let is_recorded = self.read_ledger().get_protocol_status().version >= 4;
+        assert_eq!(self.check_item(&bodies[0]).is_admissible(), is_recorded);
         self.commit_in_next_round(&bodies);
-        self.assert_rejected(&bodies[0], reason);
-        assert_eq!(self.get_status().market_sequence, sequence + 1);
+        self.assert_rejected(&bodies[0], if is_recorded { reason } else { Rejection::Undecided });
+        assert_eq!(self.get_status().market_sequence, sequence + u64::from(is_recorded));
         bodies[0].clone()
     }
 }
@@ -168,7 +169,11 @@ fn move_undoes_neither_a_release_nor_an_eviction_without_acceptance() {
 
 #[test]
 fn offers_are_limited_per_provider_and_in_total() {
-    let mut harness = Harness::with_version(4).with_limits(Limits {
+    (2..=LATEST_PROTOCOL_VERSION).for_each(check_offer_limits);
+}
+
+fn check_offer_limits(version: ProtocolVersion) {
+    let mut harness = Harness::with_version(version).with_limits(Limits {
         offers_per_provider: 2,
         offers: 3,
         ..Limits::default()
@@ -178,7 +183,7 @@ fn offers_are_limited_per_provider_and_in_total() {
     harness.apply_operations(&[build_move(0, 1), build_assignment(3, 0)]);
     harness.commit_rejected_operation(build_move(1, 0), Rejection::TooManyOffers);
     harness.apply_operations(&[build_move(0, 0), build_move(1, 0)]);
-    assert_eq!(harness.get_status().market_sequence, 8);
+    assert_eq!(harness.get_status().market_sequence, if version < 4 { 6 } else { 8 });
     assert_eq!(harness.get_offer(1).unwrap().provider, ProviderId(0));
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::ItemCheck;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
@@ -127,4 +128,14 @@ fn version_3_files_beyond_the_limit_what_admission_refuses() {
     ];
     let refusals = bodies.map(|[body]| harness.read_ledger().exceeds_unenforced_limit(&body));
     assert_eq!(refusals, [false, false, true]);
+}
+
+/// A Byzantine validator, or one of release 0.3.0, orders the challenges that admission would refuse.
+#[test]
+fn known_issue_version_3_files_more_openings_than_a_provider_can_answer() {
+    let mut harness = start_market(3, 1);
+    let filed_count = harness.file_challenges(Round(12), &build_challenges(0, 0..SLOT_COUNT, 12));
+    expect_failure("openings are owed", || {
+        assert!(filed_count <= LIMIT, "{filed_count} openings are owed");
+    });
 }

@@ -76,6 +76,10 @@ mod tests {
                 counts[1] += usize::from(allowance.try_use(round, CustomerId(0), 1));
             }
         }
+        // There is at most one entry for each customer with an admitted challenge, until its bucket is full.
+        assert!(allowance.customer_times.len() <= flooder_count as usize + 1);
+        assert!(allowance.try_use(Round(10_000), CustomerId(0), 1));
+        assert_eq!(allowance.customer_times.len(), 1);
         counts
     }
 
