@@ -1,0 +1,44 @@
+# Review of the changed tests of version 4
+
+The reviewer is a model that wrote none of the changes and ran no test. It read the commits `adb5614..f94d5a2`.
+
+| Commit | Check | Strictness | Judgment |
+| --- | --- | --- | --- |
+| 89ac561, 8877e26, 712f5f0 | Simulator: unresolved requests, commit timeout, punctuality in every period | Stricter | Three exemptions are gone. The scenario that needed one is an expected failure |
+| 89ac561 | Revealed payloads: `fetch_response_bytes` is 4 KiB instead of 128 | Stricter | The earlier value is restored |
+| 8877e26 | Pause after a revealed history: below 1 s instead of 4, and 2 s instead of 6 | Stricter | The deleted lower bound only described the bug |
+| 8877e26 | `withholding.rs` also runs in version 2 | Stricter | The further 2.5 s apply only to version 2, which had them before 3332cf4 |
+| 8877e26 | Equivocation budget of small keys | Stricter | An eighth of the former bound. Version 2 keeps the expected failure |
+| f7c3e9f | Distant validators: 12 runs instead of 2, and a close at most 64 rounds late | Stricter | The lower bound fell from 128 to 16 rounds, but it only shows that the fault has an effect. The seed that failed is included |
+| b5a3d45, a938fe2 | Simulator: finality of rejections | Stricter | It also covers market operations and acceptances |
+| b5a3d45, a352fac | Reference ledger: used sequences, second reserve of openings | Equal | It follows new rules of version 4, and is still exact |
+| a352fac | Openings of any number of customers: 46 more | Looser | Justified. It is the documented cost of each customer's turn, and the count is exact |
+| a352fac | `more_flooders_get_no_more_challenges_through_and_leave_a_share` | Looser | The total rate of 20 instead of 16 is the cost of the fix, and the old test asserted the bug. The bound of 512 on `customer_times` was deleted without a replacement, which is not justified |
+| b5a3d45, 7aef793 | Invalid operations and limits on offers run in version 4 instead of 2 | Looser | The assertions are as strict. But only the limit per provider is still checked in a released version, and the other limits should be too |
+| b5a3d45 | An unexpected version gives `undecided` before version 4 | Equal | The old test asserted a rejection that was not final |
+| b5a3d45 | The SDK's cancellation of a rejected operation: deleted | Equal | The SDK now reports an unknown result, and a test checks that for both reasons |
+| b5a3d45 | Expected failure for equal concurrent deposits: replaced | Looser | The replacement covers version 4. The bug remains in earlier versions, and no test shows it |
+| 8fd8bd7, f94d5a2 | Three expected failures for abandoned histories: now assertions | Stricter | Version 3 and clocks that were ahead keep an expected failure each |
+| 8fd8bd7, f94d5a2 | Expected failure for backfilled customers: now an assertion | Stricter | Version 3 keeps the expected failure |
+| 8fd8bd7 | Damaged history: partial answers must be prefixes, and lost records need a kept file | Stricter | Sound |
+| 8fd8bd7 | Truncation and power cuts of the log remove or restore `0000000000.synced` | Equal | A cut below the synced end is now an error, which a new test requires |
+| 8fd8bd7 | A damaged copy for `recover` skips `0000000000.synced` | Equal | The file is new, and an invalid one is ignored by design |
+| 982ea5f, 5890e5b | Pinned snapshots: 14 files instead of 6 | Looser | Justified, because the limit is now in bytes. The unit tests still reach it, with snapshots of 1 GiB. The storage test no longer does |
+| bbf545b | Stopped supporter: also 5 and 4 rounds before the close | Stricter | The expected failure moved to the last round, where the bug remains |
+| bacad3d | Published samples of a small file | Stricter | An assertion for keyed commitments, and an expected failure for unkeyed ones |
+| bacad3d, 9b05b3e | Commitment columns and vectors | Equal | They follow the new format. Unkeyed commitments are still compared with the reference |
+| d9770e6 | Full uplink: credentials and dropped packets replace a slow proxy | Stricter | The old test was wrong, because it let strangers move deadlines, and it was allowed to fail. No test shows the case of a single provider |
+| 3881fbd | Replayed credentials, total memory and idle buffers: now assertions | Stricter | Sound. The memory bound allows `CHARGE_HEADROOM_BYTES`, and now also counts connection buffers |
+| 6ace176 | Two API tests also run in version 4 | Stricter | Version 3 keeps its input |
+| 0c286b0 | Expected failure for an undone epoch: replaced by three tests | Stricter | The old one demanded the change within one call. No new one covers a client without a session |
+| 55e81e8 | Hung name lookups in a limited pool: 60 s instead of 1 s | Stricter | It may no longer fail. The other lookups never return, so any timeout detects the bug |
+| 55e81e8 | Load generator: only a final confirmation counts | Stricter | Sound |
+| ae05189 | Queries against a lying validator, and the endless list | Stricter | All fields, a second pass, and 2 pages per download instead of 100 in total |
+| ae05189 | `wait_for_responses` reads the ledger for each challenge | Stricter | No test reads `confirmed_responses_total` any more |
+| 4b7ea6b | Lost state directory, and receipts while the disk hangs | Stricter | Assertions for the fixed cases, and expected failures for the others |
+| 781679d | Audit: refused acceptances and rejected operations | Stricter | Two exemptions are gone, and each new check has a mutation |
+| 6b176b3 | Audit: the upgrade reaches version 4, with five times the challenges | Stricter | It adds a fault and a required case. The seed is unchanged |
+| 4ef3304 | A duplicate deposit renews its reference | Stricter | It follows the new rule, and still checks that an old reference expires |
+| 9781b4e | Final confirmation of a response: 3.75 s instead of 5.5 | Stricter | The former bound also held without the fix |
+| 0d0e4c6 | Certified time under TLS: the chain is halted at first | Stricter | Sound |
+| 59b1077 | Load generator: a span without a quorum starts before the first kill | Looser | The old check was wrong, because it blamed validators that had no quorum. But the new one also excuses the rounds before the kill that ends the quorum, and has no test. The span should start at that kill |
