@@ -15,6 +15,9 @@ A faulty validator can keep serving the abandoned history. So after a recovery a
 **Wrong guesses.** Comparing certificates alone would take a late archive for a recovery, so the check reads the ledger's position, which is ahead of every vote. The first version looked only at the first third of a
 synchronization's answers, and the test's faulty validator suppressed the check by answering first.
 
+At first only the arrival times measured that gap. `session_takes_the_epoch_that_has_replaced_an_undone_one` then timed out in CI, and in 10 of 40 runs: it had passed only when the comparison at the
+session's start came after the recovery. A faulty validator could hide a real gap in the same way, by serving abandoned checkpoints slowly. The commit times now measure it too, and the test waits for the requests of that first comparison. It then failed 17 of 40 runs without this change, and none of 80 with it.
+
 **Tests.** `mock_validators/recovery.rs`, whose first choice keeps serving the abandoned history. It replaces the expected failure `client_leaves_an_epoch_that_a_recovery_has_undone`, which had no session and expected the change within one call.
 
 **Script.** 3 of 3 challenges are answered, and nobody is slashed. The control passes.

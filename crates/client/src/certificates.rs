@@ -78,8 +78,14 @@ impl Shared {
         if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
             self.network_time.record_advance(clock.head.commit_time_ms);
         }
-        // In a gap, a recovery can have replaced the last handover with another.
+        // In a gap, a recovery can have replaced the last handover with another. The commit times show
+        // the gap even if a faulty validator has filled it with checkpoints of the abandoned history.
+        let gap_ms = match previous.head.commit_time_ms {
+            0 => 0,
+            previous_ms => clock.head.commit_time_ms.saturating_sub(previous_ms),
+        };
         let gap = clock.head_received_at.saturating_sub(previous.head_received_at);
+        let gap = gap.max(std::time::Duration::from_millis(gap_ms));
         let is_rolled_back = clock.head.index < previous.head.index;
         if (is_rolled_back || gap > self.timing.poll_interval * 3 / 2)
             && self.chain.iter_handovers().next().is_some()

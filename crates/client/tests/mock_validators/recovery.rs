@@ -129,6 +129,12 @@ async fn assert_session_follows(slash_amounts: [Option<u64>; 2], time_shift_ms: 
     for current in [abandoned, recovered] {
         let expected = (current.period_seed, current.slash_amount.unwrap_or(genesis_amount));
         wait_until(async || evidence.1.lock().contains(&expected)).await;
+        // The comparison that the first handover starts must not be the one that finds the recovery.
+        let closing_path = format!("/v1/certificates/{CLOSING_INDEX}");
+        let is_compared = async || network.list_requests(&closing_path).len() >= 2;
+        if recovered_at.get().is_none() && abandoned.slash_amount.is_some() {
+            wait_until(is_compared).await;
+        }
         recovered_at.get_or_init(Instant::now);
     }
 }
