@@ -43,3 +43,6 @@ rejected; now it is signed again.
   sequence was taken for one that is too old. Dropping it would leave it valid, so the command now uses up the numbers before it and cancels it
   (`batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable`). That costs one deposit of 0 per discarded operation.
 - An unfinished file with a name, edited and run without the name, was deposited again. It is now refused by its path or rows (`edited_file_of_an_unfinished_named_command_needs_that_name`).
+
+**After batches were split into several requests**, an interruption could leave a part of one applied. A `--first-row` that skipped just that part then cancelled the rest and signed it again. The balances were right, but 5,000 rows
+took 6,952 sequence numbers, which a script that counts them reported. A skipped row whose number is used no longer disowns the batch (`first_row_after_the_applied_part_of_a_batch_cancels_nothing`).

@@ -14,4 +14,4 @@ level has its own notification, because a shared one would wake 30,000 hung jobs
 
 **Cost.** One lookup in the mount table per call.
 
-**Left.** A union file system with a slow and a fast branch is one mount, and has one average.
+**Left.** A union file system with a slow and a fast branch is one mount, and has one average (`timeout_covers_the_slow_branch_of_a_mount`, an expected failure).

@@ -101,11 +101,13 @@ impl Request {
         digest == Some(run.applied_digest)
     }
 
-    /// Returns whether the journal's batch consists of rows that this request applies.
-    pub fn owns_batch(&self, journal: &Journal) -> bool {
+    /// Returns whether the journal's batch consists of rows that this request applies. It may skip
+    /// those below `next_sequence`, which a resubmission cannot apply.
+    pub fn owns_batch(&self, journal: &Journal, next_sequence: u64) -> bool {
         let has_row = |planned: &PlannedOperation| {
             self.get_row_digest(planned.row_index) == Some(planned.row_digest)
-                && self.is_selected(&self.rows[planned.row_index])
+                && (planned.sequence < next_sequence
+                    || self.is_selected(&self.rows[planned.row_index]))
         };
         let runs = &journal.state.runs;
         let is_own =

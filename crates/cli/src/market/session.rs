@@ -208,7 +208,7 @@ impl Session {
             format_position(&first),
             self.journal.path.display()
         );
-        if !follows_gap && request.owns_batch(&self.journal) {
+        if !follows_gap && request.owns_batch(&self.journal, next_sequence) {
             report_batch(&self.journal.state.batch);
             return self.apply_batch(true).await;
         }

@@ -53,3 +53,15 @@ impl MountLatency {
         }
     }
 }
+
+/// A known issue. One call in 20 goes to the slow branch of a union file system.
+#[test]
+fn timeout_covers_the_slow_branch_of_a_mount() {
+    let (mount, slow_latency) = (MountLatency::default(), Duration::from_millis(400));
+    for index in 0..1000 {
+        mount.record_latency(if index % 20 == 0 { slow_latency } else { Duration::from_millis(1) });
+    }
+    proofledger_expected_failure::expect_failure("the slow branch times out", || {
+        assert!(mount.get_timeout() > slow_latency, "the slow branch times out");
+    });
+}

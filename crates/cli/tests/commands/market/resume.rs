@@ -450,3 +450,24 @@ fn resumed_file_does_not_undo_a_later_command() {
     directory.run_command(command);
     assert_eq!(count_offers(), 2, "a finished file is a new operation");
 }
+
+/// A batch is sent in several requests, so an interruption can leave a part of it applied.
+#[test]
+fn first_row_after_the_applied_part_of_a_batch_cancels_nothing() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    directory.write_file("deposits.csv", "provider,amount\n0,1\n0,10\n0,100\n");
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let withheld = withhold_submissions(&proxy);
+    let mut process = directory.spawn_command(&format!("{DEPOSIT_COMMAND} --genesis proxied.json"));
+    wait_until(|| !withheld.lock().unwrap().is_empty());
+    process.stop_with_signal(Signal::KILL);
+    let mut request = withheld.lock().unwrap()[0].clone();
+    let mut body: proofledger_types::api::SubmitRequest = borsh::from_slice(&request.body).unwrap();
+    body.submissions.truncate(1);
+    request.body = proofledger_types::encode(&body);
+    let get_sequence = || directory.query_json("status")["ledger"]["market_sequence"].take();
+    wait_until(|| request.forward().0 == 200 && get_sequence() == 1);
+    directory.run_command(&format!("{DEPOSIT_COMMAND} --first-row 3"));
+    assert_eq!((get_deposit(&network, 0), get_sequence()), (111, 3.into()));
+}
