@@ -9,11 +9,9 @@
 **Cause.** The checker, not the validators. While 30% of stake sends bad votes, the workload kills five validators in round 248, so no correct quorum is left. `bench` kills them one after another and waits for each exit.
 In the traced run that took 2.8 s, during which the others reached round 268. The span without a quorum was recorded only afterwards, from round 268, so it excused nothing. The certificate came five rounds after the restart.
 
-**Fix.** The span starts before the first victim is killed.
+**Fix.** The span starts just before the kill that ends the quorum. A first version started it before the first kill, which excused too much.
 
-**Test.** There is no deterministic one. The same load passed 16 of 16 runs afterwards, seven of them with such a lag. The machine was less busy during those.
-
-**Cost.** A certificate is also excused if the first victims of a fault leave a quorum, and the last ones die after its ten rounds.
+**Test.** `span_without_a_quorum_starts_at_the_kill_that_ends_the_quorum`. In workload 381 that is the first kill. The same load passed 16 of 16 runs with the first version, seven of them with such a lag. The machine was less busy during those.
 
 The 16 earlier runs also slashed honest providers, whose generator lagged by 2.5 to 12 s at p99, against a response window of 5 s. None of the later ones did, with lags of up to 1.7 s.
 

@@ -9,10 +9,9 @@ Twelve seeds of each, in both versions:
 | `deadline_passes_although_overdue_promises_fill_the_windows` | 1 fails | 3 fail | The period is postponed by about 90 rounds without a saturated commit. Probably a delayed proof counts in the last 10 rounds, which the rules allow |
 | `rounds_slow_down_until_distant_validators_can_clear_the_deadline` | 2 fail | 3 fail | A deadline has not passed 60 s after it was due |
 
-The skeleton of version 4, which had no new rule, failed the same two. Both now stay in version 3, and so keep the input that they always had.
+The skeleton of version 4, which had no new rule, failed the same two. Both were then kept in version 3, with the input that they always had.
 
-The second failure is open, and not traced. It needs a coalition that clears nothing, `gc_depth = 3`, and needed validators behind links of 2 s. Rounds slow down only once 128 are
-unsettled, so runs that pass also close up to 225 rounds late. `known_issue_distant_validators_delay_a_close_by_more_than_a_minute` runs a failing seed.
+The second needed a coalition that clears nothing, `gc_depth = 3`, and needed validators behind links of 2 s. It is [fixed](bug-slow-rounds-relapse.md#the-first-close), and its scenario runs six seeds in versions 3 and 4.
 
-Both scenarios now have a counterpart in the latest version. The first measures the close from the certified deadline, which a delayed proof may move by up to 96 rounds. The second runs six seeds and
-accepts only the failure above; none showed it when the test was added.
+The first has two counterparts in the latest version. One measures the close from the certified deadline, which a delayed proof may move by up to 96 rounds. The other measures it from the original deadline,
+and is an expected failure: the rules allow that move, but a coalition caused it.

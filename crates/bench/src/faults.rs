@@ -9,7 +9,7 @@ mod state;
 mod tests;
 pub(crate) mod victims;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -223,10 +223,6 @@ impl FaultInjector {
                 victims.validators.iter().map(|&victim| (victim, (Instant::now(), commit_index)));
             self.catching_up.extend(entries);
         }
-        if let Stage::Active { .. } = stage {
-            // Victims are killed one after another, which can take many rounds on a busy machine.
-            self.update_record();
-        }
         self.apply_conditions()
     }
 
@@ -240,8 +236,21 @@ impl FaultInjector {
         self.monitor.faults.publish_conditions(&conditions, &self.record.byzantine_validators);
 
         let committee = self.monitor.client.chain().latest_epoch().committee();
+        let mut running_victims: BTreeSet<_> = iter_processes(&mut self.devnet)
+            .filter(|process| process.get_pid().is_some() && conditions.is_killed(process.index()))
+            .map(|process| process.index())
+            .collect();
         for process in iter_processes(&mut self.devnet) {
             let validator = process.index();
+            if running_victims.remove(&validator) {
+                conditions.record_kill(
+                    &mut self.record,
+                    committee,
+                    self.monitor.get_round(),
+                    &running_victims,
+                    |validator| !self.catching_up.contains_key(&validator),
+                );
+            }
             process.set_control(conditions.build_control(
                 &self.scenario.emulated_network,
                 committee,

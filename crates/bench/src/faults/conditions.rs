@@ -1,6 +1,6 @@
 //! The combined effect of the active faults.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_devnet::{Control, LinkConditions};
 use proofledger_types::{Committee, ProviderId, Round, Stake, ValidatorIndex};
@@ -43,6 +43,28 @@ impl Conditions<'_> {
         for validator in committee.iter_validators() {
             let spans = record.outage_spans.entry(validator).or_default();
             update_spans(spans, !connected.contains(&validator), round);
+        }
+    }
+
+    /// Opens the span without a quorum at `round`, if none is left beside `running_victims`. Victims are
+    /// killed one after another, which can take many rounds on a busy machine.
+    pub fn record_kill(
+        &self,
+        record: &mut FaultRecord,
+        committee: &Committee,
+        round: Round,
+        running_victims: &BTreeSet<ValidatorIndex>,
+        has_caught_up: impl Fn(ValidatorIndex) -> bool,
+    ) {
+        let other_faults = self.0.iter().copied().filter(|(fault, _)| !fault.kind.kills_process());
+        let connected =
+            Conditions(other_faults.collect()).find_largest_component(committee, |validator| {
+                (!self.is_killed(validator) || running_victims.contains(&validator))
+                    && has_caught_up(validator)
+                    && !self.disrupts_consensus(validator)
+            });
+        if !committee.is_quorum(sum_stake(committee, &connected)) {
+            update_spans(&mut record.no_quorum_spans, true, round);
         }
     }
 
@@ -121,4 +143,24 @@ fn update_spans(spans: &mut Vec<RoundSpan>, is_active: bool, round: Round) {
         (Some(open_span), false) => open_span.last = round,
         _ => {}
     }
+}
+
+/// One validator of seven sends bad votes, so the second of three kills ends the quorum.
+#[test]
+fn span_without_a_quorum_starts_at_the_kill_that_ends_the_quorum() {
+    let text = "committee.validators = 7
+        fault = [{ kind = 'bad_votes', validators = [0] }, { kind = 'kill', validators = [1, 2, 3] }]";
+    let workload = crate::workload::Workload::parse(text).unwrap();
+    let victims = [0..1, 1..4].map(|indexes| Victims {
+        validators: indexes.map(ValidatorIndex).collect(),
+        providers: Vec::new(),
+    });
+    let conditions = Conditions(workload.faults.iter().zip(&victims).collect());
+    let (committee, mut record) = (Committee::new(vec![Stake(1); 7]), FaultRecord::default());
+    for (victim, round) in [(1, 100), (2, 120), (3, 140)] {
+        let running_victims = (victim + 1..4).map(ValidatorIndex).collect();
+        conditions.record_kill(&mut record, &committee, Round(round), &running_victims, |_| true);
+    }
+    conditions.record_spans(&mut record, &committee, Round(160), |_| true);
+    assert_eq!(Vec::from_iter(record.no_quorum_spans.iter().map(|span| span.first)), [120]);
 }

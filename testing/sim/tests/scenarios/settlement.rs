@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_expected_failure::allow_failure;
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Round, Stake};
 
@@ -109,10 +109,12 @@ fn moved_deadline_passes_although_overdue_promises_fill_the_windows_in_the_lates
     }
 }
 
+/// The rules allow the move of the deadline above, and the close follows it in time. But a coalition
+/// causes that move, so the verdicts are still late.
 #[test]
 fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
     let reports = run_with_filled_windows(8, LATEST_PROTOCOL_VERSION);
-    allow_failure("rounds late", || {
+    expect_failure("rounds late", || {
         reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
     });
 }
@@ -140,7 +142,7 @@ fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
         reports.iter().flat_map(|report| &report.records).map(|record| &record.checkpoint);
     let lags = checkpoints.map(|checkpoint| checkpoint.round - checkpoint.get_closed_round());
     let max_lag = lags.max().unwrap();
-    allow_failure("rounds late", || {
+    expect_failure("rounds late", || {
         assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
     });
 }
