@@ -189,6 +189,22 @@ mod tests {
         });
     }
 
+    /// Two providers have lost power, so their keep-alive pings stay unacknowledged. Two others are idle.
+    #[test]
+    fn known_issue_outage_of_providers_counts_as_saturation() {
+        let (meter, start) = (DeliveryMeter::default(), Instant::now());
+        let now = start + Duration::from_secs(30);
+        for (index, delivery, time) in
+            [(0, Timely, start), (1, Timely, start), (2, Late, now), (3, Late, now)]
+        {
+            meter.record_sample(&create_provider(index), delivery, time);
+        }
+        let is_saturated = meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT / 4, now);
+        expect_failure("the outage moves deadlines", || {
+            assert!(!is_saturated, "the outage moves deadlines");
+        });
+    }
+
     #[test]
     fn addresses_and_customers_do_not_count() {
         let (meter, now) = (DeliveryMeter::default(), Instant::now());
