@@ -1,5 +1,7 @@
 //! A quick sample of the random schedules.
 
+use proofledger_expected_failure::expect_failure;
+
 use std::collections::BTreeSet;
 
 use proofledger_sim::*;
@@ -95,4 +97,14 @@ fn seed_determines_the_trace() {
         assert!(*first == Report { max_heap_bytes, ..second });
     }
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
+}
+
+#[test]
+fn known_issue_scheduled_upgrade_is_late_under_faults() {
+    expect_failure("epoch 1 has not ended", || _ = run_checked(&generate_schedule(7_001_262)));
+}
+
+#[test]
+fn known_issue_backfill_is_late_under_faults() {
+    expect_failure("incomplete history", || _ = run_checked(&generate_schedule(7_001_711)));
 }
