@@ -42,3 +42,16 @@ The reviewer is a model that wrote none of the changes and ran no test. It read 
 | 9781b4e | Final confirmation of a response: 3.75 s instead of 5.5 | Stricter | The former bound also held without the fix |
 | 0d0e4c6 | Certified time under TLS: the chain is halted at first | Stricter | Sound |
 | 59b1077 | Load generator: a span without a quorum starts before the first kill | Looser | The old check was wrong, because it blamed validators that had no quorum. But the new one also excuses the rounds before the kill that ends the quorum, and has no test. The span should start at that kill |
+
+## The changes after that review
+
+Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that are not listed are equal or stricter. These gaps are open.
+
+| Commit | Check | Strictness | Judgment |
+| --- | --- | --- | --- |
+| 1216c10 | Audit mutation `reject_acceptance_that_counts_after_a_deposit` | Looser | It no longer requires an earlier refusal, so it does not test the case in its name |
+| 1216c10 | Expiry of a deposit's reference | Two cases lost | No test checks it after a snapshot, or at the exact boundary after a duplicate |
+| 1216c10 | Bound on `customer_times` | Trivial | It is the number of customers, and does not replace the bound of 512 |
+| bf214ad | `only_the_request_after_a_timeout_reports_it` | Looser | It misses a header that reappears |
+| a1d8f11 | Recovery with two survivors | Another workload | It drops the load, and does not assert that a run reaches a fragment with votes and no commit |
+| 48bed8c | Load generator: the span without a quorum | Stricter | For `wipe` and `rollback` it still opens only after the deletions, so a busy machine can give a false alarm |
