@@ -13,6 +13,7 @@ mod checkpoint_log;
 mod checks;
 mod collateral;
 mod deadlines;
+mod deposit_references;
 mod executor;
 mod finality;
 mod gating;

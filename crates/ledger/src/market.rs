@@ -1,18 +1,19 @@
 //! The genesis registry plus the changes that market operations and evictions have made to it.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::mem::take;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Digest, Limits, MarketOperation, OfferOrigin,
-    ProtocolConfig, ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
+    Amount, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin, ProtocolConfig,
+    ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
 };
 
 use crate::accounts::Accounts;
 use crate::checks::require;
+use crate::deposit_references::DepositReferences;
 use crate::offers::OfferTable;
 
 /// An owner for each of some slots. `None` is a released slot.
@@ -41,29 +42,16 @@ pub struct Market {
     recent_operations: VecDeque<MarketOperation>,
     /// The rejected ones among them, by sequence. Snapshot format 4 appends it.
     #[borsh(skip)]
-    recent_rejections: RecentRejections,
-    /// Each credited reference among them, with the sequence of its latest deposit or duplicate.
+    pub recent_rejections: RecentRejections,
+    /// Snapshot format 4 appends it too.
     #[borsh(skip)]
-    deposit_references: HashMap<Digest, u64>,
+    pub deposit_references: DepositReferences,
     #[borsh(skip)]
     pub offers: OfferTable,
 }
 
 fn get_record<'a, T>(initial: &'a [T], added: &'a [T], index: usize) -> Option<&'a T> {
     initial.get(index).or_else(|| added.get(index - initial.len()))
-}
-
-/// Returns the reference of a deposit that is credited, by `operation` or by one that it duplicates.
-fn find_credited_reference(
-    operation: &MarketOperation,
-    rejection: Option<Rejection>,
-) -> Option<Digest> {
-    match (operation, rejection) {
-        (&MarketOperation::Deposit { reference, .. }, None | Some(Rejection::DuplicateDeposit)) => {
-            Some(reference)
-        }
-        _ => None,
-    }
 }
 
 fn check_new_identifier(identifier: u32, count: u32, limit: u32) -> Result<(), Rejection> {
@@ -135,23 +123,6 @@ impl Market {
         })
     }
 
-    pub fn recent_rejections(&self) -> &RecentRejections {
-        &self.recent_rejections
-    }
-
-    /// Completes a decoded snapshot.
-    pub fn restore_rejections(&mut self, rejections: RecentRejections) {
-        let operations = (self.get_first_retained_sequence()..).zip(&self.recent_operations);
-        let references = operations.filter_map(|(sequence, operation)| {
-            Some((
-                find_credited_reference(operation, rejections.get(&sequence).copied())?,
-                sequence,
-            ))
-        });
-        self.deposit_references = references.collect();
-        self.recent_rejections = rejections;
-    }
-
     fn get_first_retained_sequence(&self) -> u64 {
         self.next_sequence - self.recent_operations.len() as u64
     }
@@ -172,19 +143,10 @@ impl Market {
         rejection: Option<Rejection>,
     ) {
         if self.recent_operations.len() == config.retained_operation_count {
-            let sequence = self.get_first_retained_sequence();
-            let oldest = self.recent_operations.pop_front().expect("the count is not 0");
-            let oldest_rejection = self.recent_rejections.remove(&sequence);
-            if let Some(reference) = find_credited_reference(&oldest, oldest_rejection)
-                && self.deposit_references[&reference] == sequence
-            {
-                self.deposit_references.remove(&reference);
-            }
+            self.recent_rejections.remove(&self.get_first_retained_sequence());
+            self.recent_operations.pop_front();
         }
-        let (sequence, reference) =
-            (self.next_sequence, find_credited_reference(operation, rejection));
-        self.recent_rejections.extend(rejection.map(|reason| (sequence, reason)));
-        self.deposit_references.extend(reference.map(|reference| (reference, sequence)));
+        self.recent_rejections.extend(rejection.map(|reason| (self.next_sequence, reason)));
         self.recent_operations.push_back(operation.clone());
         self.next_sequence += 1;
     }
@@ -221,7 +183,7 @@ impl Market {
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
             MarketOperation::Deposit { reference, .. }
-                if self.deposit_references.contains_key(&reference) =>
+                if self.deposit_references.contains(reference) =>
             {
                 Err(Rejection::DuplicateDeposit)
             }
@@ -270,6 +232,9 @@ impl Market {
                 *self.pending_deposits.entry(provider).or_default() += amount;
                 // The status of a provider with offers shows the deposit.
                 accounts.edit_account(provider);
+                if let MarketOperation::Deposit { reference, .. } = *operation {
+                    self.deposit_references.insert(reference, config.retained_deposit_count);
+                }
             }
             MarketOperation::AssignSlot { slot, record } => {
                 self.added_slots.push(record.content);

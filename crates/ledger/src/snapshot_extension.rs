@@ -7,6 +7,7 @@ use proofledger_types::{CompactAdoption, RecoveryPoint, encode};
 
 use crate::challenges::ChallengeTimes;
 use crate::deadlines::Closure;
+use crate::deposit_references::{DepositReferences, ReferenceHash};
 use crate::ledger::State;
 use crate::market::RecentRejections;
 use crate::overload::{DelayedCounts, Overload};
@@ -79,6 +80,7 @@ impl StreamExtension {
 pub struct Version4Extension {
     delayed_counts: DelayedCounts,
     recent_rejections: RecentRejections,
+    deposit_references: Vec<ReferenceHash>,
     recovery_points: Vec<RecoveryPoint>,
 }
 
@@ -86,14 +88,16 @@ impl Version4Extension {
     pub fn new(state: &State) -> Self {
         Self {
             delayed_counts: state.overload.delayed_counts,
-            recent_rejections: state.market.recent_rejections().clone(),
+            recent_rejections: state.market.recent_rejections.clone(),
+            deposit_references: state.market.deposit_references.export_hashes(),
             recovery_points: state.recovery_points.clone(),
         }
     }
 
     pub fn restore_state(self, state: &mut State) {
         state.overload.delayed_counts = self.delayed_counts;
-        state.market.restore_rejections(self.recent_rejections);
+        state.market.recent_rejections = self.recent_rejections;
+        state.market.deposit_references = DepositReferences::import_hashes(self.deposit_references);
         state.recovery_points = self.recovery_points;
     }
 }

@@ -126,6 +126,8 @@ pub struct ProtocolConfig {
     pub records_rejections: bool,
     /// The operation `deposit` exists.
     pub has_deposit_references: bool,
+    /// A reference is refused while it is among those of this many latest credited deposits.
+    pub retained_deposit_count: usize,
     /// `assign_slot` and `move_slot` make an offer, which the provider must accept.
     pub requires_acceptance: bool,
     /// A period opens with only those slots that their provider's collateral covers.
@@ -205,6 +207,7 @@ impl ProtocolConfig {
             retained_operation_count: 1 << 16,
             records_rejections: version >= 4,
             has_deposit_references: version >= 4,
+            retained_deposit_count: 1 << 19,
             requires_acceptance: version >= 2,
             requires_collateral: version >= 2,
             requires_unique_keys: version >= 2,

@@ -168,7 +168,7 @@ fn only_one_of_two_equal_concurrent_deposits_is_reported_as_applied() {
 }
 
 #[test]
-fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
+fn reference_outlasts_the_retained_operations_also_after_a_snapshot() {
     let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
     let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, build_registry());
     let bodies = harness.build_operations(&[0, 0, 1].map(build_deposit));
@@ -178,30 +178,37 @@ fn reference_is_credited_once_while_it_is_retained_also_after_a_snapshot() {
     for validator in [&mut harness, &mut replica] {
         validator.assert_rejected(&bodies[1], Rejection::DuplicateDeposit);
         validator.commit_rejected_operation(build_deposit(1), Rejection::DuplicateDeposit);
-        assert_eq!(get_pending_deposit(validator), Amount(10));
-        // Only the first deposit leaves the retained operations.
-        let count = ProtocolConfig::default().retained_operation_count - 3;
+        let count = ProtocolConfig::default().retained_operation_count;
         for operations in vec![MarketOperation::CANCELLATION; count].chunks(1 << 14) {
             validator.apply_operations(operations);
         }
-        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
-        // The first duplicate has left too, and the last one keeps the reference.
         validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
         assert_eq!(get_pending_deposit(validator), Amount(10));
     }
 }
 
+/// The replica takes the order of expiry from the snapshot.
 #[test]
-fn known_issue_reference_is_credited_again_after_the_retained_operations() {
-    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
-    harness.apply_operations(&[build_deposit(0)]);
-    let count = ProtocolConfig::default().retained_operation_count;
-    for operations in vec![MarketOperation::CANCELLATION; count].chunks(1 << 14) {
-        harness.apply_operations(operations);
+fn known_issue_reference_is_credited_again_after_the_retained_deposits() {
+    let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
+    let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, build_registry());
+    let count = ProtocolConfig::default().retained_deposit_count as u32;
+    let bodies = harness.build_operations(&Vec::from_iter((0..count).map(build_deposit)));
+    let output = harness.commit_bodies(Round(10), &bodies);
+    let mut replica = harness.start_replica();
+    replica.install_snapshot(&output.records[0].checkpoint, &output.snapshot.unwrap()).unwrap();
+    for validator in [&mut harness, &mut replica] {
+        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
+        validator.apply_operations(&[build_deposit(count)]);
+        validator.commit_rejected_operation(build_deposit(1), Rejection::DuplicateDeposit);
+        let expected = get_pending_deposit(validator);
+        assert_eq!(expected, Amount(5 * u64::from(count + 1)));
+        validator.apply_operations(&[build_deposit(0)]);
+        let actual = get_pending_deposit(validator);
+        expect_failure("is paid twice", || {
+            assert_eq!(actual, expected, "the deposit is paid twice")
+        });
     }
-    harness.apply_operations(&[build_deposit(0)]);
-    let actual = get_pending_deposit(&harness);
-    expect_failure("is paid twice", || assert_eq!(actual, Amount(5), "the deposit is paid twice"));
 }
 
 #[test]
