@@ -16,6 +16,11 @@ and every later checkpoint lists the round and time of an early commit after it.
 from that round on with an earlier time. The point is a fact of the own history whatever was announced, so it cannot accuse a checkpoint of that
 history. `verify` now also compares the commit times of any two checkpoints.
 
+**Third fix.** A slash that names a filed challenge still passed beside the verdict of a proved slot, so a file could accuse a slot that had missed nothing.
+A slash without a proof now needs a certified miss in the same file. That also refuses an authentic answer of version 1 for a proved slot with a missed challenge,
+if the slash's checkpoint lists more than 128 slashes; the error names the challenge's verdict, which does verify. What remains is a false provider, amount or
+sequence beside a real miss: version 1 signs none of them there, and refusing all such files would refuse every verdict of an outage.
+
 **Test.** `verify::checkpoint_that_a_recovery_has_abandoned_is_reported_as_a_fork` and `checkpoints_after_a_recovery_contradict_only_the_abandoned_ones`.
 `verify::fork_between_distant_checkpoints_is_reported`, which has no recovery point, and the end of `forged_slash_beside_a_verdict_of_version_1_is_refused` are
 expected failures. Both scripts pass, with and without their controls; that of the slash because its slash names a challenge that was not filed.

@@ -187,6 +187,11 @@ impl<'a> Verifier<'a> {
                     file.proof.details.is_none() && slash.time_ms.is_none(),
                     "slash is set, but slash_proof is null"
                 );
+                ensure!(
+                    verdict == Verdict::Missing,
+                    "slash is set, but the file proves no miss; verify the verdict of the challenge \
+                     that slash names, or set slash to null"
+                );
                 self.report_unverified("slash");
                 if file.sentences.is_some() {
                     self.report_unverified("sentences");

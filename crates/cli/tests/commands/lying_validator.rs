@@ -15,7 +15,7 @@ use crate::rewriting_proxy::{Request, Response, RewritingProxy, omit_items};
 const MORE_ROWS_HINT: &[u8] = b"More rows follow: continue with --cursor 1\n";
 
 /// Each command with the JSON pointers of the fields that stay constant. `""` is all of it.
-const QUERIES: [(&str, &[&str]); 16] = [
+const QUERIES: [(&str, &[&str]); 17] = [
     ("slashes", &[""]),
     ("slashes --period 0", &[""]),
     ("slashes --no-verify --provider 1", &[""]),
@@ -28,6 +28,7 @@ const QUERIES: [(&str, &[&str]); 16] = [
     ("challenges", &[""]),
     ("market offers", &[""]),
     ("provider list", &[""]),
+    ("provider slots --provider 1", &[""]),
     ("provider status --provider 1", &["/slash_count", "/evicted_slots", "/offers", "/collateral"]),
     ("slot 3", &["/provider", "/content"]),
     ("quota --customer 0", &["/challenge_quota"]),

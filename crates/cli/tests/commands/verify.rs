@@ -258,7 +258,10 @@ fn fork_between_distant_checkpoints_is_reported() {
 fn forged_slash_beside_a_verdict_of_version_1_is_refused() {
     let directory = WorkingDirectory::new();
     let verify_slash = |slot, challenge: Option<u64>| {
-        let proof = build_evidence(&directory, slot)["proof"].take();
+        let mut proof: VerdictProof =
+            serde_json::from_value(build_evidence(&directory, slot)["proof"].take()).unwrap();
+        let checkpoint = Checkpoint { challenge_count: 7, ..proof.certified.checkpoint };
+        proof.certified = certify_checkpoints(&[checkpoint], 0b111);
         let verdict = if slot == 1 { "missing" } else { "not_missing" };
         let slash = json!({
             "sequence": 77, "slot": slot, "period": 0, "provider": 3, "amount": 1, "checkpoint": 9,
@@ -270,8 +273,9 @@ fn forged_slash_beside_a_verdict_of_version_1_is_refused() {
         );
         directory.try_command("verify file")
     };
-    assert_contains(&verify_slash(2, Some(7)).unwrap_err(), "slash.challenge is 7, but only 0");
-    // An authentic answer of that version has the same form, and no signature covers its slash.
+    assert_contains(&verify_slash(2, Some(7)).unwrap_err(), "slash.challenge is 7, but only 7");
+    assert_contains(&verify_slash(2, Some(6)).unwrap_err(), "the file proves no miss");
+    // The miss implies a slash. No signature covers its provider or its amount.
     let result = verify_slash(1, None);
     expect_failure("is accepted", || assert!(result.is_err(), "the forged slash is accepted"));
 }
