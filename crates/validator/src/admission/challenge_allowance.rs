@@ -77,7 +77,7 @@ mod tests {
             }
         }
         // There is at most one entry for each customer with an admitted challenge, until its bucket is full.
-        assert!(allowance.customer_times.len() <= flooder_count as usize + 1);
+        assert!(allowance.customer_times.len() <= counts.iter().sum::<usize>());
         assert!(allowance.try_use(Round(10_000), CustomerId(0), 1));
         assert_eq!(allowance.customer_times.len(), 1);
         counts
@@ -97,5 +97,10 @@ mod tests {
             let share = 16 * 1000 / (flooder_count as usize + 1);
             assert!(other_count >= share / 2, "{other_count} beside {flooder_count} flooders");
         }
+    }
+
+    #[test]
+    fn refused_customers_take_no_memory() {
+        assert!(count_passed(100, 10_000, 1).iter().sum::<usize>() <= 16 * 16 + 20 * 40);
     }
 }
