@@ -1,13 +1,19 @@
-# A scheduled upgrade is late in random schedules (open)
+# A lagging supporter delayed an upgrade at every deadline
 
 **Found by** 22,500 random schedules from seed 7000000, at be065bf. No safety check failed.
 
 **Symptom.** In 11 of them an epoch had not ended within the checker's limit: seeds 7001262, 7002391, 7002831, 7003499, 7006472, 7019508, 7020204, 7021667, 7022057, 7022071 and 7022297.
-Whether it ends later was not checked.
 
-**Cause.** Not traced. In the three that were replayed, validators log that they withhold support because the supporters that still sign blocks are no quorum.
-The suspect is the [guard for a stopped supporter](bug-supporter-stops-before-upgrade.md), which now reacts to a block that is three rounds old. A Byzantine or slow supporter may trigger that at each deadline.
+**Cause.** It was a regression of the [guard for a stopped supporter](bug-supporter-stops-before-upgrade.md): all 11 pass without it. A trace of the guard's inputs showed the same pattern in each.
+A coalition with nearly 1/3 of stake stays active for the whole run, so rounds advance without one honest validator, whose newest block is then 3 to 7 rounds old. Whenever the coalition
+announced no version, the other honest validators took that one for a needed supporter that had stopped. This recurred at each deadline. A validator with an old binary and a slow supporter give the same inputs.
 
-**Fix.** None was tried. Next: replay these seeds without that guard.
+**Fix.** The timeout is now adaptive, per supporter. If one was taken for stopped and signs again before its lag reaches 14 rounds, its timeout becomes twice that lag, until the epoch ends.
+After at most three false positives, only the ledger's slower guard applies to it. A longer absence is a real stop, and changes nothing.
 
-**Test.** `known_issue_scheduled_upgrade_is_late_under_faults` is an expected failure.
+**Rejected.** Using the fast guard only at the first due deadline needs no state. But it would not protect a rolling upgrade whose quorum is completed later.
+
+**Tests.** `lagging_supporter_does_not_delay_an_upgrade_repeatedly` was the expected failure, and `timeout_doubles_only_after_a_false_positive` has the rule. All 11 seeds pass.
+With the faults of seed 7002391 and 20 other timings, 12 runs failed before the fix and none after it.
+
+**Cost.** A supporter that has lagged shortly before a due deadline is noticed later if it then really stops: after up to 14 rounds, as in release 0.3.0.

@@ -30,8 +30,9 @@ impl<Ticket> Sequencer<Ticket> {
     /// caller must then skip `round`: promises bind only a block that is signed, and the batches
     /// are queued again like those of any block that is never committed.
     fn build_payload(&mut self, now: Duration, round: Round) -> Option<Vec<u8>> {
+        let is_supporting = !self.must_withhold_support(round);
         let (epoch, mut header) = (&self.core.epoch, self.outbox.take_header(round));
-        if !self.must_withhold_support(round) {
+        if is_supporting {
             header.announce_version(self.config.max_protocol_version, epoch.config());
         }
         if let Some(cutoff) = self.core.cutoffs.adopted().last()

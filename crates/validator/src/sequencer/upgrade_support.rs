@@ -3,25 +3,60 @@
 //! The ledger notices a stopped supporter only after 10 rounds of commits. The newest blocks show
 //! it sooner, while own blocks can still reach the commit that would close the epoch.
 
+use std::collections::BTreeMap;
+
 use proofledger_ledger::UpgradeObstacle;
-use proofledger_types::{Round, StakeTally};
+use proofledger_types::{Round, StakeTally, ValidatorIndex};
 use tracing::warn;
 
 use super::{Sequencer, extract_votes};
 
 /// A validator whose newest block is this many rounds below an own proposal may have stopped.
 const STALE_BLOCK_ROUNDS: u64 = 3;
+/// From this lag on, the ledger also takes a supporter for stopped.
+const STOPPED_LAG_ROUNDS: u64 = 14;
+
+/// An adaptive failure detector for one validator. With a fixed timeout, a needed supporter that
+/// often lags would delay the upgrade at every deadline.
+#[derive(Default)]
+pub(super) struct StopDetector {
+    /// The round of the validator's newest block at the last own proposal, and the lag at that time.
+    last_sample: (Round, u64),
+    /// The greatest lag at which the validator was taken for stopped, but then signed another block.
+    false_positive_lag_rounds: u64,
+}
+
+pub(super) type StopDetectors = BTreeMap<ValidatorIndex, StopDetector>;
+
+impl StopDetector {
+    /// Records that the newest block has `block_round` at the own proposal of `round`. Returns
+    /// whether the validator may have stopped.
+    fn detect_stop(&mut self, block_round: Round, round: Round) -> bool {
+        let sample @ (_, lag_rounds) = (block_round, round.saturating_sub(block_round));
+        let (last_round, last_lag_rounds) = std::mem::replace(&mut self.last_sample, sample);
+        if block_round > last_round
+            && (self.get_timeout_rounds()..STOPPED_LAG_ROUNDS).contains(&last_lag_rounds)
+        {
+            self.false_positive_lag_rounds = last_lag_rounds;
+        }
+        lag_rounds >= self.get_timeout_rounds()
+    }
+
+    fn get_timeout_rounds(&self) -> u64 {
+        (2 * self.false_positive_lag_rounds).clamp(STALE_BLOCK_ROUNDS, STOPPED_LAG_ROUNDS)
+    }
+}
 
 impl<Ticket> Sequencer<Ticket> {
     /// Returns whether the own block at `round` must not announce the next version.
-    pub(super) fn must_withhold_support(&self, round: Round) -> bool {
-        self.deadline_clock.upgrade_obstacle.is_some()
-            || self.deadline_clock.is_upgrade_near && self.needs_stale_supporter(round)
+    pub(super) fn must_withhold_support(&mut self, round: Round) -> bool {
+        self.deadline_clock.is_upgrade_near && self.needs_stale_supporter(round)
+            || self.deadline_clock.upgrade_obstacle.is_some()
     }
 
     /// A validator that has withheld its support counts as no supporter, so the result holds until
     /// the stale ones return or expire.
-    fn needs_stale_supporter(&self, round: Round) -> bool {
+    fn needs_stale_supporter(&mut self, round: Round) -> bool {
         let (epoch, own_index) = (&self.core.epoch, self.core.own_index);
         let (committee, config) = (epoch.committee(), epoch.config());
         let supporting_blocks = committee
@@ -33,7 +68,8 @@ impl<Ticket> Sequencer<Ticket> {
                     .any(|entry| entry.vote.get_announced_version() > Some(config.version))
             });
         let (stale, live): (Vec<_>, Vec<_>) = supporting_blocks.partition(|block| {
-            block.author() != own_index && block.round() + STALE_BLOCK_ROUNDS <= round
+            let detector = self.core.stop_detectors.entry(block.author()).or_default();
+            block.author() != own_index && detector.detect_stop(block.round(), round)
         });
         let live_authors = live.iter().map(|block| block.author());
         let live_stake =
@@ -44,5 +80,34 @@ impl<Ticket> Sequencer<Ticket> {
             warn!("withholding support for the scheduled upgrade: {obstacle}");
         }
         is_needed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the lag at which a final stop is detected, after pauses that reached each of `peak_lags`.
+    fn measure_timeout(peak_lags: &[u64]) -> u64 {
+        let (mut detector, mut block_round) = (StopDetector::default(), Round(10));
+        for &peak_lag in peak_lags {
+            (1..=peak_lag).for_each(|lag| _ = detector.detect_stop(block_round, block_round + lag));
+            block_round += peak_lag;
+        }
+        (1..).find(|&lag| detector.detect_stop(block_round, block_round + lag)).unwrap()
+    }
+
+    #[test]
+    fn timeout_doubles_only_after_a_false_positive() {
+        assert_eq!(measure_timeout(&[1, 2, 2]), 3);
+        assert_eq!(measure_timeout(&[3]), 6);
+        assert_eq!(measure_timeout(&[3, 5, 1]), 6);
+        assert_eq!(measure_timeout(&[3, 6]), 12);
+        assert_eq!(measure_timeout(&[3, 6, 12]), STOPPED_LAG_ROUNDS);
+    }
+
+    #[test]
+    fn restart_leaves_the_timeout_unchanged() {
+        assert_eq!(measure_timeout(&[STOPPED_LAG_ROUNDS, 50]), 3);
     }
 }

@@ -99,9 +99,12 @@ fn seed_determines_the_trace() {
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
 
+/// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
 #[test]
-fn known_issue_scheduled_upgrade_is_late_under_faults() {
-    expect_failure("epoch 1 has not ended", || _ = run_checked(&generate_schedule(7_001_262)));
+fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
+    for seed in [7_001_262, 7_002_831, 7_006_472] {
+        run_checked(&generate_schedule(seed));
+    }
 }
 
 #[test]
