@@ -26,8 +26,6 @@ const benchExit = once(bench, "exit");
 
 let genesisFile = "";
 let baseUrl = "";
-/** The missing proofs of period 0, formatted. A load generator short of CPU adds to the outage. */
-let missingCount = "";
 
 /** @param {string} path */
 function waitForJson(path) {
@@ -65,8 +63,7 @@ describe("the explorer", () => {
     });
     await waitForOutageSlash();
     const { checkpoint } = await waitForJson("periods/0/certificate");
-    assert.ok(checkpoint.missing_proof_count >= 60_000);
-    missingCount = checkpoint.missing_proof_count.toLocaleString("en");
+    assert.equal(checkpoint.missing_proof_count, 60_000);
   });
 
   after(async () => {
@@ -85,7 +82,7 @@ describe("the explorer", () => {
       .waitFor();
     await getPanel("Validators").getByText("90% of stake is healthy").waitFor();
     await getPanel("Certified periods")
-      .getByRole("row", { name: new RegExp(`^0 .* [79]0% ${missingCount}$`) })
+      .getByRole("row", { name: /^0 .* [79]0% 60,000$/ })
       .waitFor();
     await getPanel("Latest certificates").getByRole("row").nth(8).waitFor();
     await getPanel("Latest slashes").getByRole("row").nth(8).waitFor();
@@ -96,7 +93,7 @@ describe("the explorer", () => {
   test("pages through the missing proofs of a period", async () => {
     const { items: slots } = await waitForJson("periods/0/missing?limit=16");
     await submitSearch("Period", 0);
-    await page.getByText(`${missingCount} of 2,000,000 slots`).waitFor();
+    await page.getByText("60,000 of 2,000,000 slots").waitFor();
     const panel = getPanel("Missing proofs");
     for (const [name, slot] of [
       ["Next", slots[15]],
