@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
+use rustix::fs::{Advice, fadvise};
 
 use crate::StorageError;
 use crate::abandoned::move_abandoned_data;
@@ -140,7 +141,24 @@ impl Directory {
         drop(STAGING_DIRECTORIES.map(|name| StagingGuard(directory.path.join(name))));
         move_abandoned_data(&directory)?;
         directory.sync_entries()?;
+        directory.discard_cached_pages()?;
         Ok((directory, is_new))
+    }
+
+    /// Makes the files that are written in place show what is on the disk. Linux keeps the pages of a
+    /// failed sync in its cache and marks them clean, so a later sync succeeds without writing them.
+    fn discard_cached_pages(&self) -> Result<()> {
+        let mut paths = self.list_paths(CHECKSUM_EXTENSION)?;
+        paths.extend(self.contains_file(HISTORY_FILE)?.then(|| self.path.join(HISTORY_FILE)));
+        let last_segment = self.list_files(SEGMENT_EXTENSION)?.pop();
+        paths.extend(last_segment.map(|number| self.get_file_path(number, SEGMENT_EXTENSION)));
+        paths.iter().try_for_each(|path| {
+            access_path(path, || {
+                let file = File::open(path)?;
+                file.sync_data()?;
+                Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
+            })
+        })
     }
 
     /// Copies the data files of the directory at `source` into a temporary subdirectory. Returns it,

@@ -34,7 +34,7 @@ pub struct Appender {
 }
 
 impl Appender {
-    /// Discards the torn tail of `log`, and syncs the rest, which may be only in the page cache.
+    /// Discards the torn tail of `log`, and records the rest as synced.
     pub fn open(log: Arc<Log>, gc_depth: u64) -> Result<Self> {
         let pending = mem::take(&mut log.catalog.lock().active);
         let state = pending.state;

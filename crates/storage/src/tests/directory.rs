@@ -1,10 +1,13 @@
 //! Which directories can be initialized and opened.
 
 use std::fs;
+use std::path::Path;
 
+use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, EpochDescriptor, Genesis, Handover, Round, ValidatorId};
 use proofledger_validator::{LogCommand, RecoveryPlan, Store};
+use rustix::fs::{Advice, fadvise};
 
 use super::fixtures::*;
 use crate::directory::Directory;
@@ -129,4 +132,27 @@ fn failed_repetition_of_an_import_keeps_the_earlier_plan() {
     own.prepare_recovery(None, &plan).unwrap_err();
     fs::remove_dir(partial_path).unwrap();
     assert_eq!(open_own().read_recovery_plan().unwrap(), Some(plan));
+}
+
+/// Returns whether this thread causes disk input by reading the file at `path`.
+fn is_read_from_disk(path: &Path) -> bool {
+    let count_bytes = || procfs::process::Io::from_file("/proc/thread-self/io").unwrap().read_bytes;
+    let initial_count = count_bytes();
+    fs::read(path).unwrap();
+    count_bytes() > initial_count
+}
+
+/// After a failed sync, the page cache holds bytes that no later sync writes.
+#[test]
+fn files_that_are_written_in_place_are_read_from_the_disk_after_a_restart() {
+    let directory = DataDirectory::new();
+    drop(directory.open_storage().unwrap());
+    let paths = ["segment", "redb", "checksums"].map(|name| directory.list_files(name).remove(0));
+    let file = fs::File::open(&paths[0]).unwrap();
+    fadvise(&file, 0, None, Advice::DontNeed).unwrap();
+    // It is false on a file system in memory.
+    let has_disk = is_read_from_disk(&paths[0]);
+    paths.iter().for_each(|path| drop(fs::read(path).unwrap()));
+    drop(Directory::open(directory.path(), CHAIN.id(), OWNER).unwrap());
+    assert_eq!(paths.map(|path| is_read_from_disk(&path)), [has_disk; 3]);
 }
