@@ -14,6 +14,8 @@ use rustix::io::Errno;
 
 pub const PAGE_BYTES: usize = 4096;
 const CHECKSUM_BYTES: u64 = 4;
+/// Fewer failures of one read are a transient fault, and no bad sector.
+const MAX_READ_ATTEMPTS: usize = 3;
 const ZERO_PAGE_CRC: u32 = 0xc71c_0011;
 
 pub fn get_checksum_path(database_path: &Path) -> PathBuf {
@@ -60,6 +62,17 @@ pub fn is_damage(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::UnexpectedEof)
 }
 
+/// Repeats `read` after an I/O error of the device. One that persists is reported as damage.
+pub fn retry_read<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..MAX_READ_ATTEMPTS {
+        match read() {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
+            result => return result,
+        }
+    }
+    Err(io::Error::new(ErrorKind::InvalidData, io::Error::from(Errno::IO)))
+}
+
 #[derive(Debug)]
 pub struct ChecksummedFile {
     path: PathBuf,
@@ -87,13 +100,16 @@ impl ChecksummedFile {
     /// Reads one page of a damaged file. A failed check can have rewritten the header, which has
     /// redb's own checksums.
     pub fn read_original_page(&self, offset: u64, page: &mut [u8]) -> io::Result<()> {
-        if offset == 0 { self.pages.read_exact_at(page, 0) } else { self.read_pages(offset, page) }
+        match offset {
+            0 => retry_read(|| self.pages.read_exact_at(page, 0)),
+            _ => self.read_pages(offset, page),
+        }
     }
 
     fn read_pages(&self, offset: u64, pages: &mut [u8]) -> io::Result<()> {
-        self.pages.read_exact_at(pages, offset)?;
+        retry_read(|| self.pages.read_exact_at(pages, offset))?;
         let mut expected = vec![0; to_checksum_offset(pages.len() as u64) as usize];
-        self.checksums.read_exact_at(&mut expected, to_checksum_offset(offset))?;
+        retry_read(|| self.checksums.read_exact_at(&mut expected, to_checksum_offset(offset)))?;
         match pages.chunks(PAGE_BYTES).flat_map(compute_checksum).eq(expected) {
             true => Ok(()),
             false => Err(io::Error::new(ErrorKind::InvalidData, "checksum mismatch")),
@@ -102,7 +118,7 @@ impl ChecksummedFile {
 
     /// Renames the checksum file after damage, which makes the next start check the database.
     fn report_read_error(&self, offset: u64, cause: io::Error) -> io::Error {
-        if !is_damage(&cause) && Errno::from_io_error(&cause) != Some(Errno::IO) {
+        if !is_damage(&cause) {
             return cause;
         }
         // If this fails, the next read of the page fails in the same way.
@@ -163,4 +179,16 @@ impl StorageBackend for ChecksummedFile {
 #[test]
 fn zero_page_has_checksum_zero() {
     assert_eq!(compute_checksum(&[0; PAGE_BYTES]), [0; 4]);
+}
+
+#[test]
+fn only_a_persistent_read_error_is_damage() {
+    let classify_errors = |errors: &[Errno]| {
+        let mut errors = errors.iter();
+        let result = retry_read(|| errors.next().map_or(Ok(()), |&error| Err(error.into())));
+        result.map_err(|error| is_damage(&error))
+    };
+    assert_eq!(classify_errors(&[Errno::IO; 2]), Ok(()));
+    assert_eq!(classify_errors(&[Errno::IO; 3]), Err(true));
+    assert_eq!(classify_errors(&[Errno::NOMEM]), Err(false));
 }

@@ -3,17 +3,16 @@
 //! The replay of the log restores the records after the latest snapshot, and backfill the others.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 
 use proofledger_types::CheckpointIndex;
 use redb::{Database, ReadableDatabase};
-use rustix::io::Errno;
 use tracing::{error, info};
 
 use super::checksummed_file::{
     ChecksummedFile, distrust_checksums, get_checksum_path, get_suspect_path, is_damage,
-    write_checksums,
+    retry_read, write_checksums,
 };
 use super::hash_chain::{check_inherited_links, check_links};
 use super::salvage::salvage_records;
@@ -103,13 +102,8 @@ pub fn check_database(path: &Path) -> Result<()> {
         let byte_count = file.metadata()?.len();
         info!(path = %path.display(), byte_count, "checking the whole history database");
         // A read error of redb cannot be told from a write error, which is no reason to replace it.
-        let mut input = io::BufReader::with_capacity(1 << 20, &mut file);
-        io::copy(&mut input, &mut io::sink()).map_err(|cause| {
-            match Errno::from_io_error(&cause) {
-                Some(Errno::IO) => io::Error::new(io::ErrorKind::InvalidData, cause),
-                _ => cause,
-            }
-        })?;
+        let mut buffer = vec![0; 1 << 20];
+        while retry_read(|| file.read(&mut buffer))? > 0 {}
     }
     let mut builder = Database::builder();
     let database =

@@ -91,16 +91,21 @@ struct SalvagedRecord {
     customers: Vec<(u64, Vec<CustomerId>)>,
 }
 
-fn open_damaged(path: &Path, checksum_path: &Path) -> Result<History> {
-    let file = ChecksummedFile::open_pair(path, checksum_path)?;
+/// Returns `None` if the contents, or missing checksums, keep the database from opening.
+fn open_damaged(path: &Path, checksum_path: &Path) -> Result<Option<History>> {
+    let file = match ChecksummedFile::open_pair(path, checksum_path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+        result => result?,
+    };
     // redb panics if the file ends before an allocated page, so truncated pages become read errors.
     let byte_count = file.measure_original_bytes()?.into();
     let backend = ReadOnlyFile { file, byte_count, pages: Mutex::default() };
-    let database = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend)?;
+    let result = Database::builder().set_cache_size(CACHE_BYTES).create_with_backend(backend);
+    let Ok(database) = result else { return Ok(None) };
     let history = History::from_database(database, path);
     // Without this, every read would need the last certificate of every run.
     history.hide_records_after(CheckpointIndex(0));
-    Ok(history)
+    Ok(Some(history))
 }
 
 fn read_salvaged(damaged: &History, index: CheckpointIndex) -> Result<Option<SalvagedRecord>> {
@@ -118,7 +123,7 @@ fn read_salvaged(damaged: &History, index: CheckpointIndex) -> Result<Option<Sal
 }
 
 /// Copies each record of the database at `path` from `first_index` on whose pages match
-/// `checksum_path` to `target`. Returns their number. Only an error of `target` is an error.
+/// `checksum_path` to `target`. Returns their number. Damage to the source is no error.
 pub fn salvage_records(
     path: &Path,
     checksum_path: &Path,
@@ -128,18 +133,19 @@ pub fn salvage_records(
     let read_runs = |damaged: History| -> Result<Vec<_>> {
         RUNS.open(&damaged.database.begin_read()?)?.iter_rows(..)?.collect()
     };
-    let runs = open_damaged(path, checksum_path).and_then(read_runs).unwrap_or_default();
+    let runs = open_damaged(path, checksum_path)?.and_then(|damaged| read_runs(damaged).ok());
     let (mut writer, mut byte_count, mut record_count) = (target.begin_write()?, 0, 0);
     let mut damaged = None;
     for index in runs
         .into_iter()
+        .flatten()
         .flat_map(|(first, last)| CheckpointIndex::iter(first.max(first_index)..=last))
     {
         // redb refuses every read after a failed one, so the file is then opened again.
-        let Ok(source) = damaged.take().map_or_else(|| open_damaged(path, checksum_path), Ok)
-        else {
-            break;
-        };
+        if damaged.is_none() {
+            damaged = open_damaged(path, checksum_path)?;
+        }
+        let Some(source) = damaged.take() else { break };
         let Ok(salvaged) = read_salvaged(&source, index) else { continue };
         damaged = Some(source);
         let Some(SalvagedRecord { record, certificate, timing, customers }) = salvaged else {

@@ -213,6 +213,18 @@ fn interrupted_salvage_is_repeated() {
     fs::remove_dir(&partial_path).unwrap();
     fs::write(&partial_path, [1; 5000]).unwrap();
     assert_eq!(count_lost(&directory), lost_count);
+
+    // A source that cannot be opened is no reason to give up its records.
+    let directory = copy_with_fault(fault);
+    let checksum_path = directory.list_files("checksums").remove(0);
+    let [moved_path, suspect_path] =
+        ["moved", "suspect"].map(|extension| checksum_path.with_added_extension(extension));
+    fs::rename(checksum_path, &moved_path).unwrap();
+    fs::create_dir(&suspect_path).unwrap();
+    assert!(directory.open_storage().is_err());
+    fs::remove_dir(&suspect_path).unwrap();
+    fs::rename(moved_path, suspect_path).unwrap();
+    assert_eq!(count_lost(&directory), lost_count);
 }
 
 #[test]
