@@ -33,9 +33,7 @@ All earlier runs had injected the fault sooner. The SDK now keeps its connection
 
 **Scripts.** The scenario above now ends with 0 slashes. Saturation began about 4 s after the other traffic and ended within 6 s of it. With links of two thirds of the load, the network stayed saturated and shed most challenges.
 
-**Cost.** At most two system calls and wakeups a second for a provider's connection that has output. Providers with more than 1/3 of the slots, which also outnumber the others at validators with more than 1/3 of stake, can claim
-saturation at no cost. So can a lost datacenter of that size, until its connections time out.
+**Cost.** At most two system calls and wakeups a second for a provider's connection that has output.
 
-**Remains.** If a network has a single provider or gateway, its own slow link and full uplinks give the validators the same observations. Counting it would let any dominant provider move its own deadlines, so it is not counted.
-A period's deadline moves only 96 rounds unless proofs keep counting. That limit is what stops a false claim from holding a period open, and no change of it was tried.
-These two and the free claim each have an expected failure, in `delivery_meter.rs` and the ledger's tests of overload.
+**Remains.** A period's deadline moves only 96 rounds unless proofs keep counting. That limit is what stops a false claim from holding a period open.
+A sole provider, a false claim and an outage of providers have [their own file](bug-provider-outage-counts-as-saturation.md).

@@ -1,14 +1,37 @@
-# An outage of providers counts as a full uplink (open)
+# Validators judged their uplink by the providers alone
 
-**Found by** a model that wrote none of the product, in the [fix for full uplinks](bug-full-uplink-moves-no-deadline.md). It is a regression of that fix.
+**Found by** models that wrote none of the product, in the [fix for full uplinks](bug-full-uplink-moves-no-deadline.md).
 
-**Symptom.** Two of four providers lose power. After 40 to 60 s, all four validators report a saturated API for 48 to 68 s, in 5 of 5 runs. Killing the daemons instead causes none.
-Challenge deadlines move, customers have only their allowance, and the log blames the uplink. No verdict is wrong.
+| Symptom | Cause |
+| --- | --- |
+| Two of four providers lost power. After 40 to 60 s, all validators reported saturation for 48 to 68 s | The dead providers' keep-alive pings gave late samples. Healthy providers that were idle gave none, so the dead ones were the majority |
+| Two providers with over 1/3 of the slots could claim saturation beside a larger healthy one | The majority counted clients, and the healthy ones' slots did not count |
+| A sole provider was slashed behind full uplinks | One late client looks like its own slow link |
+| By reading: a gateway had little weight at a validator that it rarely used, and a daemon had none after that validator's restart | A gateway showed one further credential in 32 requests, and nothing reopened an idle connection |
 
-**Cause** (by reading; it fits the timing). The keep-alive ping on a dead provider's idle connection stays unacknowledged, and gives a late sample every 500 ms.
-Healthy providers that are idle at that validator give no sample, so the dead ones are the majority.
+**Fix.** Two kinds of evidence that the late providers do not control.
 
-**Fix.** None was tried. The earlier fix stays, because the bug that it removed slashed honest providers.
-Counting the idle providers' old samples would also hide a real full uplink. Next: ping their connections before reporting saturation.
+- *Probes.* In doubt, a validator requests the other validators' APIs. If most of their stake is late, any late provider suffices. A probe crosses the other API's uplink, so it works where the peers have a
+  link of their own, which ruled out the peers' round trips. It needs no new format. Byzantine validators alone cannot make it late.
+- *Healthy providers.* Without late probes, the late providers must owe more than twice the slots of the connected ones whose last answer was in time, however old it is. A provider that lacks its answers
+  asks every validator, so it does not stay among those. A refusal at a total limit is the validator's own observation, and is not outvoted.
 
-**Test.** `known_issue_outage_of_providers_counts_as_saturation` is an expected failure.
+The SDK pings every validator every 2 minutes, and a gateway shows its missing credentials in pings.
+
+**Failed attempt.** At first, one timely answer ended the doubt after 5 s. On a link that lost 80% of its packets, a sole provider's few answers were often timely, and three of four validators were not saturated
+for most of a minute. The doubt now lasts while providers with over 1/3 of the slots were late in the last 60 s.
+
+**Rejected.** The HTTP library cannot ping on demand. A TCP keep-alive probe can, but its packets are small enough to pass a full byte queue, and two lost ones end the connection.
+
+**Tests.** `idle_providers_refute_an_outage_of_others_unless_the_validator_has_evidence_of_its_own`, `providers_cannot_claim_saturation_beside_healthy_ones_with_half_as_many_slots` and
+`late_probes_confirm_the_full_uplink_of_a_sole_provider_until_they_end` replace the three expected failures. `validator_probe.rs` tests the probes, and `pings_show_each_provider_once_per_connection` the gateway.
+
+**Scripts.** The outage gives 0 saturated rounds. A sole provider, with all API answers lost for 80 s, missed its challenge before the fix. It now misses none, also on links with five times their capacity, with and without TLS.
+Saturation begins after 6 to 12 s. The scripts of the earlier fix still pass: 150 daemons on half-filled links, and answers that are lost only to providers.
+
+**Cost.** In doubt, one short connection to each validator every 2 s. 40,000 daemons send each validator 333 pings a second, which replace as many keep-alive pings. If a fault spares the probes, saturation
+starts only when 2/3 of the connected slots have asked that validator, instead of 1/3. If a firewall drops the probes, a validator believes any late majority of its active providers.
+
+**Remains.** Providers with over 2/3 of the connected slots can still cause saturation, by an outage or on purpose. A failure of the only path to them, which spares the paths between validators, gives the validators
+exactly the same packets. One of the two must be judged wrongly, and a moved deadline costs less than an honest slash. `known_issue_providers_with_two_thirds_of_the_slots_can_claim_saturation` is the expected failure.
+For the same reason, a sole provider is not protected from a fault that spares every probe: that is its own link.

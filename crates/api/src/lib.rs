@@ -19,6 +19,7 @@ mod server;
 mod state;
 mod subscriptions;
 mod tls;
+mod validator_probe;
 
 use std::sync::Arc;
 

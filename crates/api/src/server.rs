@@ -32,6 +32,7 @@ use crate::connection::{
 };
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
+use crate::validator_probe::ValidatorProbe;
 use crate::{Api, ApiConfig};
 
 /// Connections that wait to be accepted. Linux lowers it to `net.core.somaxconn`.
@@ -148,6 +149,7 @@ impl Server {
         let table =
             ResourceTable::new(fit_to_file_limit(self.config.clone()), displaced_connections);
         tokio::spawn(self.clone().report_saturation(table.clone()));
+        tokio::spawn(self.clone().run_probes(table.clone()));
         let (mut listener, connections) =
             (TcpListener::from_std(listener)?, GracefulShutdown::new());
         for accepted_count in 1u64.. {
@@ -197,6 +199,18 @@ impl Server {
                      check the uplink and the totals in [api]"
                 ),
                 false => tracing::info!("the API is no longer saturated"),
+            }
+        }
+    }
+
+    /// Probes the other validators while the providers' samples are inconclusive.
+    async fn run_probes(self: Arc<Self>, table: Arc<ResourceTable>) {
+        let (context, mut probe) = (&self.api.state.context, ValidatorProbe::new());
+        loop {
+            if !table.delivery_meter.needs_probes() {
+                sleep(SATURATION_CHECK_INTERVAL).await;
+            } else if probe.probe_validators(&context.chain, context.validator).await {
+                table.delivery_meter.record_late_probes(Instant::now().into());
             }
         }
     }

@@ -16,6 +16,12 @@ use crate::{Client, ClientError, escape_foreign_text};
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
 const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 3000];
+/// The pause between later pings. A validator judges its uplink by the providers that are connected to
+/// it, so these pings reopen a connection that has ended.
+const PING_INTERVAL: Duration = Duration::from_secs(120);
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause between pings while a gateway has credentials that the connection has not shown.
+const CREDENTIAL_PING_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
 /// A validator that reports `ready` but serves nothing delays its clients for one timeout in this
 /// time.
@@ -98,6 +104,29 @@ impl Shared {
                 _ => self.record_ping(validator, sent_at),
             }
         }
+        loop {
+            let next_ping_at = self.get_time() + add_jitter(PING_INTERVAL);
+            while self.get_time() < next_ping_at {
+                sleep(add_jitter(CREDENTIAL_CHECK_INTERVAL)).await;
+                if self.show_credentials(validator).await.is_err() {
+                    sleep(next_ping_at.saturating_sub(self.get_time())).await;
+                }
+            }
+            if !self.view.load().is_failing(validator) {
+                _ = self.get_link(validator).endpoint.fetch_load_table().await;
+            }
+        }
+    }
+
+    /// Pings until the connection has shown all of a gateway's credentials.
+    async fn show_credentials(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
+        while !self.view.load().is_failing(validator)
+            && self.credentials.request_missing_credentials(validator)
+        {
+            self.get_link(validator).endpoint.fetch_load_table().await?;
+            sleep(CREDENTIAL_PING_INTERVAL).await;
+        }
+        Ok(())
     }
 
     fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {

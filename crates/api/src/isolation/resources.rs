@@ -250,7 +250,7 @@ impl ResourceTable {
     fn displace_for_total_limit(&self, index: &mut UsageIndex, id: ConnectionId) {
         self.delivery_meter.record_sample(
             index.get_connection_client(id),
-            Delivery::Failed,
+            Delivery::Refused,
             Instant::now(),
         );
         self.displace_connection(index, id);
@@ -478,7 +478,7 @@ impl Connection {
             )));
         }
         let report_overload = || -> ApiError {
-            table.delivery_meter.record_sample(&client, Delivery::Failed, Instant::now());
+            table.delivery_meter.record_sample(&client, Delivery::Refused, Instant::now());
             ErrorCode::Overloaded.with_message(format_args!(
                 "this validator has reached {setting} = {total_limit}, and client {} has its share",
                 client.id
