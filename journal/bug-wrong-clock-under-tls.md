@@ -11,6 +11,9 @@ checkpoint of more than 1/3 of stake, over separate connections that check every
 
 **The first version trusted a sample for 60 s,** even one from a halted chain. Another model renewed the certificates during a halt, and the daemon missed a challenge after it. The query now repeats, with a backoff, while both clocks fail and the head does not advance.
 
+**An intermediate certificate** that had expired by the local clock, or was not yet valid, still blocked the query for the time. That query moved the time only into the validity period of the server's own certificate.
+It now tries that of each certificate in the chain. Their intersection would be wrong, because servers send expired cross-signatures. `time_query_accepts_a_chain_whose_intermediate_has_the_shortest_validity` shows it.
+
 **Test.** `session_accepts_a_certificate_that_is_valid_at_the_certified_time`, which also shows that a certificate that has expired by both clocks stays refused.
 
 **Script.** No proof is missing in two periods.

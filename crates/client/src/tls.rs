@@ -11,6 +11,9 @@ use rustls::{CertificateError, DigitallySignedStruct, RootCertStore, SignatureSc
 
 use crate::network_time::NetworkTime;
 
+/// The certificates of one server whose validity periods [`ValidityCheck::Skipped`] tries.
+const MAX_CHAIN_LENGTH: usize = 8;
+
 /// At which time a server's certificate must be valid.
 #[derive(Debug)]
 pub(crate) enum ValidityCheck {
@@ -121,15 +124,25 @@ impl ServerCertVerifier for Verifier {
             Err(error) if is_validity_error(&error) => error,
             result => return result,
         };
-        let other_time = match &self.validity_check {
+        let other_times = match &self.validity_check {
             ValidityCheck::LocalOrNetworkTime(network_time) => {
                 let time = network_time.estimate_time();
-                time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok())
+                Vec::from_iter(
+                    time.and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok()),
+                )
             }
-            ValidityCheck::Skipped => find_valid_time(end_entity, now),
+            // The validity of a path begins and ends with that of one of its certificates. A server
+            // may also send some that are in no valid path.
+            ValidityCheck::Skipped => {
+                let certificates = std::iter::once(end_entity).chain(intermediates);
+                let certificates = certificates.take(MAX_CHAIN_LENGTH);
+                certificates.filter_map(|der| find_valid_time(der, now)).collect()
+            }
         };
-        let result =
-            other_time.map_or(Err(error), |time| verify_at(UnixTime::since_unix_epoch(time)));
+        let mut result = Err(error);
+        for time in other_times {
+            result = result.or_else(|_| verify_at(UnixTime::since_unix_epoch(time)));
+        }
         if let ValidityCheck::LocalOrNetworkTime(network_time) = &self.validity_check
             && result.as_ref().is_err_and(is_validity_error)
         {
@@ -158,5 +171,55 @@ impl ServerCertVerifier for Verifier {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.chain_verifier.supported_verify_schemes()
+    }
+}
+
+#[test]
+fn time_query_accepts_a_chain_whose_intermediate_has_the_shortest_validity() {
+    use rcgen::{
+        BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
+    };
+
+    let build_parameters = |name: &str, first_year, last_year| {
+        let mut parameters = CertificateParams::new([name.to_owned()]).unwrap();
+        parameters.distinguished_name.push(DnType::CommonName, name);
+        (parameters.not_before, parameters.not_after) =
+            (date_time_ymd(first_year, 1, 1), date_time_ymd(last_year, 1, 1));
+        if name != "leaf" {
+            parameters.is_ca = IsCa::Ca(BasicConstraints::Unconstrained);
+        }
+        parameters
+    };
+    let [root_key, intermediate_key, leaf_key] = [(); 3].map(|()| KeyPair::generate().unwrap());
+    let root = build_parameters("root", 1990, 2100);
+    let mut roots = RootCertStore::empty();
+    roots.add(root.self_signed(&root_key).unwrap().into()).unwrap();
+    let root = Issuer::new(root, root_key);
+    let intermediate = build_parameters("intermediate", 2010, 2020);
+    let intermediates = [&build_parameters("unused", 1991, 1992), &intermediate]
+        .map(|parameters| parameters.signed_by(&intermediate_key, &root).unwrap().into());
+    let issuer = Issuer::new(intermediate, intermediate_key);
+    let leaf = build_parameters("leaf", 2000, 2030).signed_by(&leaf_key, &issuer).unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let chain_verifier =
+        WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build().unwrap();
+    let to_time = |year| Duration::from_secs(date_time_ymd(year, 1, 1).unix_timestamp() as u64);
+    let is_accepted = |name: &str, local_year, certified_year: Option<i32>| {
+        let validity_check = certified_year.map_or(ValidityCheck::Skipped, |year| {
+            let network_time = NetworkTime::default();
+            network_time.record_commit_time(to_time(year).as_millis() as u64);
+            ValidityCheck::LocalOrNetworkTime(network_time.into())
+        });
+        let chain_verifier = chain_verifier.clone();
+        let verifier = Verifier { trusted: Vec::new(), chain_verifier, validity_check };
+        let (name, now) =
+            (name.try_into().unwrap(), UnixTime::since_unix_epoch(to_time(local_year)));
+        verifier.verify_server_cert(leaf.der(), &intermediates, &name, &[], now).is_ok()
+    };
+    for local_year in [1995, 2005, 2025, 2035] {
+        assert!(is_accepted("leaf", local_year, None), "{local_year}");
+        assert!(!is_accepted("other", local_year, None), "{local_year}");
+        assert!(is_accepted("leaf", local_year, Some(2015)), "{local_year}");
+        assert!(!is_accepted("leaf", local_year, Some(2025)), "{local_year}");
     }
 }
