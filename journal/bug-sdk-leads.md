@@ -10,6 +10,17 @@
 
 **Cost.** None measured. A build with `panic = "abort"` still ends at a panic.
 
-**An eased test stays open.** When sessions moved to certified receipts, the scenario of a Byzantine third under overload lost its proofs that start 20 rounds before the deadline. With them it misses 152 of 19,369 obligations.
-The model had changed too: its 1.2 s used to delay only the answer, and now delays the ordering, without the postponement that version 3 would give. The guarantees ask for 100 rounds. No fix was tried, and the expected failure is
-`known_issue_late_proofs_are_missed_beside_a_byzantine_third_if_overload_moves_no_deadline`.
+**An eased test.** When sessions moved to certified receipts, the scenario of a Byzantine third under overload lost its proofs that start 20 rounds before the deadline. With them it missed 152 of 19,369 obligations.
+The model was wrong for version 3: its queue of 1.2 s delayed the ordering, but moved no deadline. It now moves each period's deadline by the ledger's initial balance of 96 rounds, as late as the ledger does, and
+`byzantine_third_causes_no_miss_of_late_proofs_in_an_overloaded_network` misses nothing in versions 3 and 4. The SDK did not change.
+
+No client can fix version 2. The queue takes up to 24 rounds, so a proof that starts 20 rounds before the deadline is late even if every validator gets it at once. That stays an expected failure.
+
+| Version 2: the latest start, in rounds before the deadline | Missed of 19,369 |
+| --- | --- |
+| 20, without a faulty validator | 80 |
+| 20 | 163 |
+| 44 | 39 |
+| 64 | 4 |
+
+With the 100 rounds that the guarantees ask for, `byzantine_third_causes_no_miss_in_an_overloaded_network` misses none.

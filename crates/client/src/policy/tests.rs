@@ -28,6 +28,7 @@ const SHORT_WINDOW: Scenario = Scenario {
     response_window_rounds: 40,
     checkpoint_interval_rounds: 5,
     postponed_rounds: 0,
+    overload_rounds: 0,
     proof_margins: 20..=100,
     faults: BYZANTINE_FAULTS,
     faulty_thirds: 1,
@@ -197,11 +198,24 @@ fn byzantine_third_causes_no_miss_in_an_overloaded_network() {
     assert_eq!(run_seeds(&OVERLOAD_WITH_BYZANTINE_THIRD).first_missed, None);
 }
 
-/// The queue takes 12 of the 20 rounds, and the model, like protocol version 2, moves no deadline.
-/// So this is the known issue of overload in versions 1 and 2.
+/// A saturated ledger moves the deadline by at least its initial balance of 96 rounds.
 #[test]
-fn known_issue_late_proofs_are_missed_beside_a_byzantine_third_if_overload_moves_no_deadline() {
-    let scenario = Scenario { proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };
+fn byzantine_third_causes_no_miss_of_late_proofs_in_an_overloaded_network() {
+    let scenario = Scenario {
+        versions: &[3, 4],
+        overload_rounds: 96,
+        proof_margins: 20..=300,
+        ..OVERLOAD_WITH_BYZANTINE_THIRD
+    };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
+}
+
+/// The queue takes up to 24 rounds, so a proof that starts 20 rounds before the deadline can be late
+/// even if every validator gets it at once. This is the known issue of overload in versions 1 and 2.
+#[test]
+fn known_issue_late_proofs_are_missed_in_version_2_because_overload_moves_no_deadline() {
+    let scenario =
+        Scenario { versions: &[2], proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };
     let missed_count = run_listed_seeds(&scenario, 0..40).missed_count;
     proofledger_expected_failure::expect_failure("obligations are missed", || {
         assert!(missed_count == 0, "{missed_count} obligations are missed");

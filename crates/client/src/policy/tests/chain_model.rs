@@ -24,6 +24,8 @@ pub struct ChainModel {
     pub uses_streams: bool,
     /// The postponement of the first deadline, and so of all.
     pub postponed_rounds: u64,
+    /// How far saturation moves each period's deadline beyond that.
+    pub overload_rounds: u64,
     /// When each round starts.
     pub round_times: Vec<Duration>,
     /// The commit time of each leader round.
@@ -80,11 +82,19 @@ impl ChainModel {
     }
 
     pub fn get_period(&self, round: Round) -> Period {
-        (round.saturating_sub(self.postponed_rounds) / self.parameters.period_rounds) as Period
+        let period_rounds = self.parameters.period_rounds + self.overload_rounds;
+        (round.saturating_sub(self.postponed_rounds) / period_rounds) as Period
     }
 
     pub fn get_period_deadline(&self, period: Period) -> Round {
-        self.parameters.get_deadline_round(period) + self.postponed_rounds
+        let overload_rounds = u64::from(period + 1) * self.overload_rounds;
+        self.parameters.get_deadline_round(period) + self.postponed_rounds + overload_rounds
+    }
+
+    /// Returns the deadline of the open period as the commit of `round` leaves it.
+    pub fn get_current_deadline(&self, round: Round) -> Round {
+        let deadline = self.get_period_deadline(self.get_period(round));
+        (round + self.overload_rounds).clamp(deadline - self.overload_rounds, deadline)
     }
 
     fn get_opening_round(&self, period: Period) -> Round {
@@ -139,7 +149,9 @@ impl ChainModel {
     /// Returns the `due_round` of an honest fragment of `round`, if there is time for a promise.
     pub fn find_due_round(&self, obligation: Obligation, round: Round) -> Option<Round> {
         let deadline = match obligation {
-            Obligation::Proof { .. } => self.get_deadline(obligation),
+            Obligation::Proof { .. } => {
+                self.get_deadline(obligation).min(self.get_current_deadline(round))
+            }
             Obligation::Response { challenge } => {
                 self.get_terms(challenge)?.earliest_deadline_round
             }
@@ -191,6 +203,8 @@ impl ChainModel {
         let round = index * interval;
         let is_closed =
             |&challenge: &_| self.get_deadline(Obligation::Response { challenge }) <= round;
+        let scheduled_round = self.parameters.get_deadline_round(self.get_period(Round(round)));
+        let postponed_rounds = self.get_current_deadline(Round(round)).0 - scheduled_round.0;
         Checkpoint {
             index: CheckpointIndex(index),
             round: Round(round),
@@ -211,7 +225,7 @@ impl ChainModel {
                     period_opened_round: self.get_opening_round(self.get_period(Round(round))),
                     ..CheckpointTiming::default()
                 }),
-                postponed_rounds: self.postponed_rounds.min(round),
+                postponed_rounds: postponed_rounds.min(round),
                 ..CheckpointExtension::default()
             }),
             ..Checkpoint::default()

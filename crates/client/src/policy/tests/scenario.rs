@@ -52,7 +52,9 @@ pub struct Scenario {
     pub response_window_rounds: u64,
     pub checkpoint_interval_rounds: u64,
     pub postponed_rounds: u64,
-    /// How many rounds before the deadline each proof starts.
+    /// How far saturation moves each period's deadline, from protocol version 3 on.
+    pub overload_rounds: u64,
+    /// How many rounds before the deadline each proof starts, not counting `overload_rounds`.
     pub proof_margins: RangeInclusive<i64>,
     pub faults: &'static [Fault],
     /// The faulty validators hold less than this many thirds of the stake.
@@ -140,11 +142,15 @@ impl Scenario {
     pub fn build_model(&self, config: &ProtocolConfig, rng: &mut ChaCha8Rng) -> ChainModel {
         let parameters = &config.parameters;
         let postponed_rounds = self.postponed_rounds;
-        let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1) + postponed_rounds;
+        let overload_rounds = if config.uses_streams { self.overload_rounds } else { 0 };
+        let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1)
+            + postponed_rounds
+            + overload_rounds * u64::from(PERIOD_COUNT);
         let max_round_ms = *[1, 2].choose(rng).unwrap() * ROUND_INTERVAL_MS;
         let (mut elapsed_ms, mut clock_offset_ms) = (0, 1000 * HOUR_MS);
         let (mut round_times, mut commit_times_ms) = (Vec::new(), Vec::<u64>::new());
-        for round in Round::iter(Round(0)..last_round + parameters.period_rounds) {
+        for round in Round::iter(Round(0)..last_round + parameters.period_rounds + overload_rounds)
+        {
             round_times.push(START_TIME + Duration::from_millis(elapsed_ms));
             let previous = commit_times_ms.last().copied().unwrap_or(0);
             commit_times_ms.push(previous.max(clock_offset_ms + elapsed_ms));
@@ -167,6 +173,7 @@ impl Scenario {
             uses_streams: config.uses_streams,
             parameters,
             postponed_rounds,
+            overload_rounds,
             round_times,
             commit_times_ms,
             challenge_rounds,

@@ -126,7 +126,8 @@ impl Simulation {
         for period in 0..PERIOD_COUNT {
             for &OwedSlot { slot, .. } in list_owed_slots(period).iter() {
                 let margin = self.rng.random_range(scenario.proof_margins.clone());
-                let round = self.model.get_period_deadline(period).0 as i64 - margin;
+                let deadline = self.model.get_period_deadline(period) - self.model.overload_rounds;
+                let round = deadline.0 as i64 - margin;
                 let time = self.model.round_times[round as usize];
                 self.start_times.insert(Obligation::Proof { slot, period }, time);
                 self.schedule_callback(time, move |simulation| {
@@ -313,7 +314,7 @@ impl Simulation {
             _ => honest_delay,
         };
         let round = self.model.get_round(self.now + latency);
-        let period_deadline_round = self.model.get_period_deadline(self.model.get_period(round));
+        let period_deadline_round = self.model.get_current_deadline(round);
         let table = LoadTable {
             queue_delays: vec![Some(delay); self.validators.len()],
             round: if delay == honest_delay { round } else { Round(0) },
