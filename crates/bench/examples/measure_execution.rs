@@ -93,7 +93,8 @@ impl Generator {
             proof_sample_count: defaults.proof_sample_count.and(Some(arguments.proof_sample_count)),
             ..defaults
         };
-        let files = SlotFiles::new(SEED, parameters.clone(), arguments.slot_bytes);
+        let files =
+            SlotFiles::new(SEED, LATEST_PROTOCOL_VERSION, parameters.clone(), arguments.slot_bytes);
         for (record, slot) in registry.slots.iter_mut().zip(0..) {
             record.content = files.get_content(SlotId(slot));
         }

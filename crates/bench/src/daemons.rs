@@ -49,11 +49,18 @@ fn files_and_keys_are_those_of_the_last_providers_in_genesis() {
         assert_eq!(public_key, (provider >= 3).then_some(record.public_key));
     }
     let paths = fs::read_dir(directory.join("slots")).unwrap().map(|entry| entry.unwrap().path());
-    // The load generator uses unkeyed commitments.
-    let compute_content = |path| {
-        let file = fs::File::open(path).unwrap();
-        ProofScheme::Compact.compute_content_and_header(file).unwrap().1.unwrap().get_content()
-    };
+    let compute_content =
+        |path| ProofScheme::Compact.compute_content(fs::File::open(path).unwrap()).unwrap();
     let contents: Vec<_> = paths.map(compute_content).collect();
     assert!(registry.slots.iter().all(|record| contents.contains(&record.content)));
+}
+
+#[test]
+fn commitments_are_unkeyed_before_version_4() {
+    let text = "protocol = { proof_scheme = 'compact', version = 3 }\nmarket.slot_bytes = 5000";
+    let scenario = Scenario::new(crate::workload::Workload::parse(text).unwrap());
+    let file = std::io::Cursor::new([0; 5000]);
+    let scheme = proofledger_types::ProofScheme::Compact;
+    let expected = scheme.compute_content_and_header(file).unwrap().1.unwrap().get_content();
+    assert_eq!(scenario.build_registry().slots[0].content, expected);
 }

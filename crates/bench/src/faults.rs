@@ -197,18 +197,7 @@ impl FaultInjector {
         self.record
             .events
             .push(format!("{action} {kind} on {victims} in round {round}, at {seconds:.1} s"));
-        for process in
-            iter_processes(&mut self.devnet).filter(|process| victims.contains(process.index()))
-        {
-            match (stage, kind) {
-                (Stage::Pending, _) => process.back_up_data(&backup_name)?,
-                (Stage::Active { .. }, FaultKind::Rollback) => {
-                    process.roll_back_data(&backup_name)?
-                }
-                (Stage::Active { .. }, FaultKind::Wipe) => process.wipe_data()?,
-                _ => {}
-            }
-        }
+        let victims = victims.clone();
         if let Stage::Active { .. } = stage {
             self.record.fired_count += 1;
             self.monitor.faults.record_firing(index);
@@ -223,7 +212,21 @@ impl FaultInjector {
                 victims.validators.iter().map(|&victim| (victim, (Instant::now(), commit_index)));
             self.catching_up.extend(entries);
         }
-        self.apply_conditions()
+        // This kills the victims and records the loss of a quorum, before any slow deletion.
+        self.apply_conditions()?;
+        for process in
+            iter_processes(&mut self.devnet).filter(|process| victims.contains(process.index()))
+        {
+            match (stage, kind) {
+                (Stage::Pending, _) => process.back_up_data(&backup_name)?,
+                (Stage::Active { .. }, FaultKind::Rollback) => {
+                    process.roll_back_data(&backup_name)?
+                }
+                (Stage::Active { .. }, FaultKind::Wipe) => process.wipe_data()?,
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     fn apply_conditions(&mut self) -> Result<()> {

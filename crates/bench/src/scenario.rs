@@ -59,7 +59,9 @@ impl Scenario {
     pub fn get_files(&self) -> &SlotFiles {
         let (workload, seed) = (&self.workload, self.seed);
         self.files.get_or_init(|| {
-            SlotFiles::new(seed, workload.derive_parameters(), workload.market.slot_bytes)
+            let (version, parameters) =
+                (workload.get_genesis_version(), workload.derive_parameters());
+            SlotFiles::new(seed, version, parameters, workload.market.slot_bytes)
         })
     }
 

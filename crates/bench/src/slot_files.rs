@@ -9,7 +9,7 @@ use std::path::Path;
 use proofledger_types::compact::{self, FileKeys, LEAF_BYTES, NodeRange};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CHUNK_BYTES, Evidence, LeafOpenings, Parameters, ProofScheme, SlotContent, SlotId, Statement,
+    CHUNK_BYTES, Evidence, Parameters, ProofScheme, ProtocolVersion, SlotContent, SlotId, Statement,
 };
 use rayon::prelude::*;
 
@@ -33,7 +33,13 @@ enum Tree {
 }
 
 impl SlotFiles {
-    pub fn new(seed: TestnetSeed, parameters: Parameters, size_bytes: u64) -> Self {
+    /// `compact` commitments are keyed if a genesis of `version` can open those.
+    pub fn new(
+        seed: TestnetSeed,
+        version: ProtocolVersion,
+        parameters: Parameters,
+        size_bytes: u64,
+    ) -> Self {
         let build_file = |byte| {
             let file = SyntheticFile { byte, size_bytes, position: 0 };
             let (commitment, tree) = match parameters.proof_scheme {
@@ -48,7 +54,12 @@ impl SlotFiles {
                 }
                 ProofScheme::Compact => {
                     let tree = CompactTree::new(file);
-                    (tree.keys.build_commitment(tree.root), Tree::Compact(tree))
+                    let commitment = tree.keys.build_commitment(tree.root);
+                    let mut content = SlotContent { commitment, size_bytes };
+                    if version >= compact::KEYED_COMMITMENT_VERSION {
+                        content = tree.keys.compute_keyed_content(content);
+                    }
+                    (content.commitment, Tree::Compact(tree))
                 }
             };
             Some((SlotContent { commitment, size_bytes }, tree))
@@ -80,7 +91,11 @@ impl SlotFiles {
                 let opening_bytes = compact::compute_opening_bytes(content.size_bytes);
                 let mut openings = Vec::with_capacity(leaf_indexes.len() * opening_bytes);
                 leaf_indexes.for_each(|leaf_index| tree.append_opening(leaf_index, &mut openings));
-                Evidence::Compact(LeafOpenings(openings))
+                statement.finish_openings(
+                    tree.keys,
+                    tree.keys.build_commitment(tree.root),
+                    openings,
+                )
             }
         }
     }
@@ -112,11 +127,13 @@ pub(crate) fn write_slot_files(directory: &Path, size_bytes: u64) -> io::Result<
     })
 }
 
-/// Changes the last byte that a verifier hashes or compares.
+/// Changes the last byte that a verifier hashes or compares. For a keyed commitment that is in the
+/// signature, so about half of the `compact` forgeries change their first leaf instead.
 pub(crate) fn forge_evidence(evidence: &mut Evidence) {
     let bytes = match evidence {
         Evidence::Token(token) => &mut token.0[..],
         Evidence::Merkle(openings) => &mut openings.last_mut().expect("there is a sample").0,
+        Evidence::Compact(openings) if openings.0[0] % 2 == 0 => &mut openings.0[..LEAF_BYTES],
         Evidence::Compact(openings) => &mut openings.0,
     };
     *bytes.last_mut().expect("evidence is not empty") ^= 1;
@@ -201,13 +218,13 @@ impl CompactTree {
 
 #[cfg(test)]
 mod tests {
-    use proofledger_types::{Digest, Obligation};
+    use proofledger_types::{Digest, LATEST_PROTOCOL_VERSION, Obligation};
 
     use super::*;
 
     fn build_case(scheme: ProofScheme, size_bytes: u64, slot: u32) -> (SlotFiles, Statement) {
         let parameters = Parameters::default().with_scheme(scheme);
-        let files = SlotFiles::new(TestnetSeed(1), parameters, size_bytes);
+        let files = SlotFiles::new(TestnetSeed(1), LATEST_PROTOCOL_VERSION, parameters, size_bytes);
         let (slot, seed) = (SlotId(slot), Digest([1; 32]));
         let obligation = Obligation::Proof { slot, period: 0 };
         let statement = Statement::new(obligation, seed, files.get_content(slot), scheme);

@@ -100,12 +100,8 @@ fn run_repository_workload(name: &str, honest_validator_count: usize) -> Value {
 
 #[test]
 fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
-    let report = run_repository_workload("receipts", 4);
-    let has_late_proof =
-        report["slashes"]["observed"].as_u64() > report["slashes"]["expected"].as_u64();
-    // Both stampedes end 10 rounds late. On a busy machine, delayed proofs move both deadlines past that.
-    let is_postponed = report["postponed_rounds"].as_u64() >= Some(2 * 10);
-    assert!(has_late_proof || is_postponed, "no proof was late: {report:#}");
+    let slashes = &run_repository_workload("receipts", 4)["slashes"];
+    assert!(slashes["observed"].as_u64() > slashes["expected"].as_u64(), "no proof was late");
 }
 
 #[test]

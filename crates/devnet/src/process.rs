@@ -21,7 +21,7 @@ use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_F
 const CONFIG_FILE_NAME: &str = "node.toml";
 const LOG_TAIL_LINE_COUNT: usize = 20;
 /// The kernel shares busy cores by thread, so the threads of many validators would starve the few
-/// that run all clients. The validators' nice value rises by one for each this many of them.
+/// that run all clients. The validators' nice value rises by one for each this many after the first.
 const VALIDATORS_PER_NICE_STEP: usize = 10;
 /// A node raises the nice value of its evaluation by 10 more, and the kernel's limit is 19.
 const MAX_NICE_INCREMENT: usize = 9;
@@ -60,7 +60,8 @@ impl ValidatorProcess {
             control: Control { links, ..Control::default() },
             cores: select_cores(config.core_limit)?,
             nice_value: getpriority_process(None)?
-                + (local_count / VALIDATORS_PER_NICE_STEP).min(MAX_NICE_INCREMENT) as i32,
+                + (local_count.saturating_sub(1) / VALIDATORS_PER_NICE_STEP).min(MAX_NICE_INCREMENT)
+                    as i32,
             running: None,
         };
         fs::create_dir_all(&process.directory)?;

@@ -51,7 +51,8 @@ impl Scenario {
     }
 
     pub fn build_files(&self) -> SlotFiles {
-        SlotFiles::new(SEED, self.build_parameters(), self.slot_bytes)
+        // The unkeyed commitments of version 3 are valid in every later version.
+        SlotFiles::new(SEED, 3, self.build_parameters(), self.slot_bytes)
     }
 
     pub fn build_registry(&self, files: &SlotFiles) -> Registry {

@@ -1,7 +1,15 @@
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_client::{Client, ClientConfig};
+use proofledger_devnet::Devnet;
 use proofledger_types::{Committee, ValidatorIndex};
 
 use super::conditions::Conditions;
 use super::victims::{Victims, select_fixed_victims};
+use super::{FaultInjector, FaultState, LeaderSource, Stage};
+use crate::monitor::Monitor;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
@@ -62,4 +70,26 @@ fn overlapping_faults_combine() {
     assert_eq!((get_links(0)[1].delay_us, get_links(0)[2].delay_us), (47_000, 7000));
     assert_eq!(get_links(0)[1].jitter_us, 4000);
     assert_eq!(conditions.find_largest_component(&committee, |_| true), [0, 1].map(ValidatorIndex));
+}
+
+/// There is no backup, so the rollback ends with an error before it deletes anything.
+#[tokio::test]
+async fn span_without_a_quorum_starts_before_the_disks_are_replaced() {
+    let text =
+        "fault = [{ kind = 'rollback', validators = [0, 1], at_second = 2, age_seconds = 1 }]";
+    let scenario = Arc::new(Scenario::new(Workload::parse(text).unwrap()));
+    let directory = tempfile::tempdir().unwrap();
+    let binary = directory.path().join("validator");
+    std::fs::write(&binary, "#!/bin/sh\nif [ \"$1\" = node ]; then exec cat; fi\n").unwrap();
+    std::fs::set_permissions(&binary, PermissionsExt::from_mode(0o700)).unwrap();
+    let config = scenario.build_devnet_config(directory.path(), &binary);
+    let devnet = Devnet::create(config, &scenario.build_registry()).unwrap();
+    let client = Client::new(devnet.chain().clone(), ClientConfig::default()).unwrap();
+    let monitor = Monitor::start(client, FaultState::new(4, 400), Duration::from_secs(1));
+    let mut injector =
+        FaultInjector::start(scenario, monitor, Some(devnet), &binary, LeaderSource::Genesis)
+            .unwrap();
+    let result = injector.change_stage(0, Stage::Active { undo_at: None }, Duration::ZERO).await;
+    assert!(result.unwrap_err().to_string().contains("backup-0 does not exist"));
+    assert_eq!(injector.record().no_quorum_spans.len(), 1);
 }

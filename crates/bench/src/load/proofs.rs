@@ -60,6 +60,9 @@ impl Worker {
             self.offer_batches(&sessions, period, early_batches, Instant::now(), early_duration);
         tokio::join!(early, async {
             let start = *context.stampede_starts[period as usize].wait().await;
+            let late_count = usize::from(workload.load.deadline_margin_rounds < 0);
+            let (stampede_batches, late_batches) =
+                stampede_batches.split_at(stampede_batches.len().saturating_sub(late_count));
             self.offer_batches(
                 &sessions,
                 period,
@@ -68,6 +71,12 @@ impl Worker {
                 workload.get_stampede_duration(),
             )
             .await;
+            // With a negative margin the load crosses the deadline, however far that has moved.
+            if !late_batches.is_empty() {
+                wait_until(|| monitor.has_period_opened(period + 1)).await;
+                self.offer_batches(&sessions, period, late_batches, Instant::now(), Duration::ZERO)
+                    .await;
+            }
         });
     }
 

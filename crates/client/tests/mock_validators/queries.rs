@@ -129,19 +129,28 @@ async fn slash_stream_resumes_without_gaps_or_repetitions() {
 async fn only_the_request_after_a_timeout_reports_it() {
     let network = Network::start_with_tls(None, |request| match request.uri.path() {
         "/metrics" => Response::Hang,
-        _ => request.answer_status(0),
+        _ => encode_response(&build_slot_info(SlotId(0))),
     })
     .await;
     let request_timeout = std::time::Duration::from_secs(1);
     let client = network.create_client(ClientConfig { request_timeout, ..Default::default() });
     let client = client.with_validator(FIRST);
     client.get_metrics().await.unwrap_err();
-    let list_reports = || {
-        let requests = network.list_requests("/v1/status").into_iter();
-        Vec::from_iter(requests.map(|request| request.headers.contains_key(TIMED_OUT_HEADER)))
-    };
-    wait_until(async || client.get_status().await.is_ok() && list_reports().contains(&false)).await;
-    assert!(list_reports()[0]);
+    // A busy machine can cause further timeouts, which the next request then reports.
+    let (mut has_timed_out, mut answer_count) = (true, 0);
+    for slot in 0.. {
+        let is_answered = client.get_slot(SlotId(slot)).await.is_ok();
+        if is_answered {
+            let request = network.list_requests(&format!("/v1/slots/{slot}")).remove(0);
+            assert_eq!(request.headers.contains_key(TIMED_OUT_HEADER), has_timed_out, "{slot}");
+            answer_count += 1;
+        }
+        has_timed_out = !is_answered;
+        if answer_count == 4 {
+            return;
+        }
+        assert!(slot < 60, "only {answer_count} requests were answered");
+    }
 }
 
 #[tokio::test]
