@@ -151,7 +151,7 @@ impl Clients {
             return Some(valid.clone());
         }
         self.cheated_obligations.insert(obligation);
-        (!is_dark && self.random.random()).then_some(Evidence::Token(Digest::default()))
+        (!is_dark && self.random.random()).then(|| crate::slots::corrupt_evidence(valid))
     }
 
     fn plan_obligation(
@@ -353,8 +353,8 @@ impl Clients {
             2 => MarketOperation::ReleaseSlot { slot },
             _ => {
                 let slot = SlotId(ledger.count_slots());
-                let content =
-                    crate::slots::derive_content(&self.chain.genesis().parameters, self.seed, slot);
+                let Genesis { parameters, version, .. } = self.chain.genesis();
+                let content = crate::slots::derive_content(parameters, *version, self.seed, slot);
                 let record = SlotRecord { provider, content };
                 MarketOperation::AssignSlot { slot, record }
             }

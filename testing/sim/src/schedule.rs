@@ -368,7 +368,8 @@ impl Schedule {
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
         let mut registry = seed.build_registry(load.provider_count, load.customer_count, owners);
         for (record, slot) in registry.slots.iter_mut().zip((0..).map(SlotId)) {
-            record.content = crate::slots::derive_content(&self.parameters, seed, slot);
+            record.content =
+                crate::slots::derive_content(&self.parameters, self.genesis_version, seed, slot);
         }
         let mut genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
         genesis.version = self.genesis_version;

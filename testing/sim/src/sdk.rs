@@ -250,8 +250,9 @@ impl SdkClient {
                     Obligation::Response { .. } => None,
                 };
                 let epoch = self.view.chain.genesis_epoch();
-                // Both counts keep a submission within the lowest valid `Limits::submit_bytes`.
+                // These counts keep a submission within the lowest valid `Limits::submit_bytes`.
                 let max_count = match epoch.parameters().proof_scheme {
+                    ProofScheme::Compact if epoch.config().has_keyed_commitments => 3,
                     ProofScheme::Compact => 5,
                     _ => 20,
                 };
@@ -299,7 +300,8 @@ impl SdkClient {
     }
 
     fn derive_content(&self, slot: SlotId) -> SlotContent {
-        crate::slots::derive_content(&self.view.chain.genesis().parameters, self.seed, slot)
+        let genesis = self.view.chain.genesis();
+        crate::slots::derive_content(&genesis.parameters, genesis.version, self.seed, slot)
     }
 
     /// `jobs` is one response, or proofs of one period.

@@ -129,11 +129,10 @@ impl EvidenceChecker {
         self.ordered_digests.extend(payload.fragments.iter().map(|fragment| fragment.digest()));
     }
 
-    /// Returns the obligation of each item of `body` whose evidence is valid. The simulated clients
-    /// and attackers use the zero token for all invalid evidence.
+    /// Returns the obligation of each item of `body` whose evidence is valid.
     pub fn list_valid_items(body: &SubmissionBody) -> Vec<Option<Obligation>> {
         let is_valid =
-            |&index: &usize| body.get_evidence(index) != Some(&Evidence::Token(Digest::default()));
+            |&index: &usize| !body.get_evidence(index).is_some_and(crate::slots::is_corrupt);
         let indexes = (0..body.count_items()).map(|index| Some(index).filter(is_valid));
         indexes.map(|index| body.get_obligation(index?)).collect()
     }

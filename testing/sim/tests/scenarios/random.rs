@@ -44,6 +44,8 @@ fn random_schedules_keep_every_promise() {
     for counter in [ReceiptedObligations, CertifiedBatches, Slashes] {
         assert!(sum_counter(&reports, counter) > 0, "no `compact` schedule had any {counter:?}");
     }
+    let has_keyed_slots = |each: &Schedule| is_compact(each) && each.genesis_version >= 4;
+    assert!(schedules.iter().any(has_keyed_slots), "no schedule had a keyed commitment");
 }
 
 /// Returns whether a strategy has authors that fork, poison, reorder, withhold and forge.
