@@ -35,5 +35,5 @@ All earlier runs had injected the fault sooner. The SDK now keeps its connection
 
 **Cost.** At most two system calls and wakeups a second for a provider's connection that has output.
 
-**Remains.** A period's deadline moves only 96 rounds unless proofs keep counting. That limit is what stops a false claim from holding a period open.
+**Remains.** A period's deadline moved only 96 rounds unless proofs kept counting, which is [fixed in version 4](bug-outage-through-end-of-period.md).
 A sole provider, a false claim and an outage of providers have [their own file](bug-provider-outage-counts-as-saturation.md).

@@ -1,25 +1,28 @@
-# A provider that reaches only a minority of stake is slashed for its backlog of responses
+# A provider that reached only a minority of stake was slashed for its backlog of responses
 
-**Found by** a model that wrote none of the product, on real processes. It is open.
+**Found by** a model that wrote none of the product, on real processes. It is fixed for a backlog within a limit that grows with the reachable stake.
 
-**How it shows.** A daemon is cut off from the two largest of five validators. The other three hold 30% of stake, and have uplinks of 10 Mbit/s. One customer challenges each of its
-12,000 `merkle` slots once, which is within the provider's limit. About 7,000 slots are slashed. Without the cut, none is.
+**How it showed.** A daemon is cut off from the two largest of five validators. The other three hold 30% of stake, and have uplinks of 10 Mbit/s. One customer challenges each of its
+12,000 `merkle` slots once, which is within the provider's limit. About 7,000 slots were slashed. Without the cut, none was.
 
-**Cause.** Challenge deadlines move only if more than 1/3 of stake reports saturation. Delayed proofs can move a period's deadline without that, but delayed responses cannot start anything.
+With a censor and a crash of 32% of stake each, nearly every honest validator had to report saturation at once, so only about 70% of a backlog's rounds moved deadlines.
 
-**Why no rule was added.** Let the same three validators be Byzantine and the provider a cheater that waits. They can produce the same blocks and fragments, so every rule that saves the
-honest provider gives the cheater the same time. For proofs that is affordable, because a slot has one proof per period to pay with. Responses are not scarce: a friendly customer
-creates them, up to the provider's limit in every window. And challenges close in order, so the time goes to every cheater.
+**Cause.** Challenge deadlines moved only if more than 1/3 of stake reported saturation. Just below that threshold they did not move at all.
 
-| Option | Result, by calculation |
-| --- | --- |
-| Each delayed response near its deadline pays for 1/k of a round | The run above counts 8 a round, so k is at most about 14. A provider with 20,000 slots and one customer then triples every response window with a flag that it sets itself |
-| The same, only from authors that report saturation | One Byzantine validator suffices for that |
-| At most one further window | The run above needs 2.4 windows, and any provider could take the second one |
+**The constraint.** Let the same validators be Byzantine and the provider a cheater that waits. They can produce the same blocks and fragments, so every rule that saves the
+honest provider gives the cheater the same time. Responses are no payment either, because a friendly customer creates them. An earlier analysis stopped there. It had considered only
+rules that one Byzantine validator, or a provider alone, could use in full.
 
-That would bring back the [cheap saturation](bug-delayed-proofs-sustain-saturation.md) that version 4 removed. None was built.
+**Fix.** In version 4, the postponement is proportional to the stake that reports saturation: the fraction `s` gives up to `32 * s` windows. A coalition of nearly 1/3 could already get 32 windows by
+flooding one honest validator, and a small validator gets almost nothing. It applies only while delayed responses count that have at most half a window left. So a slow validator, whose clients turn to others,
+moves nothing. It limits no customer. A provider that cannot answer is still slashed, only later. The [rule](../docs/protocol.md#overload) uses the existing counter, so clients need no change.
 
-**Test.** `known_issue_response_backlog_at_a_minority_of_stake_moves_no_deadline`.
+**Tests.** `response_backlog_at_a_minority_of_stake_moves_deadlines` replaces the expected failure, whose input lacked the minority's report, and shows that version 3 still fails. The simulator's
+`response_backlog_at_a_quarter_of_stake_causes_no_miss` does the same with real validator code. `minority_postpones_challenges_in_proportion_to_its_stake` has the limits.
 
-**A related lead.** With a censor and a crash of 32% of stake each, nearly every honest validator must report. Only about 70% of a backlog's rounds then counted
-as saturated. Nobody was slashed, and a longer backlog was not run.
+**Scripts.** The scenario above now ends with 0 slashes after 11,762 challenges. Its backlog took 1,700 rounds, and deadlines moved by 1,240.
+
+**Cost.** Byzantine validators that collude with a provider and a customer can delay every challenge's verdict in proportion to their stake. Snapshot format 4 grows by 26 bytes.
+
+**What remains.** A backlog may take `1 + 16 * s` windows, and a longer one is missed (`known_issue_long_response_backlog_at_little_stake_causes_misses`). By the constraint above, any limit that did not shrink with the stake
+would hand it to the smallest Byzantine validator. Nothing moves either while no response is ordered. In the simulator, a link that carried little more than the blocks ordered none for 70 rounds, and a window of 60 then had misses.

@@ -60,10 +60,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let admission = Admission::new(epoch.clone(), author, key.clone(), executor.ledger().clone());
     let (mut order, mut round) = (PayloadOrder::new(epoch), Round(0));
     for index in CommitIndex::iter(CommitIndex(1)..) {
-        let Ok((round_count, is_saturated, header, bodies)) =
-            <(u8, bool, Option<StreamHeader>, [Option<SubmissionBody>; 2])>::deserialize(
-                &mut bytes,
-            )
+        let Ok((round_count, saturated_quarters, header, bodies)) =
+            <(u8, u8, Option<StreamHeader>, [Option<SubmissionBody>; 2])>::deserialize(&mut bytes)
         else {
             return;
         };
@@ -76,7 +74,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let submissions =
             Vec::from_iter(bodies.into_iter().flatten().map(|body| sign_body(chain, body)));
         let request = SubmitRequest { submissions: submissions.clone(), wait_for_commit: false };
-        admission.admit_request(request, NodePhase::Ready, is_saturated);
+        admission.admit_request(request, NodePhase::Ready, saturated_quarters > 0);
         let encodings =
             submissions.into_iter().map(|signed| encode(&OrderedSubmission::from(signed)));
         let submissions = encodings.map(Into::into).collect();
@@ -87,7 +85,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
             digest: chain.id(),
             leader_round: round,
             settled_round: round,
-            is_saturated,
+            saturated_stake: epoch.committee().total_stake() * u64::from(saturated_quarters % 5)
+                / 4,
             fragments: &[Arc::new(fragment)],
             ..OrderedCommit::default()
         };

@@ -102,15 +102,17 @@ def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
 
 
 def bound_overload_rounds(
-    opening: Checkpoint, closing: Checkpoint, period_rounds: int
+    opening: Checkpoint, closing: Checkpoint, period_rounds: int, window_rounds: int
 ) -> int:
-    """Returns how far the proofs of one period can pay for moving its deadline."""
+    """Returns how far the proofs of one period, or an outage, can move its deadline."""
     timing = closing.get_extension().timing
     if timing is None or closing.closed_period is None:
         return 0
     earned_rounds = min(32 * period_rounds, closing.closed_period.slot_count)
     if timing.saturated_rounds == opening.get_timing().saturated_rounds:
         earned_rounds //= 32
+    elif closing.get_extension().protocol_version >= 4:
+        earned_rounds = min(32 * period_rounds, earned_rounds + 32 * window_rounds)
     return OVERLOAD_BALANCE_ROUNDS + earned_rounds
 
 
@@ -158,7 +160,9 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                 continue
             earliest, latest = bound_announcement(history, opening)
             limit = max(opening.round + period_rounds, latest + window)
-            limit += bound_overload_rounds(opening, closing, period_rounds)
+            limit += bound_overload_rounds(
+                opening, closing, period_rounds, chain.parameters.response_window_rounds
+            )
             deadline = get_closed_deadline(closing)
             if not earliest + window <= deadline <= limit:
                 yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"

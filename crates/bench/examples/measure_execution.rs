@@ -233,7 +233,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
             fragments: &fragments,
             verified_fragments: &[],
             settled_round: Round(round),
-            is_saturated: false,
+            saturated_stake: Stake(0),
         };
         let duration;
         let start_cpu_time = read_cpu_time();

@@ -7,7 +7,7 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
     Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Round, ValidatorIndex,
+    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Round, Stake, ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -42,8 +42,8 @@ pub struct OrderedCommit<'a> {
     pub verified_fragments: &'a [bool],
     /// The highest round that a quorum has cleared, or `Round::MAX` before protocol version 3.
     pub settled_round: Round,
-    /// More than 1/3 of stake reports a long queue. It is false before protocol version 3.
-    pub is_saturated: bool,
+    /// The stake that reports a long queue. It is 0 before protocol version 3.
+    pub saturated_stake: Stake,
 }
 
 impl OrderedCommit<'_> {
@@ -66,7 +66,7 @@ impl Default for OrderedCommit<'_> {
             fragments: &[],
             verified_fragments: &[],
             settled_round: Round::MAX,
-            is_saturated: false,
+            saturated_stake: Stake(0),
         }
     }
 }

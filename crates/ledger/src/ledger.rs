@@ -139,18 +139,22 @@ impl Ledger {
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
         if self.epoch.config().uses_streams {
             self.state.closure.settled_round = commit.settled_round;
-            self.state.overload.start_commit(self.epoch.config(), commit, round_count);
+            self.state.overload.start_commit(&self.epoch, commit, round_count);
         }
         self.add_delayed_digest();
         self.postpone_unannounced_period();
         let mut evidence = CountedEvidence::default();
         for payload in payloads {
-            let (previous_count, mut response_count) = (self.accounts.proved_count(), 0);
+            let previous_count = self.accounts.proved_count();
             for group in payload.items.chunks(PREFETCH_GROUP_SIZE) {
                 self.prefetch_changes(group);
                 for item in group {
-                    if let Item::Response(id) = *item {
-                        response_count += u64::from(!self.state.challenges.is_answered(id));
+                    if let Item::Response(id) = *item
+                        && payload.is_delayed
+                        && !self.state.challenges.is_answered(id)
+                    {
+                        evidence.delayed_response_count += 1;
+                        evidence.urgent_response_count += u64::from(self.is_challenge_urgent(id));
                     }
                     self.apply_item(item);
                 }
@@ -159,10 +163,9 @@ impl Ledger {
             evidence.proof_count += proof_count;
             if payload.is_delayed {
                 evidence.delayed_proof_count += proof_count;
-                evidence.delayed_response_count += response_count;
             }
         }
-        self.apply_overload(&evidence);
+        self.apply_overload(commit, round_count, &evidence);
 
         let clock = self.get_challenge_clock();
         let (config, state) = (self.epoch.config(), &mut self.state);

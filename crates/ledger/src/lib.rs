@@ -29,6 +29,7 @@ mod period;
 mod prefetch;
 mod queries;
 mod recovery_points;
+mod response_backlog;
 mod seed_chain;
 mod signatures;
 mod slashing;

@@ -5,9 +5,13 @@
 //! clients. A commit therefore also counts as saturated while that backlog drains.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{ChallengeRequest, CustomerId, ProtocolConfig, ProviderId, Round};
+use proofledger_types::{
+    ChallengeId, ChallengeRequest, CustomerId, Epoch, MAX_POSTPONED_WINDOWS, ProtocolConfig,
+    ProviderId, Round,
+};
 
 use crate::challenges::Target;
+use crate::response_backlog::ResponseBacklog;
 use crate::{Ledger, OrderedCommit};
 
 /// A period's proofs pay for this many periods of postponement in saturated commits, and for one in
@@ -25,7 +29,8 @@ const RESERVE_DIVISOR: u64 = 4;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct Overload {
-    /// The rounds since genesis that ended in a saturated commit.
+    /// The rounds since genesis that ended in a saturated commit, plus those that
+    /// `response_backlog` has added.
     pub saturated_rounds: u64,
     /// The rounds since the last unsaturated commit.
     current_saturated_rounds: u64,
@@ -39,6 +44,9 @@ pub struct Overload {
     /// Snapshot format 4 appends it.
     #[borsh(skip)]
     pub delayed_counts: DelayedCounts,
+    /// Snapshot format 4 appends it.
+    #[borsh(skip)]
+    pub response_backlog: ResponseBacklog,
 }
 
 /// The new delayed evidence that counted in the last leader round, and in each round before it.
@@ -50,6 +58,32 @@ pub struct Balance {
     /// In units of the credit for one proof in an unsaturated commit.
     spent_credit: u64,
     has_moved_deadline: bool,
+    /// Snapshot format 4 appends it.
+    #[borsh(skip)]
+    pub added_rounds: AddedRounds,
+}
+
+/// The rounds that overload has added to the open period's deadline, from protocol version 4 on.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct AddedRounds {
+    total: u64,
+    /// Those that an outage added, and that the balance did not pay for.
+    unpaid: u64,
+}
+
+impl AddedRounds {
+    /// Records and returns as many of `paid_rounds` and `unpaid_rounds` as their limits allow.
+    fn add_rounds(&mut self, config: &ProtocolConfig, paid_rounds: u64, unpaid_rounds: u64) -> u64 {
+        let parameters = &config.parameters;
+        let max_unpaid = parameters.response_window_rounds.saturating_mul(MAX_POSTPONED_WINDOWS);
+        let max_total = (parameters.period_rounds.saturating_mul(SATURATED_CREDIT))
+            .saturating_add(config.postponement_rounds);
+        let unpaid_rounds = unpaid_rounds.min(max_unpaid - self.unpaid);
+        let round_count = (paid_rounds + unpaid_rounds).min(max_total - self.total);
+        self.unpaid += unpaid_rounds;
+        self.total += round_count;
+        round_count
+    }
 }
 
 /// The evidence that one commit counted. It is delayed if its fragment `is_delayed`.
@@ -58,28 +92,35 @@ pub struct CountedEvidence {
     pub proof_count: u64,
     pub delayed_proof_count: u64,
     pub delayed_response_count: u64,
+    /// The delayed responses that had at most half a response window left.
+    pub urgent_response_count: u64,
 }
 
 impl Overload {
     /// Starts `commit`, whose leader is `round_count` rounds above the previous one.
-    pub fn start_commit(
-        &mut self,
-        config: &ProtocolConfig,
-        commit: &OrderedCommit,
-        round_count: u64,
-    ) {
+    pub fn start_commit(&mut self, epoch: &Epoch, commit: &OrderedCommit, round_count: u64) {
+        let (config, committee) = (epoch.config(), epoch.committee());
         let leader_round = commit.leader_round;
-        if commit.is_saturated {
+        let is_reported = committee.exceeds_one_third(commit.saturated_stake);
+        if config.weighs_saturation {
+            self.response_backlog.record_report(leader_round, commit.saturated_stake);
+        }
+        if is_reported {
             self.drain_end_round = leader_round + config.postponement_rounds;
         }
         let shift = round_count.min(DELAY_MARGIN_ROUNDS) as usize;
         self.delayed_counts.rotate_right(shift);
         self.delayed_counts[..shift].fill(0);
-        if commit.is_saturated || self.is_draining(config, leader_round) {
+        if is_reported || self.is_draining(config, leader_round) {
             self.saturated_rounds += round_count;
             self.current_saturated_rounds += round_count;
         } else {
             self.current_saturated_rounds = 0;
+            self.saturated_rounds += self.response_backlog.take_postponed_rounds(
+                leader_round,
+                round_count,
+                committee.total_stake(),
+            );
         }
     }
 
@@ -134,8 +175,24 @@ impl Ledger {
         (limit, limit / RESERVE_DIVISOR / u64::from(self.state.market.count_customers().max(1)))
     }
 
-    /// Ends the items of a commit.
-    pub(crate) fn apply_overload(&mut self, evidence: &CountedEvidence) {
+    /// Returns whether challenge `id` is announced, and has at most half a response window left.
+    pub(crate) fn is_challenge_urgent(&self, id: ChallengeId) -> bool {
+        let (parameters, clock) = (self.epoch.parameters(), self.get_challenge_clock());
+        let challenge = self.state.challenges.get_challenge(id);
+        challenge.and_then(|challenge| challenge.get_deadline(parameters, &clock)).is_some_and(
+            |deadline| {
+                deadline.saturating_sub(clock.leader_round) <= parameters.response_window_rounds / 2
+            },
+        )
+    }
+
+    /// Ends the items of `commit`, whose leader is `round_count` rounds above the previous one.
+    pub(crate) fn apply_overload(
+        &mut self,
+        commit: &OrderedCommit,
+        round_count: u64,
+        evidence: &CountedEvidence,
+    ) {
         if !self.epoch.config().uses_streams {
             return;
         }
@@ -143,7 +200,6 @@ impl Ledger {
             self.state.overload.unsaturated_opening_count =
                 self.state.challenges.count_open_openings();
         }
-        self.postpone_overloaded_period(evidence);
         let delayed_count = evidence.delayed_proof_count + evidence.delayed_response_count;
         if delayed_count > 0 {
             self.state.overload.backlog_end_round =
@@ -153,9 +209,31 @@ impl Ledger {
         if self.epoch.config().requires_drain_rate {
             self.state.overload.delayed_counts[0] = delayed_count;
         }
+        if self.epoch.config().weighs_saturation {
+            let backlog = &mut self.state.overload.response_backlog;
+            backlog.record_responses(commit.leader_round, evidence.urgent_response_count);
+        }
+        let outage_rounds = if self.is_outage(commit) { round_count } else { 0 };
+        self.postpone_overloaded_period(evidence, outage_rounds);
     }
 
-    fn postpone_overloaded_period(&mut self, evidence: &CountedEvidence) {
+    /// Returns whether a quorum reports saturation, while proofs are owed and less evidence arrives
+    /// than would pay for the rounds that pass.
+    fn is_outage(&self, commit: &OrderedCommit) -> bool {
+        let delayed_count: u64 = self.state.overload.delayed_counts.iter().sum();
+        self.epoch.committee().is_quorum(commit.saturated_stake)
+            && self.accounts.proved_count() < self.accounts.owed_count()
+            && delayed_count < DELAY_MARGIN_ROUNDS * self.compute_proofs_per_round()
+    }
+
+    /// Returns the number of proofs that pay for one round in a saturated commit.
+    fn compute_proofs_per_round(&self) -> u64 {
+        let max_rounds = self.epoch.parameters().period_rounds.saturating_mul(SATURATED_CREDIT);
+        u64::from(self.accounts.owed_count()).div_ceil(max_rounds).max(1)
+    }
+
+    /// Up to `outage_rounds` are added even if the balance is empty.
+    fn postpone_overloaded_period(&mut self, evidence: &CountedEvidence, outage_rounds: u64) {
         let (config, deadline_round) = (self.epoch.config(), self.get_period_deadline());
         let (leader_round, overload) = (self.state.commit.leader_round, &self.state.overload);
         let has_delayed_proof = evidence.delayed_proof_count > 0;
@@ -164,9 +242,7 @@ impl Ledger {
             || config.requires_drain_rate
                 && has_delayed_proof
                 && leader_round <= overload.drain_end_round;
-        let max_rounds = config.parameters.period_rounds.saturating_mul(SATURATED_CREDIT);
-        let proofs_per_round = u64::from(self.accounts.owed_count()).div_ceil(max_rounds).max(1);
-        let round_cost = proofs_per_round * SATURATED_CREDIT;
+        let round_cost = self.compute_proofs_per_round() * SATURATED_CREDIT;
 
         let balance = &mut self.state.overload.balance;
         let credit = evidence.proof_count * if is_saturated { SATURATED_CREDIT } else { 1 };
@@ -176,8 +252,13 @@ impl Ledger {
             let available_rounds =
                 config.postponement_rounds - balance.spent_credit.div_ceil(round_cost);
             let target_round = leader_round + config.postponement_rounds;
-            let added_rounds = target_round.saturating_sub(deadline_round).min(available_rounds);
+            let needed_rounds = target_round.saturating_sub(deadline_round);
+            let mut added_rounds = needed_rounds.min(available_rounds);
             balance.spent_credit += added_rounds * round_cost;
+            if config.weighs_saturation {
+                let unpaid_rounds = outage_rounds.min(needed_rounds - added_rounds);
+                added_rounds = balance.added_rounds.add_rounds(config, added_rounds, unpaid_rounds);
+            }
             balance.has_moved_deadline |= added_rounds > 0;
             self.state.postponed_rounds += added_rounds;
         }

@@ -10,7 +10,8 @@ use crate::deadlines::Closure;
 use crate::deposit_references::{DepositReferences, ReferenceHash};
 use crate::ledger::State;
 use crate::market::RecentRejections;
-use crate::overload::{DelayedCounts, Overload};
+use crate::overload::{AddedRounds, DelayedCounts, Overload};
+use crate::response_backlog::ResponseBacklog;
 use crate::seed_chain::SeedSchedule;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
@@ -78,6 +79,8 @@ impl StreamExtension {
 /// What format 4 appends to format 3.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Version4Extension {
+    response_backlog: ResponseBacklog,
+    added_rounds: AddedRounds,
     delayed_counts: DelayedCounts,
     recent_rejections: RecentRejections,
     deposit_references: Vec<ReferenceHash>,
@@ -87,6 +90,8 @@ pub struct Version4Extension {
 impl Version4Extension {
     pub fn new(state: &State) -> Self {
         Self {
+            response_backlog: state.overload.response_backlog,
+            added_rounds: state.overload.balance.added_rounds,
             delayed_counts: state.overload.delayed_counts,
             recent_rejections: state.market.recent_rejections.clone(),
             deposit_references: state.market.deposit_references.export_hashes(),
@@ -95,6 +100,8 @@ impl Version4Extension {
     }
 
     pub fn restore_state(self, state: &mut State) {
+        state.overload.response_backlog = self.response_backlog;
+        state.overload.balance.added_rounds = self.added_rounds;
         state.overload.delayed_counts = self.delayed_counts;
         state.market.recent_rejections = self.recent_rejections;
         state.market.deposit_references = DepositReferences::import_hashes(self.deposit_references);

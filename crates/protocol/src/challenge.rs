@@ -24,7 +24,7 @@ pub struct Opening {
 }
 
 /// Saturation postpones a challenge by at most this many response windows.
-const MAX_POSTPONED_WINDOWS: u64 = 32;
+pub const MAX_POSTPONED_WINDOWS: u64 = 32;
 
 /// The start of a challenge's response window.
 #[apply(wire_type)]

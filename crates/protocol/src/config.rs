@@ -67,6 +67,9 @@ pub struct ProtocolConfig {
     pub postponement_rounds: u64,
     /// Delayed evidence extends a saturation only while its rate grows as a draining backlog's does.
     pub requires_drain_rate: bool,
+    /// The stake that reports saturation decides how far deadlines move: a minority can move those of
+    /// challenges, and a quorum that of a period without proofs.
+    pub weighs_saturation: bool,
 
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
@@ -169,6 +172,7 @@ impl ProtocolConfig {
             admission_margin_rounds: 20,
             postponement_rounds: 96,
             requires_drain_rate: version >= 4,
+            weighs_saturation: version >= 4,
             has_recovery_cutoffs: version >= 4,
             backfills_customers: version >= 4,
 

@@ -248,7 +248,7 @@ impl Evaluator {
             fragments,
             verified_fragments,
             settled_round: self.sequence.payloads.settled_round(),
-            is_saturated: payload.is_saturated,
+            saturated_stake: payload.saturated_stake,
         };
         let output = self
             .executor

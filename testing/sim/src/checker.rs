@@ -120,7 +120,8 @@ impl<'a> Checker<'a> {
             counters.add(Counter::OrderedEquivocations, is_conflicting.into());
         }
         counters.add(Counter::OrderedFragments, payload.fragments.len() as u64);
-        counters.add(Counter::SaturatedCommits, payload.is_saturated.into());
+        let is_saturated = epoch.committee().exceeds_one_third(payload.saturated_stake);
+        counters.add(Counter::SaturatedCommits, is_saturated.into());
         let authors = commit.blocks.iter().map(|block| block.author());
         let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
         self.commit_authors.insert(commit.index, authors.collect());

@@ -134,6 +134,7 @@ fn compare_with_restored_replica(version: ProtocolVersion) {
             validator.streams = StreamState {
                 max_settled_round: (draws[1] < 80).then(|| round - round % 13),
                 is_saturated: draws[2] < 100,
+                saturated_stake: Stake(0),
                 is_delayed: draws[3] < 128,
             };
             validator.commit_payloads(round, std::slice::from_ref(&payload))

@@ -94,7 +94,9 @@ pub fn forge_evidence(mut body: SubmissionBody) -> SubmissionBody {
 pub struct StreamState {
     /// Limits `settled_round`, which is otherwise the leader round.
     pub max_settled_round: Option<Round>,
+    /// Just over 1/3 of stake reports saturation, whatever `saturated_stake` is.
     pub is_saturated: bool,
+    pub saturated_stake: Stake,
     /// The flag of every fragment.
     pub is_delayed: bool,
 }
@@ -344,7 +346,10 @@ impl Harness {
             commit.fragments = &fragments;
             commit.settled_round =
                 leader_round.min(self.streams.max_settled_round.unwrap_or(Round::MAX));
-            commit.is_saturated = self.streams.is_saturated;
+            commit.saturated_stake = match self.streams.is_saturated {
+                true => self.read_ledger().epoch().committee().total_stake() / 3 + Stake(1),
+                false => self.streams.saturated_stake,
+            };
         }
         let output = self
             .executor

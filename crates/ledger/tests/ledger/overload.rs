@@ -53,15 +53,66 @@ fn saturation_without_proofs_postpones_each_period_by_at_most_96_rounds() {
     assert_eq!(closing_rounds, [296, 592]);
 }
 
-/// No proof arrives while the validators' uplinks deliver nothing, from round 105 to round 400.
+/// Like [`start_period`], with a snapshot at each checkpoint.
+fn start_period_with_window(version: ProtocolVersion, slot_count: u32, window: u64) -> Harness {
+    let parameters = Parameters {
+        response_window_rounds: window,
+        snapshot_interval_checkpoints: 1,
+        ..build_parameters()
+    };
+    start_period_with_parameters(version, slot_count, parameters)
+}
+
+/// Commits `bodies` and the newest certificate at `round`. A snapshot then replaces the state.
+fn commit_and_restore(harness: &mut Harness, round: Round, bodies: &[SubmissionBody]) {
+    let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
+    let output =
+        harness.commit_payloads(round, &[harness.build_payload(Some(certificate), bodies)]);
+    if let Some(bytes) = &output.snapshot {
+        harness.install_snapshot(&output.records.last().unwrap().checkpoint, bytes).unwrap();
+    }
+}
+
+/// Returns the round that closes period 0 if `stake` of 10 reports saturation, and no proof arrives.
+fn close_during_outage(version: ProtocolVersion, stake: u64, window_rounds: u64) -> Round {
+    let mut harness = start_period_with_window(version, 10, window_rounds);
+    harness.streams.saturated_stake = Stake(stake);
+    let is_closed_at = |&round: &Round| {
+        commit_and_restore(&mut harness, round, &[]);
+        harness.get_status().period == 1
+    };
+    Round::iter(12..10_000).find(is_closed_at).unwrap()
+}
+
+/// No proof arrives while the validators' uplinks deliver nothing, until round 400.
 #[test]
-fn known_issue_full_uplinks_through_the_end_of_a_period_cost_its_unsent_proofs() {
+fn full_uplinks_through_the_end_of_a_period_cost_no_proof() {
     let mut harness = start_period(10);
-    harness.streams.is_saturated = true;
+    harness.streams.saturated_stake = Stake(7);
     harness.certify_each_round(Round(400));
-    expect_failure("the period has closed", || {
-        assert_eq!(harness.get_status().period, 0, "the period has closed");
-    });
+    assert_eq!(harness.get_status().period, 0, "the period has closed");
+    harness.streams.saturated_stake = Stake(0);
+    assert_eq!(prove_until_close(&mut harness, 480, 1), 400 + 96);
+    assert_eq!(harness.list_missing_slots(0), [0; 0]);
+}
+
+#[test]
+fn outage_of_a_quorum_postpones_a_period_by_at_most_32_windows_or_periods() {
+    assert_eq!(close_during_outage(4, 7, 20), 200 + 96 + 32 * 20);
+    assert_eq!(close_during_outage(4, 7, 300), 200 + 96 + 32 * 200);
+    assert_eq!(close_during_outage(4, 6, 20), 200 + 96);
+    assert_eq!(close_during_outage(3, 7, 20), 200 + 96);
+}
+
+#[test]
+fn saturated_quorum_is_no_outage_if_all_proofs_have_counted_or_responses_arrive() {
+    let mut harness = start_period(1);
+    harness.commit_bodies(Round(12), &[harness.build_proofs(&[0])]);
+    harness.streams.saturated_stake = Stake(7);
+    harness.certify_each_round(Round(300));
+    assert_eq!(harness.find_closing_record(0).checkpoint.round, 296);
+
+    assert_eq!(run_backlog(4, 7, 1).find_closing_record(0).checkpoint.round, 296);
 }
 
 #[test]
@@ -231,7 +282,8 @@ fn known_issue_low_rate_of_delayed_proofs_sustains_saturation_in_version_3() {
 #[test]
 fn slow_backlog_of_proofs_postpones_the_period_for_96_rounds_after_a_saturation() {
     let mut harness = start_period(1000);
-    harness.streams = StreamState { is_saturated: true, is_delayed: true, max_settled_round: None };
+    harness.streams =
+        StreamState { is_saturated: true, is_delayed: true, ..StreamState::default() };
     harness.commit_each_round(Round(110));
     harness.streams.is_saturated = false;
     for slot in 0..96 {
@@ -250,29 +302,94 @@ fn delayed_responses_start_no_saturation() {
     assert_eq!(harness.list_missed_challenges(), [(1, Round(50))]);
 }
 
-/// The provider reaches only saturated validators with at most 1/3 of stake, which carry 8 of its
-/// responses a round.
-#[test]
-fn known_issue_response_backlog_at_a_minority_of_stake_moves_no_deadline() {
-    let mut harness = start_period(400);
+/// Returns a chain whose provider owes 400 responses, with a window of 20 rounds.
+fn start_with_backlog(version: ProtocolVersion) -> Harness {
+    let mut harness = start_period_with_window(version, 400, 20);
     let (customer, slots) = (CustomerId(0), (0..400).map(SlotId).collect());
     let expiry_round = Round(12);
     let challenges = SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round };
     assert_eq!(harness.file_challenges(Round(12), &[challenges]), 400);
     harness.streams.is_delayed = true;
-    for round in Round::iter(13..150) {
+    harness
+}
+
+/// Counts `response_count` owed responses in each of `rounds`.
+fn drain_backlog(harness: &mut Harness, rounds: std::ops::Range<u64>, response_count: usize) {
+    for round in rounds.map(Round) {
         let ledger = harness.read_ledger();
-        let owed = ledger.iter_seeded_challenges(ProviderId(0), 0).take(8);
+        let owed = ledger.iter_seeded_challenges(ProviderId(0), 0).take(response_count);
         let challenges = Vec::from_iter(owed.map(|info| info.terms.challenge.0));
         drop(ledger);
         let bodies = Vec::from_iter(challenges.into_iter().map(|id| harness.build_response(id)));
-        let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
-        harness.commit_payloads(round, &[harness.build_payload(Some(certificate), &bodies)]);
+        commit_and_restore(harness, round, &bodies);
     }
-    let missed_count = harness.list_missed_challenges().len();
+}
+
+/// Returns the chain after a backlog that drains by `response_count` a round, while `stake` of 10
+/// reports saturation.
+fn run_backlog(version: ProtocolVersion, stake: u64, response_count: usize) -> Harness {
+    let mut harness = start_with_backlog(version);
+    harness.streams.saturated_stake = Stake(stake);
+    drain_backlog(&mut harness, 13..300, response_count);
+    harness
+}
+
+/// The provider reaches only saturated validators with 30% of stake.
+#[test]
+fn response_backlog_at_a_minority_of_stake_moves_deadlines() {
+    let harness = run_backlog(4, 3, 8);
+    assert_eq!(harness.list_missed_challenges(), []);
+    assert_ne!(run_backlog(3, 3, 8).list_missed_challenges(), []);
+}
+
+/// Beside a censor and a crash, more than 1/3 of stake reports saturation only part of the time.
+#[test]
+fn intermittent_saturation_causes_no_miss_in_a_backlog_of_ten_windows() {
+    let mut harness = start_with_backlog(4);
+    for round in 13..300 {
+        harness.streams.saturated_stake = Stake(if round % 100 < 55 { 4 } else { 3 });
+        drain_backlog(&mut harness, round..round + 1, 2);
+    }
+    assert_eq!(harness.list_missed_challenges(), []);
+}
+
+/// The backlog takes 10 windows at a validator with 10% of stake, which could be Byzantine.
+#[test]
+fn known_issue_long_response_backlog_at_little_stake_causes_misses() {
+    let missed_count = run_backlog(4, 1, 2).list_missed_challenges().len();
     expect_failure("challenges are missed", || {
         assert!(missed_count == 0, "{missed_count} challenges are missed");
     });
+}
+
+/// Without a postponement the challenges close at round 60, and are urgent from round 50.
+#[test]
+fn minority_postpones_challenges_in_proportion_to_its_stake() {
+    let closing_rounds =
+        [0, 1, 2, 3].map(|stake| run_backlog(4, stake, 1).list_missed_challenges()[0].1.0);
+    assert_eq!(closing_rounds, [60, 90, 120, 150]);
+}
+
+#[test]
+fn minority_postpones_nothing_without_urgent_delayed_responses() {
+    for (response_count, is_delayed) in [(0, true), (100, true), (8, false)] {
+        let mut harness = start_with_backlog(4);
+        (harness.streams.saturated_stake, harness.streams.is_delayed) = (Stake(3), is_delayed);
+        drain_backlog(&mut harness, 13..100, response_count);
+        assert_eq!(harness.get_status().saturated_rounds, 0, "{response_count}, {is_delayed}");
+    }
+}
+
+#[test]
+fn report_of_a_minority_counts_for_32_rounds_and_limits_no_customer() {
+    let mut harness = start_with_backlog(4);
+    harness.streams.saturated_stake = Stake(3);
+    drain_backlog(&mut harness, 13..61, 1);
+    let round_count = harness.get_status().saturated_rounds;
+    assert!(round_count > 0 && !harness.read_ledger().is_saturated());
+    harness.streams.saturated_stake = Stake(0);
+    drain_backlog(&mut harness, 61..150, 1);
+    assert_eq!(harness.get_status().saturated_rounds - round_count, 29);
 }
 
 /// Each burst of one provider's proofs makes validators report saturation for 25 of 80 rounds.

@@ -26,8 +26,11 @@ fn delaying_a_close_selects_no_seed() {
         [(100, false), (150, false), (333, false), (100, true)].map(|(round, is_saturated)| {
             let mut harness = Harness::with_version(3);
             harness.certify_each_round(Round(11));
-            harness.streams =
-                StreamState { max_settled_round: Some(Round(99)), is_saturated, is_delayed: false };
+            harness.streams = StreamState {
+                max_settled_round: Some(Round(99)),
+                is_saturated,
+                ..StreamState::default()
+            };
             harness.certify_each_round(Round(round - 1));
             harness.streams.max_settled_round = None;
             harness.certify_each_round(Round(400));

@@ -54,8 +54,8 @@ pub struct OrderedList {
 #[derive(Clone, Debug, Default)]
 pub struct OrderedPayload {
     pub lists: Vec<OrderedList>,
-    /// More than 1/3 of stake reports a long queue.
-    pub is_saturated: bool,
+    /// The stake that reports a long queue.
+    pub saturated_stake: Stake,
 }
 
 impl OrderedPayload {
@@ -138,7 +138,7 @@ impl PayloadOrder {
         let lists = self.order_entries(epoch.committee());
         self.remove_expired(epoch.config());
         self.update_settled_round(epoch.committee());
-        OrderedPayload { lists, is_saturated: self.is_saturated(epoch.committee()) }
+        OrderedPayload { lists, saturated_stake: self.sum_saturated_stake(epoch.committee()) }
     }
 
     fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {
@@ -243,11 +243,11 @@ impl PayloadOrder {
         self.settled_round = self.settled_round.max(round);
     }
 
-    fn is_saturated(&self, committee: &Committee) -> bool {
+    fn sum_saturated_stake(&self, committee: &Committee) -> Stake {
         let saturated = committee.iter_validators().zip(&self.authors).filter(|(_, author)| {
             author.queue_delay >= QueueDelay::SATURATED
                 && author.latest_round + SATURATION_ROUNDS > self.leader_round
         });
-        committee.exceeds_one_third(saturated.map(|(index, _)| committee.get_stake(index)).sum())
+        saturated.map(|(index, _)| committee.get_stake(index)).sum()
     }
 }

@@ -18,7 +18,7 @@ const SATURATION_ROUNDS: u64 = 8;
 pub struct ReferencePayload {
     pub fragments: Vec<Arc<Fragment>>,
     pub settled_round: Round,
-    pub is_saturated: bool,
+    pub saturated_stake: Stake,
     /// The highest `cleared_round` in each author's committed blocks of the epoch.
     pub cleared_rounds: Vec<Round>,
 }
@@ -88,8 +88,13 @@ impl ReferenceOrder {
         }
         if !epoch.config().uses_streams {
             let (fragments, cleared_rounds) = Default::default();
-            let (settled_round, is_saturated) = (Round::MAX, false);
-            return Ok(ReferencePayload { fragments, settled_round, is_saturated, cleared_rounds });
+            let (settled_round, saturated_stake) = (Round::MAX, Stake(0));
+            return Ok(ReferencePayload {
+                fragments,
+                settled_round,
+                saturated_stake,
+                cleared_rounds,
+            });
         }
         let headers = commit.blocks.iter().map(|block| (block, read_stream_header(epoch, block)));
         let headers = Vec::from_iter(headers);
@@ -113,7 +118,7 @@ impl ReferenceOrder {
         Ok(ReferencePayload {
             fragments,
             settled_round: settled_rounds.fold(epoch.descriptor().first_round - 1, Round::max),
-            is_saturated: committee.exceeds_one_third(saturated_stake),
+            saturated_stake,
             cleared_rounds: self.cleared_rounds.clone(),
         })
     }

@@ -239,8 +239,13 @@ impl ReferenceLedger {
     ) {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
-        let (version, previous_round) = (self.epoch.config().version, self.last_commit.2);
-        self.overload.start_commit(version, payload.is_saturated, previous_round, leader_round);
+        let previous_round = self.last_commit.2;
+        self.overload.start_commit(
+            &self.epoch,
+            payload.saturated_stake,
+            previous_round,
+            leader_round,
+        );
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         self.settled_round = payload.settled_round;
         self.postpone_unannounced_period();
@@ -264,7 +269,7 @@ impl ReferenceLedger {
         for (bodies, is_delayed) in groups {
             bodies.into_iter().flatten().for_each(|body| self.apply_submission(body, is_delayed));
         }
-        self.apply_overload();
+        self.apply_overload(payload.saturated_stake, previous_round);
         self.seed_challenges(covering_index);
         self.announce_challenges(covering_index - 1);
         self.announce_period();

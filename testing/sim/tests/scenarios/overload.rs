@@ -287,6 +287,35 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
     assert_eq!(report.counters.get(Counter::LimitedOtherChallenges), 0);
 }
 
+/// The providers reach only one of four validators, whose link is slower than their responses for 15 s.
+#[test]
+fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
+    let [latest, released] = [4, 3].map(|version| {
+        let mut schedule = Schedule::new(0, 4);
+        (schedule.genesis_version, schedule.max_heap_bytes) = (version, 64 << 20);
+        let parameters = &mut schedule.parameters;
+        (parameters.period_rounds, parameters.response_window_rounds) = (250, 60);
+        schedule.load = Load {
+            period_count: 1,
+            slot_count: 3000,
+            dark_slot_count: 0,
+            cheating_probability: 0.0,
+            late_probability: 0.0,
+            proofs_per_submission: 50,
+            challenges_per_round: 60,
+            provider_count: 20,
+            target_count: Some(1),
+            ..schedule.load
+        };
+        let link = Fault::new(FaultKind::LimitedLinks(100_000), [0], Round(60));
+        schedule.faults = vec![link.with_duration_ms(15_000)];
+        let report = run_checked(&schedule);
+        assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
+        report.records.iter().map(|record| record.missing.challenges.len()).sum::<usize>()
+    });
+    assert!(latest == 0 && released > 0, "{latest} are missed, and {released} in version 3");
+}
+
 /// The most that overload adds to a deadline before any proof has counted.
 const INITIAL_BALANCE_ROUNDS: u64 = 96;
 /// The rounds that seeding and announcing a challenge, and rounding its deadline, may take.

@@ -43,7 +43,7 @@ impl Harness {
             let fragments = fragments.iter().map(|fragment| fragment.reference()).collect();
             OrderedList { fragments, voters: voters.clone() }
         });
-        let payload = OrderedPayload { lists: lists.collect(), is_saturated: false };
+        let payload = OrderedPayload { lists: lists.collect(), ..OrderedPayload::default() };
         self.commit_count += 1;
         let commit =
             build_commit(self.commit_count, vec![build_block(&self.epoch, (1, 0), &[], &[])]);

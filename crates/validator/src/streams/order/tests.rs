@@ -258,21 +258,21 @@ fn highest_cleared_round_of_each_author_counts() {
 }
 
 #[test]
-fn commit_is_saturated_while_recent_blocks_of_over_a_third_of_stake_say_so() {
+fn saturated_stake_is_that_of_the_recent_blocks_that_report_a_queue() {
     let mut harness = Harness::new(&[1, 1, 2, 2]);
     let steps = [
-        ((1, 2), 30, false),
-        ((2, 0), 29, false),
-        ((3, 0), 30, true),
-        ((8, 3), 0, true),
-        ((9, 3), 0, false),
-        ((10, 2), 255, true),
-        ((10, 2), 0, true),
-        ((11, 2), 0, false),
+        ((1, 2), 30, 2),
+        ((2, 0), 29, 2),
+        ((3, 0), 30, 3),
+        ((8, 3), 0, 3),
+        ((9, 3), 0, 1),
+        ((10, 2), 255, 3),
+        ((10, 2), 0, 3),
+        ((11, 2), 0, 0),
     ];
     for (position, delay, expected) in steps {
         let header = StreamHeader { queue_delay: QueueDelay(delay), ..Default::default() };
         let payload = harness.apply_blocks(vec![harness.sign_header(position, header)]);
-        assert_eq!(payload.is_saturated, expected, "{position:?}");
+        assert_eq!(payload.saturated_stake, Stake(expected), "{position:?}");
     }
 }

@@ -189,6 +189,11 @@ impl ReferenceLedger {
         statement.shared_slot = interval_end.map(|_| miss.slot);
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
             if is_delayed && !is_answered {
+                let window_rounds = self.epoch.parameters().response_window_rounds;
+                let deadline = named.get_deadline(&self.epoch, self.overload.saturated_rounds);
+                if deadline.is_some_and(|round| round <= self.last_commit.2 + window_rounds / 2) {
+                    self.overload.urgent_response_count += 1;
+                }
                 self.overload.delayed_response_count += 1;
             }
             for other in &mut self.challenges[self.closed_challenge_count..] {

@@ -14,7 +14,9 @@ pub struct Overload {
     unsaturated: (Round, usize),
     /// The open period's balance in 32nds of a saturated proof, once it has been touched.
     pub balance: Option<u64>,
-    pub has_postponed: bool,
+    /// The rounds added to the open period's deadline, and those that its balance did not pay for.
+    pub added_rounds: u64,
+    pub unpaid_rounds: u64,
     /// For each proof that the current commit has counted, whether its fragment was delayed.
     pub counted_proofs: Vec<bool>,
     /// The leader round of the last commit in which validators reported saturation.
@@ -25,16 +27,26 @@ pub struct Overload {
     pub delayed_response_count: u64,
     /// The leader round and the counted delayed evidence of each commit from protocol version 4 on.
     delayed_counts: Vec<(Round, u64)>,
+    /// Those of `delayed_response_count` with at most half a window left.
+    pub urgent_response_count: u64,
+    /// The rounds after the last leader that such responses have paid for.
+    paid_rounds: u64,
+    /// The leader round and the stake of the greatest recent report of saturation.
+    peak_report: (Round, Stake),
+    /// The sum of the fractions of a round that those responses added, in 65,536ths.
+    fraction_sum: u64,
 }
 
 impl Overload {
     pub fn start_commit(
         &mut self,
-        version: ProtocolVersion,
-        is_reported: bool,
+        epoch: &Epoch,
+        stake: Stake,
         previous_round: Round,
         leader_round: Round,
     ) {
+        let version = epoch.config().version;
+        let is_reported = epoch.committee().exceeds_one_third(stake);
         if is_reported {
             self.reported_round = Some(leader_round);
         }
@@ -49,6 +61,20 @@ impl Overload {
             is_reported || has_backlog && (version < 4 || self.reported_round.is_some_and(is_fast));
         self.is_saturated = is_saturated;
         self.saturated_rounds += if is_saturated { leader_round - previous_round } else { 0 };
+        if version < 4 {
+            return;
+        }
+        if stake >= self.peak_report.1 || leader_round - self.peak_report.0 > 32 {
+            self.peak_report = (leader_round, stake);
+        }
+        let paid_rounds = self.paid_rounds.min(leader_round - previous_round);
+        self.paid_rounds -= paid_rounds;
+        if !is_saturated {
+            let (weight, total) = (32 * self.peak_report.1.0, epoch.committee().total_stake().0);
+            let previous_sum = self.fraction_sum;
+            self.fraction_sum += paid_rounds * (65_536 * weight / (weight + total));
+            self.saturated_rounds += self.fraction_sum / 65_536 - previous_sum / 65_536;
+        }
     }
 }
 
@@ -64,7 +90,7 @@ impl ReferenceLedger {
     }
 
     /// Ends the submissions of a commit.
-    pub(super) fn apply_overload(&mut self) {
+    pub(super) fn apply_overload(&mut self, stake: Stake, previous_round: Round) {
         let (leader_round, mut is_saturated) = (self.last_commit.2, self.overload.is_saturated);
         if !is_saturated {
             self.overload.unsaturated = (leader_round, self.iter_opening_creators().count());
@@ -72,6 +98,8 @@ impl ReferenceLedger {
         let owed_count = self.iter_owed_slots().count() as u64;
         let round_cost =
             32 * owed_count.div_ceil(32 * self.epoch.parameters().period_rounds).max(1);
+        let has_unproved_slot =
+            self.slots.iter().any(|slot| slot.owner.is_some() && !slot.is_proved);
         let (overload, max_balance) = (&mut self.overload, POSTPONEMENT_ROUNDS * round_cost);
         let proofs = std::mem::take(&mut overload.counted_proofs);
         self.counted_proof_count += proofs.len() as u64;
@@ -80,26 +108,47 @@ impl ReferenceLedger {
         if delayed_count > 0 {
             overload.delayed_round = Some(leader_round);
         }
+        let urgent_count = std::mem::take(&mut overload.urgent_response_count);
+        let (mut outage_rounds, mut max_added_rounds) = (0, u64::MAX);
         if self.epoch.config().version >= 4 {
+            overload.paid_rounds = (overload.paid_rounds + urgent_count).min(32);
             overload.delayed_counts.push((leader_round, delayed_count));
             let is_recent = |round| leader_round - round <= POSTPONEMENT_ROUNDS;
             is_saturated |=
                 proofs.contains(&true) && overload.reported_round.is_some_and(is_recent);
+            let counts = overload.delayed_counts.iter().rev();
+            let recent = counts.take_while(|&&(round, _)| leader_round - round < 10);
+            if self.epoch.committee().is_quorum(stake)
+                && has_unproved_slot
+                && 32 * recent.map(|&(_, count)| count).sum::<u64>() < 10 * round_cost
+            {
+                outage_rounds = leader_round - previous_round;
+            }
+            max_added_rounds = 32 * self.epoch.parameters().period_rounds + POSTPONEMENT_ROUNDS;
         }
         let credit = proofs.len() as u64 * if is_saturated { 32 } else { 1 };
         let balance = overload.balance.get_or_insert(max_balance);
         *balance = max_balance.min(*balance + credit);
         let is_due = is_saturated
             || proofs.contains(&true)
-                && (overload.has_postponed || leader_round + 10 > self.deadline_round);
+                && (overload.added_rounds > 0 || leader_round + 10 > self.deadline_round);
         while is_due
             && self.deadline_round < leader_round + POSTPONEMENT_ROUNDS
-            && *balance >= round_cost
+            && overload.added_rounds < max_added_rounds
         {
-            *balance -= round_cost;
+            if *balance >= round_cost {
+                *balance -= round_cost;
+            } else if outage_rounds > 0
+                && overload.unpaid_rounds < 32 * self.epoch.parameters().response_window_rounds
+            {
+                outage_rounds -= 1;
+                overload.unpaid_rounds += 1;
+            } else {
+                break;
+            }
             self.deadline_round += 1;
             self.overload_rounds += 1;
-            overload.has_postponed = true;
+            overload.added_rounds += 1;
         }
     }
 }

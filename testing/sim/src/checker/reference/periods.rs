@@ -113,7 +113,8 @@ impl ReferenceLedger {
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
-        (self.overload.balance, self.overload.has_postponed) = (None, false);
+        (self.overload.balance, self.overload.added_rounds, self.overload.unpaid_rounds) =
+            (None, 0, 0);
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
         self.postpone_unannounced_period();
         Ok(unproved)
