@@ -1,11 +1,15 @@
-# A backfill is late in random schedules (open)
+# A backfill was late in random schedules
 
 **Found by** the same 22,500 schedules as the [late upgrade](bug-upgrade-late-in-random-schedules.md).
 
-**Symptom.** With seeds 7001711, 7003280 and 7014453, a validator takes part in consensus, but still lacks 162 to 419 checkpoints after 60 to 147 s. Whether it gets them later was not checked.
+**Symptom.** With seeds 7001711, 7003280 and 7014453, a validator took part in consensus, but still lacked 162 to 419 checkpoints after 60 to 147 s.
 
-**Cause.** Not traced. The suspects are the [backfill of customers](bug-backfill-loses-customers.md), which can take a round trip per checkpoint, and the [search below a lost range](bug-lost-range-blocks-older-records.md).
+**Cause.** A regression from the [backfill of customers](bug-backfill-loses-customers.md). In all three, overlapping disk losses or an earlier protocol version had left too few holders of the customers. Each failed group was then requested one checkpoint after another, at a round trip each.
 
-**Fix.** None was tried.
+**Fix.** The checkpoints of a failed group are requested concurrently, so the group costs one more round trip. Each waits for an absent peer by itself. That replaces the list of silent peers, which outlasted a peer's return and so could drop customers that it held.
 
-**Test.** `known_issue_backfill_is_late_under_faults` is an expected failure.
+**Test.** `backfill_without_attested_customers_ends_in_time` runs the three seeds, which failed before. No script showed it on a real node.
+
+**Cost.** Up to 32 small requests to each peer at once. A group is split as soon as a quorum has answered without an agreement, even if a later answer would have completed it.
+
+**Wrong guess.** The [search below a lost range](bug-lost-range-blocks-older-records.md) had no part in these schedules.

@@ -15,4 +15,6 @@ and nothing above would contradict it.
 
 **Tests.** `range_that_no_peer_holds_does_not_block_the_backfill_of_older_records`, and `one_peer_cannot_invent_the_checkpoint_below_a_lost_range`, which timed out before the fix.
 
-**Cost.** One search of all peers for each lost checkpoint. Older records that at most 1/3 of stake holds are still not fetched.
+**Second fix.** That scan took 0.3 s for each lost checkpoint, and started again with the process. A binary search for the end of the oldest held range now precedes it: at most 200 requests for a million checkpoints (`search_below_a_long_lost_range_takes_a_logarithmic_number_of_probes`).
+
+**Cost.** Records between two lost ranges still take one search of all peers for each lost checkpoint above them. Older records that at most 1/3 of stake holds are still not fetched.

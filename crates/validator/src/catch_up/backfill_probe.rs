@@ -1,4 +1,4 @@
-//! Searches a gap of the history, downward, for the last checkpoint below a range that no peer holds.
+//! Searches a gap of the history for a checkpoint below a range that no peer holds.
 //!
 //! A certificate would not do, because one of an abandoned history is valid too. The checkpoint is
 //! trusted once peers with more than 1/3 of stake have sent it, because one of them is honest.
@@ -14,8 +14,8 @@ pub(super) struct Probe {
     /// The checkpoint that is being asked for, and how many more may follow in this turn of its gap.
     target: Option<(CheckpointIndex, usize)>,
     digests: BTreeMap<ValidatorIndex, Digest>,
-    /// The last probed checkpoint of each gap, by the gap's `first_index`.
-    positions: BTreeMap<CheckpointIndex, CheckpointIndex>,
+    /// The number of probes in the current pass over each gap, by the gap's `first_index`.
+    probe_counts: BTreeMap<CheckpointIndex, u64>,
 }
 
 impl Probe {
@@ -23,18 +23,19 @@ impl Probe {
         self.target.map(|(index, _)| index)
     }
 
-    /// Moves to the next lower checkpoint of `gap`. Returns false to end the gap's turn, which is
-    /// after `max_count` checkpoints or at its first, after which the next turn starts at its end.
+    /// Moves to the next checkpoint of `gap`. Returns false to end the gap's turn, which is after
+    /// `max_count` checkpoints or at the end of a pass, after which the next turn starts a new one.
     pub fn advance(&mut self, gap: &HistoryGap, max_count: usize) -> bool {
         let remaining_count = self.target.map_or(max_count, |(_, count)| count);
         self.cancel();
-        let position = self.positions.entry(gap.first_index).or_insert(gap.last_index);
-        *position = gap.last_index.min(*position);
-        if *position <= gap.first_index {
-            self.forget_gap(gap);
-        } else if remaining_count > 0 {
-            *position -= 1;
-            self.target = Some((*position, remaining_count - 1));
+        let probe_count = self.probe_counts.entry(gap.first_index).or_default();
+        match compute_probe_index(gap, *probe_count) {
+            None => self.forget_gap(gap),
+            Some(index) if remaining_count > 0 => {
+                *probe_count += 1;
+                self.target = Some((index, remaining_count - 1));
+            }
+            Some(_) => {}
         }
         self.target.is_some()
     }
@@ -52,11 +53,65 @@ impl Probe {
     }
 
     pub fn forget_gap(&mut self, gap: &HistoryGap) {
-        self.positions.remove(&gap.first_index);
+        self.probe_counts.remove(&gap.first_index);
     }
 
     pub fn cancel(&mut self) {
         self.target = None;
         self.digests.clear();
+    }
+}
+
+/// Returns the checkpoint that a pass over `gap` requests after `probe_count` others.
+///
+/// The first ones end the prefixes of `gap` whose lengths are powers of two, longest first. Each hit
+/// starts a pass over the rest, so this is a binary search for the end of the oldest held range.
+/// A downward scan then finds the ranges between two lost ones.
+fn compute_probe_index(gap: &HistoryGap, probe_count: u64) -> Option<CheckpointIndex> {
+    let candidate_count = gap.last_index - gap.first_index;
+    let max_exponent = u64::from(candidate_count.checked_ilog2()?);
+    let offset = match max_exponent.checked_sub(probe_count) {
+        Some(exponent) => (1 << exponent) - 1,
+        None => candidate_count.checked_sub(probe_count - max_exponent)?,
+    };
+    Some(gap.first_index + offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the number of probes until one has hit the last checkpoint of `held`, in the gap `1..=last`.
+    fn count_probes(held: std::ops::RangeInclusive<u64>, last: u64) -> usize {
+        let (first_index, last_index) = (CheckpointIndex(1), CheckpointIndex(last));
+        let mut gap = HistoryGap { first_index, last_index, last_digest: Digest::default() };
+        let (mut probe, mut probe_count) = (Probe::default(), 0);
+        while gap.first_index.0 <= *held.end() {
+            if probe.advance(&gap, 32) {
+                let index = probe.get_index().unwrap();
+                assert!((gap.first_index..gap.last_index).contains(&index), "index is {index}");
+                probe_count += 1;
+                if held.contains(&index.0) {
+                    gap.first_index = index + 1;
+                    probe.cancel();
+                }
+            }
+        }
+        probe_count
+    }
+
+    #[test]
+    fn search_below_a_long_lost_range_takes_a_logarithmic_number_of_probes() {
+        for held_count in [1, 2, 1000, 65_535, 999_999] {
+            let probe_count = count_probes(1..=held_count, 1_000_000);
+            assert!(probe_count <= 200, "{probe_count} probes for {held_count} held checkpoints");
+        }
+    }
+
+    #[test]
+    fn search_finds_a_single_checkpoint_between_two_lost_ranges() {
+        for index in 1..100 {
+            assert!(count_probes(index..=index, 100) <= 107, "index is {index}");
+        }
     }
 }

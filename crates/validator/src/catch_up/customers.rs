@@ -22,19 +22,11 @@ pub fn hash_customers(customers: &[CustomerId]) -> Digest {
 
 #[derive(Default)]
 pub(super) struct CustomerFetch {
-    /// The challenges that are neither fetched nor given up. Requests name the first ones. No range
-    /// spans two checkpoints, because the history stores and salvages customers by checkpoint.
+    /// The challenges that are not yet requested. No range spans two checkpoints, because the history
+    /// stores and salvages customers by checkpoint.
     remaining: VecDeque<Range<u64>>,
-    /// A request for several ranges has failed. Peers can lack different ones, so each is requested alone.
-    is_split: bool,
-    /// The digest that each peer attests, or `None` if it lacks a customer.
-    answers: BTreeMap<ValidatorIndex, Option<Digest>>,
-    /// The digest that more than 1/3 of stake attests.
-    attested: Option<Digest>,
-    /// The peers that have not answered two attempts, connected or not. No further range waits for them.
-    silent_peers: Vec<ValidatorIndex>,
-    attempt_count: u32,
-    retry_at: Duration,
+    /// These run concurrently, and name at most `MAX_CUSTOMER_COUNT` challenges in total.
+    queries: Vec<Query>,
     commands: Vec<ArchiveCommand>,
 }
 
@@ -50,30 +42,81 @@ impl CustomerFetch {
 
     /// Returns the commands that store the customers, once no challenge remains.
     pub fn take_commands(&mut self) -> Option<Vec<ArchiveCommand>> {
-        self.remaining.is_empty().then(|| std::mem::take(&mut self.commands))
+        (self.remaining.is_empty() && self.queries.is_empty())
+            .then(|| std::mem::take(&mut self.commands))
     }
 
-    /// Forgets the answers, whose peers belong to an earlier committee or range.
+    /// Forgets the answers, whose peers belong to an earlier committee.
     pub fn clear_answers(&mut self) {
-        (self.answers, self.attested, self.attempt_count, self.retry_at) = Default::default();
+        for query in &mut self.queries {
+            *query = Query::new(std::mem::take(&mut query.ranges));
+        }
     }
 
-    /// Returns how many of the remaining ranges a request names.
-    fn count_requested_ranges(&self) -> usize {
-        let fits =
-            |range: &&Range<u64>| range.end - self.remaining[0].start <= MAX_CUSTOMER_COUNT.into();
-        self.remaining
-            .iter()
-            .take_while(fits)
-            .take(if self.is_split { 1 } else { usize::MAX })
-            .count()
+    pub fn handle_response(
+        &mut self,
+        committee: &Committee,
+        peer: ValidatorIndex,
+        CustomerResponse { request, digest, customers }: CustomerResponse,
+    ) {
+        let is_match = |query: &Query| query.build_request(request.needs_values) == request;
+        let Some(index) = self.queries.iter().position(is_match) else { return };
+        if !request.needs_values || self.queries[index].attested != Some(hash_customers(&customers))
+        {
+            return self.queries[index].add_answer(committee, peer, digest);
+        }
+        let mut values = customers.into_iter();
+        for Range { start, end } in self.queries.remove(index).ranges {
+            let (first, customers) =
+                (ChallengeId(start), values.by_ref().take((end - start) as usize).collect());
+            self.commands.push(ArchiveCommand::AddChallengeCustomers { first, customers });
+        }
+    }
+
+    /// Returns the requests to send to `peers`, which are connected. Peers can lack different ranges,
+    /// so a failed query of several is replaced by one for each. A single range is given up.
+    pub fn plan_requests(
+        &mut self,
+        now: Duration,
+        round_trip: Duration,
+        (committee, own_index): (&Committee, ValidatorIndex),
+        peers: &[ValidatorIndex],
+    ) -> Vec<(ValidatorIndex, CustomerRequest)> {
+        let has_failed = |query: &mut Query| query.has_failed(now, committee, own_index);
+        let failed = Vec::from_iter(self.queries.extract_if(.., has_failed));
+        let split_ranges =
+            failed.into_iter().map(|query| query.ranges).filter(|ranges| ranges.len() > 1);
+        self.queries.extend(split_ranges.flatten().map(|range| Query::new(vec![range])));
+        if let Some(first) = self.remaining.front().filter(|_| self.queries.is_empty()) {
+            let max_end = first.start + u64::from(MAX_CUSTOMER_COUNT);
+            let range_count = self.remaining.partition_point(|range| range.end <= max_end);
+            self.queries.push(Query::new(self.remaining.drain(..range_count).collect()));
+        }
+        let due_queries = self.queries.iter_mut().filter(|query| now >= query.retry_at);
+        due_queries.flat_map(|query| query.start_attempt(now, round_trip, peers)).collect()
+    }
+}
+
+/// The requests for the customers of adjacent `ranges`, which share one digest.
+#[derive(Default)]
+struct Query {
+    ranges: Vec<Range<u64>>,
+    /// The digest that each peer attests, or `None` if it lacks a customer.
+    answers: BTreeMap<ValidatorIndex, Option<Digest>>,
+    /// The digest that more than 1/3 of stake attests.
+    attested: Option<Digest>,
+    attempt_count: u32,
+    retry_at: Duration,
+}
+
+impl Query {
+    fn new(ranges: Vec<Range<u64>>) -> Self {
+        Self { ranges, ..Self::default() }
     }
 
     fn build_request(&self, needs_values: bool) -> CustomerRequest {
-        let ranges = self.remaining.range(..self.count_requested_ranges());
-        let count = ranges.map(|range| (range.end - range.start) as u32).sum();
-        let first = ChallengeId(self.remaining.front().map_or(0, |range| range.start));
-        CustomerRequest { first, count, needs_values }
+        let count = self.ranges.iter().map(|range| (range.end - range.start) as u32).sum();
+        CustomerRequest { first: ChallengeId(self.ranges[0].start), count, needs_values }
     }
 
     /// Returns the digest with the most stake, and that stake.
@@ -87,24 +130,7 @@ impl CustomerFetch {
         stakes.into_iter().max_by_key(|&(_, stake)| stake)
     }
 
-    pub fn handle_response(
-        &mut self,
-        committee: &Committee,
-        peer: ValidatorIndex,
-        CustomerResponse { request, digest, customers }: CustomerResponse,
-    ) {
-        if request != self.build_request(request.needs_values) {
-            return;
-        }
-        if request.needs_values && self.attested == Some(hash_customers(&customers)) {
-            let mut values = customers.into_iter();
-            for Range { start, end } in self.remaining.drain(..self.count_requested_ranges()) {
-                let (first, customers) =
-                    (ChallengeId(start), values.by_ref().take((end - start) as usize).collect());
-                self.commands.push(ArchiveCommand::AddChallengeCustomers { first, customers });
-            }
-            return self.clear_answers();
-        }
+    fn add_answer(&mut self, committee: &Committee, peer: ValidatorIndex, digest: Option<Digest>) {
         self.answers.insert(peer, digest);
         let attested = self
             .find_leading_digest(committee)
@@ -116,37 +142,28 @@ impl CustomerFetch {
         self.attested = attested;
     }
 
-    /// Returns the requests to send to `peers`, which are connected. A range without an attested digest
-    /// is given up once a quorum has answered, and the other peers cannot change that or are `silent_peers`.
-    pub fn plan_requests(
+    /// Returns whether a quorum has answered without an attested digest. A single range also waits
+    /// two attempts for the other peers, connected or not, if they could complete the attestation.
+    fn has_failed(&self, now: Duration, committee: &Committee, own_index: ValidatorIndex) -> bool {
+        let answered = self.answers.keys().copied().chain([own_index]);
+        let answered_stake = StakeTally::from_validators(committee, answered).stake();
+        if self.attested.is_some() || !committee.is_quorum(answered_stake) {
+            return false;
+        }
+        let reachable_stake = committee.total_stake() - answered_stake
+            + self.find_leading_digest(committee).unwrap_or_default().1;
+        self.ranges.len() > 1
+            || !committee.exceeds_one_third(reachable_stake)
+            || (self.attempt_count >= 2 && now >= self.retry_at)
+    }
+
+    /// Returns the requests of the next attempt.
+    fn start_attempt(
         &mut self,
         now: Duration,
         round_trip: Duration,
-        (committee, own_index): (&Committee, ValidatorIndex),
         peers: &[ValidatorIndex],
     ) -> Vec<(ValidatorIndex, CustomerRequest)> {
-        let answered = self.answers.keys().copied().chain([own_index]);
-        let is_unanswered =
-            |peer: &ValidatorIndex| *peer != own_index && !self.answers.contains_key(peer);
-        let unanswered = Vec::from_iter(committee.iter_validators().filter(is_unanswered));
-        if self.attested.is_none() && self.attempt_count >= 2 && now >= self.retry_at {
-            self.silent_peers.clone_from(&unanswered);
-        }
-        let awaited = unanswered.into_iter().filter(|peer| !self.silent_peers.contains(peer));
-        let reachable_stake = StakeTally::from_validators(committee, awaited).stake()
-            + self.find_leading_digest(committee).unwrap_or_default().1;
-        if committee.is_quorum(StakeTally::from_validators(committee, answered).stake())
-            && !committee.exceeds_one_third(reachable_stake)
-        {
-            match self.count_requested_ranges() {
-                2.. => self.is_split = true,
-                _ => _ = self.remaining.pop_front(),
-            }
-            self.clear_answers();
-        }
-        if self.remaining.is_empty() || now < self.retry_at {
-            return Vec::new();
-        }
         self.retry_at = now + 2 * round_trip + ANSWER_TIMEOUT * (1 << self.attempt_count.min(5));
         let attesters: Vec<_> = (peers.iter().copied())
             .filter(|peer| {

@@ -109,7 +109,10 @@ fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
     }
 }
 
+/// Too few peers hold the customers of hundreds of checkpoints.
 #[test]
-fn known_issue_backfill_is_late_under_faults() {
-    expect_failure("incomplete history", || _ = run_checked(&generate_schedule(7_001_711)));
+fn backfill_without_attested_customers_ends_in_time() {
+    for seed in [7_001_711, 7_003_280, 7_014_453] {
+        run_checked(&generate_schedule(seed));
+    }
 }
