@@ -12,7 +12,7 @@
 
 **Cost.** One peer message, one small file, and a few round trips more in a planned recovery, which now also waits for the latest clock among the recovering validators.
 
-**Limits.** Versions 1 to 3 have no cutoff, because a validator of an earlier release would cite blocks that the others refuse. There, a process that has completed a plan only ignores own blocks that it does not hold. Clocks that are behind the lost timestamps leave the later abandoned blocks valid. Both have expected failures in the same file. A snapshot or handover within 2 rounds of the cutoff is not told apart. A Byzantine participant can make validators disagree on whether those with a plan exceed 1/3 of stake, if the honest ones do not; excluding it prevents that. These two are expected failures too.
+**Limits.** Versions 1 to 3 have no cutoff, because a validator of an earlier release would cite blocks that the others refuse. There, a process that has completed a plan only ignores own blocks that it does not hold. That has an expected failure in the same file. The first version had four more gaps: [clocks that were ahead](bug-cutoff-depends-on-lost-clocks.md), [the first two rounds](bug-cutoff-misses-first-rounds.md), [restored backups](bug-restored-backups-skip-cutoff.md) and [a split agreement](bug-split-agreement-on-cutoff.md).
 
 **Attempts and wrong guesses.**
 

@@ -8,6 +8,7 @@ use proofledger_protocol::{
     ValidatorIndex, decode, encode,
 };
 
+use crate::cutoff::strip_generation;
 use crate::leader_support::LeaderSupport;
 use crate::ranking::Ranking;
 use crate::reputation::Reputation;
@@ -127,7 +128,11 @@ impl CommitState {
             self.committed.entry(round).or_default().push((author, digest));
             let latest = &mut self.latest_blocks[author.to_usize()];
             if round > latest.round {
-                *latest = LatestBlock { round, timestamp_ms: block.timestamp_ms() };
+                let timestamp_ms = match epoch.config().has_recovery_cutoffs {
+                    true => strip_generation(block.timestamp_ms()),
+                    false => block.timestamp_ms(),
+                };
+                *latest = LatestBlock { round, timestamp_ms };
                 self.reputation.count_citations(epoch, block);
             }
         }

@@ -296,8 +296,10 @@ impl Consensus {
     pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
         let View { epoch, own_index, dag, cutoffs, .. } = &self.view;
-        let timestamp_ms =
-            cutoffs.iter().map(|cutoff| cutoff.start_ms).fold(timestamp_ms, u64::max);
+        let timestamp_ms = cutoffs
+            .iter()
+            .map(|cutoff| cutoff.build_timestamp(timestamp_ms))
+            .fold(timestamp_ms, u64::max);
         let parents = self.pacemaker.select_parents(&self.view, round);
         let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
         self.pacemaker.record_proposal(now, &self.view, round, &parents);

@@ -5,22 +5,40 @@ use proofledger_protocol::{Checkpoint, EpochIndex, Round};
 
 use crate::BlockHeader;
 
-/// The point at which the validators have agreed to resume. A block after `last_rounds` with a
-/// timestamp before `start_ms` is abandoned. The derived order is that of their adoption.
+/// From protocol version 4, a block's timestamp has the Unix time in this many low bits, and the
+/// `generation` of its author's latest cutoff in the others.
+const TIME_BIT_COUNT: u32 = 48;
+
+/// Returns the Unix time of a block's `timestamp_ms` in protocol version 4 or later.
+pub(crate) fn strip_generation(timestamp_ms: u64) -> u64 {
+    timestamp_ms & ((1 << TIME_BIT_COUNT) - 1)
+}
+
+/// The point at which the validators have agreed to resume. A block after `last_rounds` is abandoned
+/// if it has an earlier generation, or this one and a time before `start_ms`. The derived order is
+/// that of their adoption.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Cutoff {
-    /// The Unix time of the agreement, and the lowest timestamp of a new block.
+    /// The Unix time of the agreement, and the lowest time of a new block.
     pub start_ms: u64,
+    /// One more than that of the previous cutoff. It separates the histories whatever their clocks.
+    pub generation: u16,
     pub epoch: EpochIndex,
     /// For each validator of `epoch`, the round of its last surviving block.
     pub last_rounds: Vec<Round>,
 }
 
 impl Cutoff {
+    /// Returns the timestamp of a new block whose author's clock shows `unix_time_ms`.
+    pub(crate) fn build_timestamp(&self, unix_time_ms: u64) -> u64 {
+        u64::from(self.generation) << TIME_BIT_COUNT
+            | strip_generation(unix_time_ms.max(self.start_ms))
+    }
+
     /// Returns whether the block with `header`, signed in `epoch`, is abandoned.
     pub fn abandons_block(&self, epoch: EpochIndex, header: &BlockHeader) -> bool {
         let last_round = self.last_rounds.get(header.author.to_usize()).copied();
-        header.timestamp_ms < self.start_ms
+        header.timestamp_ms < self.build_timestamp(0)
             && (epoch, header.round) > (self.epoch, last_round.unwrap_or_default())
     }
 
@@ -30,6 +48,14 @@ impl Cutoff {
             checkpoint.commit_round,
             checkpoint.commit_time_ms,
         )
+    }
+
+    /// Returns whether `checkpoint` is provably not of the history that this cutoff abandons. One from
+    /// just before or after the recovery has no such proof, and neither has an abandoned one.
+    pub fn confirms_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let mut points = checkpoint.get_recovery_points().iter();
+        checkpoint.get_epoch() < self.epoch
+            || points.any(|point| point.commit_time_ms >= self.start_ms)
     }
 
     /// Returns whether a commit of `epoch` with `leader_round` and `time_ms` is abandoned.

@@ -206,7 +206,7 @@ impl CatchUp {
         now: Duration,
         peer: ValidatorIndex,
         response: CatchUpResponse,
-        is_refused: impl Fn(&Checkpoint) -> bool,
+        is_refused: impl FnOnce(&Checkpoint) -> bool,
     ) {
         self.has_new_response = true;
         let (blob, offset, chunk) = match response {

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use proofledger_consensus::{Consensus, Cutoff};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{Checkpoint, Epoch, MAX_VALIDATORS, Stake, ValidatorIndex};
+use proofledger_types::{Checkpoint, Digest, Epoch, MAX_VALIDATORS, Stake, ValidatorIndex};
 
+use crate::recovery::Recovery;
 use crate::{CutoffReport, FatalError};
 
 /// Only the cutoffs of this many latest recoveries are kept.
@@ -22,11 +23,14 @@ pub(crate) struct Cutoffs {
     own_index: ValidatorIndex,
     /// In ascending order.
     adopted: Vec<Cutoff>,
+    /// The own one under a plan. Without a plan, it is the peer's that a lost disk supports.
     proposal: Option<Cutoff>,
     /// The latest report of each peer.
     reports: BTreeMap<ValidatorIndex, CutoffReport>,
     /// Whether each peer has sent any message. Its report, if it has a cutoff, is the first one.
     has_contact: Vec<bool>,
+    /// The last checkpoint that each peer has offered as a snapshot or handover.
+    offered_digests: BTreeMap<ValidatorIndex, Digest>,
     /// This validator holds data that a cutoff of more than 1/3 of stake abandons.
     has_conflict: bool,
     next_request_at: Duration,
@@ -40,6 +44,7 @@ impl Cutoffs {
             proposal: None,
             reports: BTreeMap::new(),
             has_contact: vec![false; epoch.committee().size()],
+            offered_digests: BTreeMap::new(),
             has_conflict: false,
             next_request_at: Duration::ZERO,
             epoch,
@@ -78,20 +83,50 @@ impl Cutoffs {
         }
     }
 
-    pub fn build_report(&self, consensus: &Consensus, has_plan: bool) -> CutoffReport {
+    pub fn build_report(&self, consensus: &Consensus, recovery: &Recovery) -> CutoffReport {
         CutoffReport {
             is_request: false,
-            has_plan,
+            has_plan: recovery.needs_cutoff(),
+            is_disk_lost: recovery.is_disk_lost(),
             adopted: self.adopted.clone(),
-            proposal: self.proposal.clone().filter(|_| has_plan),
+            proposal: self.proposal.clone().filter(|_| recovery.is_disk_lost()),
             held_rounds: consensus.list_held_rounds(),
             commit_time_ms: consensus.commit_state().time_ms(),
         }
     }
 
+    /// Lets a lost disk without a plan support the latest proposal of a peer with one. Lost disks count
+    /// toward the faulty third, so within the fault model their support cannot complete an agreement.
+    pub fn update_support(
+        &mut self,
+        unix_time_ms: u64,
+        consensus: &Consensus,
+        recovery: &Recovery,
+    ) {
+        if recovery.needs_cutoff() {
+            return;
+        }
+        let planners = self.reports.values().filter(|report| report.has_plan);
+        let proposals = planners.filter_map(|report| report.proposal.as_ref()).filter(|&cutoff| {
+            recovery.is_disk_lost()
+                && Some(cutoff) > self.adopted.last()
+                && cutoff.start_ms > consensus.commit_state().time_ms()
+                && cutoff.start_ms <= self.compute_max_start_ms(unix_time_ms, consensus)
+        });
+        self.proposal = proposals.max().cloned();
+    }
+
+    /// Returns the time of a new proposal, which is also the latest that this validator supports.
+    fn compute_max_start_ms(&self, unix_time_ms: u64, consensus: &Consensus) -> u64 {
+        let start_times = self.adopted.iter().map(|cutoff| cutoff.start_ms);
+        let past_times = start_times.chain([consensus.commit_state().time_ms()]);
+        past_times.map(|time_ms| time_ms.saturating_add(1)).fold(unix_time_ms, u64::max)
+    }
+
     /// Returns whether to ask every peer for its report now.
     pub fn take_due_request(&mut self, now: Duration, has_plan: bool) -> bool {
-        let is_due = (has_plan || self.has_conflict) && now >= self.next_request_at;
+        let is_due = (has_plan || self.proposal.is_some() || self.has_conflict)
+            && now >= self.next_request_at;
         if is_due {
             self.next_request_at = now + REQUEST_INTERVAL;
         }
@@ -104,10 +139,10 @@ impl Cutoffs {
     pub fn adopt_supported(
         &mut self,
         consensus: &mut Consensus,
-        has_plan: bool,
+        recovery: &Recovery,
         closing_checkpoint: Option<&Checkpoint>,
     ) -> Result<bool, FatalError> {
-        let own_report = self.build_report(consensus, has_plan);
+        let own_report = self.build_report(consensus, recovery);
         let mut supporters = BTreeMap::<&Cutoff, Vec<_>>::new();
         for (&validator, report) in self.reports.iter().chain([(&self.own_index, &own_report)]) {
             let proposal =
@@ -166,19 +201,28 @@ impl Cutoffs {
             None => Err(RecoveryWait::Answer { validator }),
         };
         let reports = participants.iter().map(find_report).collect::<Result<Vec<_>, _>>()?;
-        let planners = reports.iter().filter(|(_, report)| report.has_plan);
-        // The quorum that advanced an abandoned history has more than 1/3 of stake with a plan.
-        if !self.exceeds_one_third(planners.map(|&(peer, _)| peer).chain([self.own_index])) {
-            return Ok(());
+        let supporters = reports.iter().filter(|(_, report)| report.is_disk_lost);
+        // The quorum that advanced an abandoned history has more than 1/3 of stake with lost disks.
+        // A published proposal is never withdrawn, because a faulty peer can complete its support.
+        if self.proposal.is_none()
+            && !self.exceeds_one_third(supporters.map(|&(peer, _)| peer).chain([self.own_index]))
+        {
+            let commit_time_ms = consensus.commit_state().time_ms();
+            let dissenter = reports.iter().find(|(_, report)| {
+                let [own, other] = [&self.adopted, &report.adopted]
+                    .map(|cutoffs| cutoffs.last().filter(|last| last.start_ms > commit_time_ms));
+                own != other
+            });
+            return dissenter
+                .map_or(Ok(()), |&(validator, _)| Err(RecoveryWait::Answer { validator }));
         }
-        let max_start_ms = unix_time_ms.max(consensus.commit_state().time_ms().saturating_add(1));
-        let max_start_ms =
-            self.adopted.iter().map(|cutoff| cutoff.start_ms + 1).fold(max_start_ms, u64::max);
+        let max_start_ms = self.compute_max_start_ms(unix_time_ms, consensus);
         let held_rounds = consensus.list_held_rounds();
         // A proposal after `max_start_ms` is from before a correction of the clock.
         let earlier = self.proposal.clone().filter(|cutoff| cutoff.start_ms <= max_start_ms);
         let mut proposal = earlier.unwrap_or_else(|| Cutoff {
             start_ms: max_start_ms,
+            generation: self.adopted.last().map_or(0, |last| last.generation).saturating_add(1),
             epoch: self.epoch.index(),
             last_rounds: held_rounds.clone(),
         });
@@ -192,6 +236,7 @@ impl Cutoffs {
         let peer_proposals = reports.iter().filter_map(|(_, report)| report.proposal.as_ref());
         for cutoff in peer_proposals.filter(|cutoff| cutoff.start_ms <= max_start_ms) {
             proposal.start_ms = proposal.start_ms.max(cutoff.start_ms);
+            proposal.generation = proposal.generation.max(cutoff.generation);
             round_lists.push(&cutoff.last_rounds);
         }
         let max_round = consensus.highest_round() + 1;
@@ -212,17 +257,36 @@ impl Cutoffs {
         pending.map_or(Ok(()), |validator| Err(RecoveryWait::Answer { validator }))
     }
 
-    /// Returns whether an adopted cutoff abandons `checkpoint`. A lost disk may not know the cutoffs yet,
-    /// so it also refuses until more than 1/3 of stake has made contact without such a cutoff.
-    pub fn refuses_checkpoint(&self, checkpoint: &Checkpoint, is_disk_lost: bool) -> bool {
-        let is_abandoned = |cutoffs: &[Cutoff]| {
-            cutoffs.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint))
+    /// Notes that `peer` offers `checkpoint` as a snapshot or handover, and returns whether to use it.
+    ///
+    /// One that a cutoff neither abandons nor confirms must be of the own last commit, or offered
+    /// by more than 1/3 of stake. A lost disk may not know the cutoffs yet, so it requires the same until
+    /// more than 1/3 of stake has made contact without such a cutoff.
+    pub fn accept_checkpoint(
+        &mut self,
+        peer: ValidatorIndex,
+        checkpoint: &Checkpoint,
+        consensus: &Consensus,
+        is_disk_lost: bool,
+    ) -> bool {
+        if self.adopted.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint)) {
+            return false;
+        }
+        let is_confirmed = |cutoffs: &[Cutoff]| {
+            cutoffs.iter().all(|cutoff| cutoff.confirms_checkpoint(checkpoint))
         };
-        let peers = self.epoch.committee().iter_validators().filter(|peer| {
+        let contacts = self.epoch.committee().iter_validators().filter(|peer| {
             self.has_contact[peer.to_usize()]
-                && self.reports.get(peer).is_none_or(|report| !is_abandoned(&report.adopted))
+                && self.reports.get(peer).is_none_or(|report| is_confirmed(&report.adopted))
         });
-        is_abandoned(&self.adopted) || (is_disk_lost && !self.exceeds_one_third(peers))
+        if is_confirmed(&self.adopted) && (!is_disk_lost || self.exceeds_one_third(contacts)) {
+            return true;
+        }
+        let digest = checkpoint.compute_digest();
+        self.offered_digests.insert(peer, digest);
+        let senders = self.offered_digests.iter().filter(|&(_, &other)| other == digest);
+        checkpoint.commit_digest == consensus.commit_state().digest()
+            || self.exceeds_one_third(senders.map(|(&sender, _)| sender))
     }
 
     fn exceeds_one_third(&self, validators: impl Iterator<Item = ValidatorIndex>) -> bool {

@@ -142,6 +142,8 @@ pub struct CutoffReport {
     pub is_request: bool,
     /// The sender follows a recovery plan, and signs no block yet.
     pub has_plan: bool,
+    /// The sender has lost its disk, with or without a plan, and so supports a plan's proposal.
+    pub is_disk_lost: bool,
     /// In ascending order.
     pub adopted: Vec<Cutoff>,
     pub proposal: Option<Cutoff>,

@@ -100,7 +100,7 @@ impl SnapshotFetch {
         chain: &Chain,
         bytes: &[u8],
         commit_index: CommitIndex,
-        is_refused: impl Fn(&Checkpoint) -> bool,
+        is_refused: impl FnOnce(&Checkpoint) -> bool,
     ) -> Option<()> {
         let certified: CertifiedCheckpoint = decode(bytes).ok()?;
         (!is_refused(&certified.checkpoint)).then_some(())?;

@@ -132,13 +132,14 @@ impl<Ticket> Sequencer<Ticket> {
             _ if epoch != self.core.epoch.index() && message.is_bound_to_epoch() => {}
             PeerMessage::ClosingVote(vote) => self.handle_closing_vote(from, vote),
             PeerMessage::HandoverRequest(epoch) => self.answer_handover_request(from, epoch),
-            PeerMessage::Handover(handover)
-                if self.core.cutoffs.refuses_checkpoint(
-                    &handover.certified.checkpoint,
-                    self.core.recovery.is_disk_lost(),
-                ) => {}
             PeerMessage::Cutoffs(report) => self.handle_cutoff_report(from, *report),
-            PeerMessage::Handover(handover) => self.handle_handover(now, from, handover),
+            PeerMessage::Handover(handover) => {
+                let EpochCore { consensus, cutoffs, recovery, .. } = &mut self.core;
+                let checkpoint = &handover.certified.checkpoint;
+                if cutoffs.accept_checkpoint(from, checkpoint, consensus, recovery.is_disk_lost()) {
+                    self.handle_handover(now, from, handover);
+                }
+            }
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::Replication(_) => {}
@@ -156,9 +157,9 @@ impl<Ticket> Sequencer<Ticket> {
                 self.handle_fragment_response(now, from, response);
             }
             PeerMessage::CatchUpResponse(response) => {
-                let EpochCore { catch_up, cutoffs, recovery, .. } = &mut self.core;
+                let EpochCore { catch_up, consensus, cutoffs, recovery, .. } = &mut self.core;
                 catch_up.handle_response(now, from, response, |checkpoint| {
-                    cutoffs.refuses_checkpoint(checkpoint, recovery.is_disk_lost())
+                    !cutoffs.accept_checkpoint(from, checkpoint, consensus, recovery.is_disk_lost())
                 });
             }
         }

@@ -167,8 +167,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn build_cutoff_message(&self, is_request: bool) -> PeerMessage {
-        let report =
-            self.core.cutoffs.build_report(&self.core.consensus, self.core.recovery.needs_cutoff());
+        let report = self.core.cutoffs.build_report(&self.core.consensus, &self.core.recovery);
         PeerMessage::Cutoffs(Box::new(CutoffReport { is_request, ..report }))
     }
 
@@ -185,13 +184,14 @@ impl<Ticket> Sequencer<Ticket> {
         let EpochCore { cutoffs, consensus, recovery, .. } = &mut self.core;
         let handover = self.config.chain.iter_handovers().next_back();
         let closing_checkpoint = handover.map(|handover| &handover.certified.checkpoint);
-        match cutoffs.adopt_supported(consensus, recovery.needs_cutoff(), closing_checkpoint) {
+        match cutoffs.adopt_supported(consensus, recovery, closing_checkpoint) {
             Ok(false) => {}
             Ok(true) => {
                 info!(cutoff = ?cutoffs.adopted().last(), "adopted the cutoff of a recovery");
                 recovery.forget_abandoned_rounds(consensus);
                 self.effects
                     .push_back(Effect::Log(LogCommand::SaveCutoffs(cutoffs.adopted().to_vec())));
+                self.broadcast_message(self.build_cutoff_message(false));
             }
             Err(error) => self.effects.push_back(Effect::Stop(error)),
         }
@@ -213,6 +213,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns whether recovery ended in this call.
     pub(super) fn advance_recovery(&mut self, now: Duration, unix_time_ms: u64) -> bool {
+        self.core.cutoffs.update_support(unix_time_ms, &self.core.consensus, &self.core.recovery);
         if self.core.cutoffs.take_due_request(now, self.core.recovery.needs_cutoff()) {
             self.adopt_cutoffs();
             self.broadcast_message(self.build_cutoff_message(true));

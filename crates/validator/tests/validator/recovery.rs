@@ -374,8 +374,12 @@ impl Cluster {
     /// Continues from round 20 of validator 3 after the others have reached round 300. Returns a
     /// copy of the abandoned disk of validator 0, and the last abandoned block of each of the others.
     fn abandon_history(&mut self) -> (TempDir, Vec<BlockEnvelope>) {
+        self.abandon_history_through(Round(300))
+    }
+
+    fn abandon_history_through(&mut self, last_round: Round) -> (TempDir, Vec<BlockEnvelope>) {
         self.stop_validator(3);
-        let references = self.run_until_round(Round(300));
+        let references = self.run_until_round(last_round);
         let find_block = |(index, reference)| self.get_consensus(index).find_block(reference);
         let blocks =
             references.into_iter().enumerate().map(find_block).map(Option::unwrap).collect();
@@ -430,6 +434,11 @@ impl Cluster {
     /// Returns whether it installs an abandoned snapshot.
     fn offer_abandoned_snapshot(&mut self, round: Round) -> bool {
         let directory = self.abandon_history().0;
+        self.offer_snapshot(&directory, round)
+    }
+
+    /// Like [`Self::offer_abandoned_snapshot`], with `directory` as the abandoned disk of validator 0.
+    fn offer_snapshot(&mut self, directory: &TempDir, round: Round) -> bool {
         let abandoned = Storage::open_unshared(directory.path(), &self.chain, to_id(0)).unwrap();
         self.run_until(|cluster| cluster.get_consensus(3).own_round() >= round);
         self.snapshot_threshold_commits = 1;
@@ -584,8 +593,12 @@ fn replaced_disk_learns_the_cutoff_from_its_peers() {
 #[test]
 fn one_validator_cannot_impose_a_cutoff() {
     let mut cluster = start_cluster(4);
-    let cutoff =
-        Cutoff { start_ms: u64::MAX, epoch: EpochIndex(0), last_rounds: vec![Round(25); 4] };
+    let cutoff = Cutoff {
+        start_ms: u64::MAX,
+        generation: 1,
+        epoch: EpochIndex(0),
+        last_rounds: vec![Round(25); 4],
+    };
     let (adopted, proposal) = (vec![cutoff.clone()], Some(cutoff));
     let report = CutoffReport {
         has_plan: true,
@@ -667,24 +680,69 @@ fn recovery_ends_once_a_clock_that_was_ahead_is_corrected() {
     assert!(cluster.run_with_timeout(10, is_resumed));
 }
 
-#[test]
-fn recovery_from_a_restored_backup_agrees_on_a_cutoff() {
-    let mut cluster = start_cluster(4);
+/// Validators 1 to 3 lose their disks after round 60. Validator 2 restores a backup of round 25, from
+/// which validator 1 recovers. Validator 3 runs on an empty disk, unless it `is_excluded`.
+/// Returns the abandoned blocks.
+fn recover_from_restored_backup(cluster: &mut Cluster, is_excluded: bool) -> Vec<BlockEnvelope> {
     cluster.stop_validator(0);
     cluster.run_until_round(Round(25));
     cluster.run_step();
     let [backup, source] = [(); 2].map(|()| cluster.take_backup(2));
     cluster.run_until_round(Round(60));
+    let blocks = cluster.get_validator(3).storage.read_blocks(Round(27)).unwrap();
     (1..4).for_each(|index| cluster.stop_validator(index));
     cluster.start_validator(0);
     cluster.restart_with_disk(2, backup);
-    cluster.restart_with_empty_disk(3);
-    cluster.recover_from(1, &source, &[]);
+    if !is_excluded {
+        cluster.restart_with_empty_disk(3);
+    }
+    cluster.recover_from(1, &source, if is_excluded { &[3] } else { &[] });
     cluster.run_until_ready(1);
+    blocks
+}
+
+#[test]
+fn recovery_from_a_restored_backup_agrees_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    let blocks = recover_from_restored_backup(&mut cluster, false);
+    for validator in cluster.validators.iter().flatten() {
+        assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
+    }
+    cluster.replay_near_blocks(&blocks, Round(130));
+}
+
+#[test]
+fn recovery_from_a_restored_backup_with_an_excluded_validator_agrees_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    recover_from_restored_backup(&mut cluster, true);
     let cutoffs = cluster.get_validator(1).storage.read_cutoffs().unwrap();
     expect_failure("without a cutoff", || {
         assert!(!cutoffs.is_empty(), "it signs without a cutoff")
     });
+}
+
+/// Together with the lost disk, the faulty validator holds 2 of 7 stake.
+#[test]
+fn lost_disk_and_faulty_validator_cannot_impose_a_cutoff_within_the_fault_model() {
+    let mut cluster = start_cluster(7);
+    cluster.restart_with_empty_disk(1);
+    let mut has_supported = false;
+    cluster.run_until(|cluster| {
+        has_supported |= cluster.packets.iter().any(|Packet { from, message, .. }| {
+            matches!(message, PeerMessage::Cutoffs(report) if *from == 1 && report.proposal.is_some())
+        });
+        let (start_ms, last_rounds) = (cluster.now.as_millis() as u64, vec![Round(1000); 7]);
+        let proposal = Some(Cutoff { start_ms, generation: 1, epoch: EpochIndex(0), last_rounds });
+        let report = CutoffReport { has_plan: true, proposal, ..CutoffReport::default() };
+        let message = PeerMessage::Cutoffs(Box::new(report));
+        let build_packet = |to| Packet { from: 6, to, epoch: EpochIndex(0), message: message.clone() };
+        cluster.packets.extend((0..6).map(build_packet));
+        cluster.is_ready(1)
+    });
+    assert!(has_supported);
+    for validator in cluster.validators.iter().flatten() {
+        assert!(validator.error.is_none() && validator.storage.read_cutoffs().unwrap().is_empty());
+    }
 }
 
 /// Version 3 has no cutoff.
@@ -714,49 +772,99 @@ fn abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain(
     (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = 3_600_000);
     let blocks = cluster.abandon_history().1;
     cluster.restart_recovered_validators();
-    let has_continued = cluster.replay_abandoned_blocks(blocks);
-    expect_failure("commits have stopped", || assert!(has_continued, "commits have stopped"));
+    assert!(cluster.replay_abandoned_blocks(blocks));
+    let time_ms = cluster.get_consensus(3).commit_state().time_ms();
+    assert!(time_ms <= cluster.now.as_millis() as u64, "the commit time is {time_ms}");
 }
 
 #[test]
-fn cutoff_abandons_a_checkpoint_within_two_rounds_of_it() {
+fn abandoned_snapshot_from_clocks_that_were_ahead_is_refused() {
     let mut cluster = start_cluster(4);
+    (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = 3_600_000);
+    assert!(!cluster.offer_abandoned_snapshot(Round(260)));
+}
+
+#[test]
+fn abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused() {
+    let parameters = Parameters { snapshot_interval_checkpoints: 3, ..Parameters::default() };
+    let mut cluster = start_cluster_with_parameters(4, parameters);
     cluster.run_until_round(Round(28));
-    let directory = cluster.abandon_history().0;
+    let directory = cluster.abandon_history_through(Round(45)).0;
+    let read_checkpoint = |storage: &Storage| storage.read_snapshot_checkpoint().unwrap();
     let abandoned = Storage::open_unshared(directory.path(), &cluster.chain, to_id(0)).unwrap();
-    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 60);
+    let other = read_checkpoint(&abandoned).unwrap().checkpoint;
+    drop(abandoned);
+    cluster.run_until(|cluster| read_checkpoint(&cluster.get_validator(3).storage).is_some());
     let storage = &cluster.get_validator(3).storage;
-    let [continued, other] = [&**storage, &abandoned]
-        .map(|storage| storage.read_checkpoint(CheckpointIndex(3)).unwrap().unwrap().0);
-    assert_ne!(continued, other);
-    let is_abandoned = storage.read_cutoffs().unwrap()[0].abandons_checkpoint(&other);
-    expect_failure("stays valid", || assert!(is_abandoned, "checkpoint 3 stays valid"));
+    let continued = read_checkpoint(storage).unwrap().checkpoint;
+    assert!(continued.index == other.index && continued != other);
+    assert!(!storage.read_cutoffs().unwrap()[0].abandons_checkpoint(&other));
+    assert!(!cluster.offer_snapshot(&directory, Round(0)));
+    assert_eq!(read_checkpoint(&cluster.get_validator(1).storage).unwrap().checkpoint, continued);
 }
 
-/// Only validator 1 has a plan. Validator 3 claims one too, until validator 0 has adopted the proposal.
-#[test]
-fn faulty_participant_cannot_split_the_agreement_on_a_cutoff() {
-    let mut cluster = start_cluster(4);
-    (1..3).for_each(|index| cluster.stop_validator(index));
-    cluster.recover_from(1, &cluster.take_backup(0), &[2]);
-    let read_cutoffs =
-        |cluster: &mut Cluster, index| cluster.get_validator(index).storage.read_cutoffs().unwrap();
-    cluster.run_until(|cluster| {
-        let is_claiming = read_cutoffs(cluster, 0).is_empty();
+/// Runs for 5 s or until `planner` is ready. Meanwhile validator 3 tells validator 1 that it has a plan
+/// until validator 0 has adopted a cutoff, and tells validator 0 that it supports the proposal of validator 1.
+/// The reports of adopted cutoffs are delayed until the end.
+fn split_agreement(cluster: &mut Cluster, planner: usize) {
+    let mut delayed = Vec::new();
+    cluster.run_with_timeout(5, |cluster| {
+        let is_claiming = cluster.get_validator(0).storage.read_cutoffs().unwrap().is_empty();
         let mut copies = Vec::new();
-        cluster.packets.retain_mut(|Packet { from, to, epoch, message }| {
-            let PeerMessage::Cutoffs(report) = message else { return true };
-            report.has_plan |= *from == 3 && is_claiming;
+        delayed.extend(cluster.packets.extract_if(.., |Packet { from, to, epoch, message }| {
+            let PeerMessage::Cutoffs(report) = message else { return false };
+            if (*from, *to) == (3, 1) && is_claiming {
+                (report.has_plan, report.is_disk_lost) = (true, true);
+            }
             let is_delayed = !report.adopted.is_empty();
             if (*from, *to) == (1, 0) {
                 copies.push(Packet { from: 3, to: 0, epoch: *epoch, message: message.clone() });
             }
-            !is_delayed
-        });
+            is_delayed
+        }));
         cluster.packets.extend(copies);
-        cluster.is_ready(1)
+        cluster.is_ready(planner) && !is_claiming
     });
-    cluster.run_with_timeout(5, |_| false);
-    let [first, second] = [0, 1].map(|index| read_cutoffs(&mut cluster, index));
-    expect_failure("disagree", || assert_eq!(first, second, "the validators disagree"));
+    cluster.packets.extend(delayed);
+    assert!(!cluster.get_validator(0).storage.read_cutoffs().unwrap().is_empty());
+}
+
+/// Only validator 1 has a plan. In the second run it restarts, and so forgets its proposal.
+#[test]
+fn faulty_participant_cannot_split_the_agreement_on_a_cutoff() {
+    for has_restart in [false, true] {
+        let mut cluster = start_cluster(4);
+        (1..3).for_each(|index| cluster.stop_validator(index));
+        cluster.recover_from(1, &cluster.take_backup(0), &[2]);
+        split_agreement(&mut cluster, 1);
+        if has_restart {
+            cluster.stop_validator(1);
+            cluster.start_validator(1);
+        }
+        let is_ready = cluster.run_with_timeout(5, |cluster| cluster.is_ready(1));
+        let [first, second] =
+            [0, 1].map(|index| cluster.get_validator(index).storage.read_cutoffs().unwrap());
+        assert_eq!((is_ready, first == second), (!has_restart, !has_restart));
+        if has_restart {
+            let validator = to_validator(0);
+            assert_eq!(cluster.get_wait(1), Some(RecoveryWait::Answer { validator }));
+            cluster.recover_from(0, &cluster.take_backup(0), &[2]);
+            cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 40);
+        }
+    }
+}
+
+/// Validators 1 and 2 have a plan and hold 1/3 of stake, which validators 1 and 3 exceed.
+#[test]
+fn faulty_participant_cannot_split_two_validators_with_a_plan() {
+    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
+    let mut cluster = Cluster::start(parameters, &[1, 4, 1, 4, 4, 1].map(Stake), 6);
+    cluster.run_until_round(Round(20));
+    [1, 2, 5].into_iter().for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(0);
+    (1..3).for_each(|index| cluster.recover_from(index, &source, &[5]));
+    split_agreement(&mut cluster, 2);
+    let cutoffs = [0, 2].map(|index| cluster.get_validator(index).storage.read_cutoffs().unwrap());
+    let is_split = cluster.is_ready(2) && cutoffs[0] != cutoffs[1];
+    expect_failure("disagree", || assert!(!is_split, "the validators disagree"));
 }

@@ -1,0 +1,15 @@
+# Abandoned blocks from clocks that were ahead stayed valid
+
+**Found by** the model that wrote the [cutoff](bug-abandoned-blocks-halt-chain.md).
+
+**How it showed.** The lost validators' clocks were an hour ahead. One of their blocks, replayed after the recovery, halted the chain.
+
+**Cause.** Only the time separated the two histories.
+
+**Fix.** A cutoff has a generation, which new blocks carry in the top 16 bits of their timestamp. The comparison of timestamps is unchanged, and the commit time of version 4 leaves those bits out. Snapshots and handovers are covered by [another fix](bug-cutoff-misses-first-rounds.md).
+
+**Tests.** `abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain` was an expected failure. `abandoned_snapshot_from_clocks_that_were_ahead_is_refused` is new. No script showed it on real nodes.
+
+**Cost.** None without a recovery, where the bits are 0. Two recoveries from the same state have the same generation, and still rely on the time.
+
+**Not chosen.** Refusing timestamps that are ahead of the own clock would exclude an honest validator with a wrong clock, and the abandoned blocks would become valid an hour later.
