@@ -192,6 +192,7 @@ impl<Ticket> Sequencer<Ticket> {
                 self.effects
                     .push_back(Effect::Log(LogCommand::SaveCutoffs(cutoffs.adopted().to_vec())));
                 self.broadcast_message(self.build_cutoff_message(false));
+                self.promise_surviving_fragments();
             }
             Err(error) => self.effects.push_back(Effect::Stop(error)),
         }
@@ -250,11 +251,19 @@ impl<Ticket> Sequencer<Ticket> {
         self.core.consensus.set_signing_floor(floor);
         if self.core.recovery.has_completed_plan() {
             self.core.consensus.abandon_unknown_blocks();
+            self.promise_surviving_fragments();
         }
         if needs_stored_floor {
             self.store_signing_floor(now, Some(floor));
         }
         true
+    }
+
+    /// After `recover`, takes over the promises that only the lost disks may have made. A survivor holds
+    /// a fragment without one if it was starting or behind when that arrived.
+    fn promise_surviving_fragments(&mut self) {
+        self.core.witness.defer_held_fragments();
+        self.are_promises_due = true;
     }
 
     /// A stalled network causes no other sync.

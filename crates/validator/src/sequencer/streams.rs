@@ -160,6 +160,14 @@ impl<Ticket> Sequencer<Ticket> {
         if !std::mem::take(&mut self.are_promises_due) || !self.core.epoch.config().uses_streams {
             return;
         }
+        if !self.core.recovery.is_active() {
+            let progress = self.get_progress();
+            for fragment in self.core.witness.promise_deferred_fragments(progress) {
+                self.log.add_bytes(fragment.count_bytes());
+                let command = LogCommand::AppendStreamFragment { fragment, is_promised: true };
+                self.effects.push_back(Effect::Log(command));
+            }
+        }
         let promises = &mut self.core.witness.promises;
         let batches =
             promises.take_forwarded_batches(|batches| self.mempool.retain_pending(batches));

@@ -257,6 +257,25 @@ fn planned_recovery_keeps_the_promises_of_the_survivor_and_ends_once() {
     cluster.assert_receipt_holds();
 }
 
+/// Validator 3 is starting, so it stores the proof's fragment without a promise.
+#[test]
+fn planned_recovery_keeps_a_receipt_whose_fragment_no_survivor_has_promised() {
+    for is_in_source in [true, false] {
+        let mut cluster = start_cluster(4);
+        cluster.run_bare_quorum();
+        let early_copy = cluster.take_backup(2);
+        cluster.drops_blocks = true;
+        cluster.start_validator(3);
+        cluster.obtain_receipt(0);
+        assert!(cluster.get_wait(3).is_some());
+        (0..3).for_each(|index| cluster.stop_validator(index));
+        let source = if is_in_source { cluster.take_backup(3) } else { early_copy };
+        (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+        cluster.drops_blocks = false;
+        cluster.assert_receipt_holds();
+    }
+}
+
 #[test]
 fn planned_recovery_does_not_continue_from_an_outdated_survivor() {
     let mut cluster = start_cluster(4);
