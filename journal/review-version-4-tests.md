@@ -53,5 +53,5 @@ Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that ar
 | 1216c10 | Expiry of a deposit's reference | Two cases lost | No test checks it after a snapshot, or at the exact boundary after a duplicate |
 | 1216c10 | Bound on `customer_times` | Trivial | It is the number of customers, and does not replace the bound of 512 |
 | bf214ad | `only_the_request_after_a_timeout_reports_it` | Looser | It misses a header that reappears |
-| a1d8f11 | Recovery with two survivors | Another workload | It drops the load, and does not assert that a run reaches a fragment with votes and no commit |
+| a1d8f11 | Recovery with two survivors | Another workload | It drops the load, and does not assert that a run reaches a fragment with votes and no commit. Both are restored since |
 | 48bed8c | Load generator: the span without a quorum | Stricter | For `wipe` and `rollback` it still opens only after the deletions, so a busy machine can give a false alarm |

@@ -11,7 +11,7 @@ use proofledger_node::{RecoveryRequest, recover_directory};
 use proofledger_storage::Storage;
 use proofledger_types::api::NodePhase;
 use proofledger_types::*;
-use proofledger_validator::{ArchiveCommand, Store};
+use proofledger_validator::{ArchiveCommand, CatchUpRequest, PeerMessage, Store};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
@@ -343,25 +343,44 @@ fn survivor_that_discards_its_commits_keeps_its_own_promises() {
     assert_eq!(slashes.iter().find(|slash| slash.period == 1), None);
 }
 
-#[test]
-fn node_that_has_caught_up_with_two_survivors_needs_no_copy() {
-    for step_count in 0..8 {
-        let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
-        cluster.run_until_round(Round(100));
+/// Two disks are lost `step_count` steps after the last challenge or, if `has_receipt`, after a receipt.
+/// Returns whether a new disk has requested a fragment that has a quorum of votes and no commit.
+fn recover_without_copy(has_receipt: bool, step_count: usize) -> bool {
+    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    cluster.run_with_load(Round(if has_receipt { 100 } else { 40 }));
+    if has_receipt {
         // The receipt precedes the list and the votes, so some runs end before the commit.
         cluster.obtain_receipt(2);
-        (0..step_count).for_each(|_| cluster.run_step());
-        for index in 2..4 {
-            cluster.stop_validator(index);
-            cluster.erase_disk(index);
-        }
-        (2..4).for_each(|index| cluster.start_validator(index));
-        cluster.run_with_timeout(10, |_| false);
-        (0..4).for_each(|index| cluster.stop_validator(index));
-        (2..4)
-            .for_each(|index| _ = cluster.run_recover(index, &RecoveryRequest::default()).unwrap());
-        cluster.assert_chain_continues("");
     }
+    (0..step_count).for_each(|_| cluster.run_step());
+    for index in 2..4 {
+        cluster.stop_validator(index);
+        cluster.erase_disk(index);
+    }
+    (2..4).for_each(|index| cluster.start_validator(index));
+    let mut last_requested_index = CommitIndex(0);
+    cluster.run_with_timeout(10, |cluster| {
+        for packet in &cluster.packets {
+            if let PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)) = &packet.message
+            {
+                last_requested_index = last_requested_index.max(request.commit);
+            }
+        }
+        false
+    });
+    let last_index = cluster.get_consensus(SURVIVOR).commit_state().index();
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    (2..4).for_each(|index| _ = cluster.run_recover(index, &RecoveryRequest::default()).unwrap());
+    cluster.assert_chain_continues("");
+    last_requested_index > last_index
+}
+
+#[test]
+fn node_that_has_caught_up_with_two_survivors_needs_no_copy() {
+    use rayon::prelude::*;
+    let run_case = |case: usize| recover_without_copy(case >= 8, case % 8);
+    let uncommitted_count = (0..16).into_par_iter().filter(|&case| run_case(case)).count();
+    assert!(uncommitted_count > 0, "no run has a fragment with votes and no commit");
 }
 
 #[test]
