@@ -13,7 +13,7 @@ peers with more than 1/3 of stake send splits the gap. It uses the existing requ
 **Not chosen.** One peer's certificate would suffice without `recover`. With it, a Byzantine peer could send a certified checkpoint of an abandoned history,
 and nothing above would contradict it.
 
-**Tests.** `range_that_no_peer_holds_does_not_block_the_backfill_of_older_records`, and `one_peer_cannot_invent_the_checkpoint_below_a_lost_range`, which timed out before the fix.
+**Tests.** `range_that_no_peer_holds_does_not_block_the_backfill_of_older_records`, and `one_peer_cannot_invent_the_checkpoint_below_a_lost_range`, which timed out before the fix. The original scenario passes: the replaced disk gets periods 0 to 8, 10 and 11, as every peer has. Its control passes with all twelve.
 
 **Second fix.** That scan took 0.3 s for each lost checkpoint, and started again with the process. A binary search for the end of the oldest held range now precedes it: at most 200 requests for a million checkpoints (`search_below_a_long_lost_range_takes_a_logarithmic_number_of_probes`).
 

@@ -10,7 +10,7 @@ use crate::error::{Result, access_path};
 use crate::import::remove_plan;
 
 /// The subdirectory while it awaits the files, so that an interrupted move resumes.
-const PENDING_DIRECTORY: &str = "abandoned.pending";
+pub const PENDING_DIRECTORY: &str = "abandoned.pending";
 
 impl Storage {
     /// Makes the next start move all data to `abandoned-N/`, and continue as with a lost disk.

@@ -9,7 +9,7 @@ use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
 use rustix::fs::{Advice, fadvise};
 
 use crate::StorageError;
-use crate::abandoned::move_abandoned_data;
+use crate::abandoned::{PENDING_DIRECTORY, move_abandoned_data};
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
 use crate::pacing::Pacing;
@@ -30,8 +30,15 @@ pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 const PARTIAL_EXTENSION: &str = "partial";
 /// The subdirectories in which `recover` checks its source, and shortens the log.
 const STAGING_DIRECTORIES: [&str; 2] = ["source.staging", "shortened.staging"];
+/// The names of an accepted copy while the old files are removed, and then while its own are moved.
+const ACCEPTED_DIRECTORY: &str = "import.accepted";
+const MOVING_DIRECTORY: &str = "import.moving";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
+
+fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
+    access_path(directory, || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect())
+}
 
 pub fn remove_in_steps(path: &Path) -> Result<()> {
     truncate_in_steps(path, REMOVAL_UNIT_BYTES)?;
@@ -124,6 +131,7 @@ impl Directory {
         let (lock, path) = (DirectoryLock::acquire(path)?, path.to_owned());
         let (written_bytes, staging_guard) = Default::default();
         let mut directory = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        directory.finish_replacement()?;
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
             let checksum_seed = rand::random();
@@ -167,6 +175,9 @@ impl Directory {
         let (lock, path) = (DirectoryLock::acquire(source)?, source.to_owned());
         let (written_bytes, staging_guard) = Default::default();
         let source = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        if source.contains_file(PENDING_DIRECTORY)? {
+            return Err(StorageError::AbandonedSource(source.path));
+        }
         let identity = source.read_identity(chain_id, Self::read_owner(&source.path)?)?;
         let staged = Self::create_staging(self.path.join(STAGING_DIRECTORIES[0]), &identity)?;
         for source_path in source.list_data_paths()? {
@@ -230,22 +241,48 @@ impl Directory {
         Ok(Identity::read_file(path)?.validator)
     }
 
-    /// Replaces all data files with those of the staged `source`, then calls `finish`.
-    /// Meanwhile there is no identity file, so a partial copy cannot be opened.
-    pub fn replace_data(&self, source: &Self, finish: impl FnOnce() -> Result<()>) -> Result<()> {
-        let identity = Identity::read_file(&self.path)?;
+    /// Replaces the data files and the plan with those of the staged `source`. After an interruption,
+    /// the directory is unchanged or [`Self::open`] completes the replacement.
+    pub fn replace_data(&self, source: &Self) -> Result<()> {
+        let Identity { validator, .. } = Identity::read_file(&self.path)?;
+        for path in source.list_data_paths()? {
+            access_path(&path, || File::open(&path)?.sync_all())?;
+        }
+        source.write_identity(&Identity { validator, ..Identity::read_file(&source.path)? })?;
+        self.rename_durably(&source.path, ACCEPTED_DIRECTORY)?;
+        self.finish_replacement()
+    }
+
+    /// Continues an interrupted [`Self::replace_data`], if there is one. Meanwhile there is no identity
+    /// file, so that an earlier release cannot open a partial copy.
+    fn finish_replacement(&self) -> Result<()> {
         let remove_durably = |path: PathBuf| {
             access_path(&path, || fs::remove_file(&path))?;
             self.sync_entries()
         };
-        remove_durably(self.path.join(IDENTITY_FILE))?;
-        // An earlier copy that could be opened without its plan would count as an intact disk.
-        remove_plan(self)?;
-        self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
-        self.move_files(source.list_data_paths()?)?;
-        finish()?;
-        let Identity { format_version, checksum_seed, .. } = Identity::read_file(&source.path)?;
-        self.write_identity(&Identity { format_version, checksum_seed, ..identity })
+        if self.contains_file(ACCEPTED_DIRECTORY)? {
+            if self.contains_file(IDENTITY_FILE)? {
+                remove_durably(self.path.join(IDENTITY_FILE))?;
+            }
+            remove_plan(self)?;
+            self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
+            self.rename_durably(&self.path.join(ACCEPTED_DIRECTORY), MOVING_DIRECTORY)?;
+        }
+        if !self.contains_file(MOVING_DIRECTORY)? {
+            return Ok(());
+        }
+        let moving_path = self.path.join(MOVING_DIRECTORY);
+        let paths = list_entries(&moving_path)?.into_iter();
+        let (identity_paths, other_paths) = paths.partition(|path| path.ends_with(IDENTITY_FILE));
+        self.move_files(other_paths)?;
+        self.move_files(identity_paths)?;
+        access_path(&moving_path, || fs::remove_dir(&moving_path))?;
+        self.sync_entries()
+    }
+
+    fn rename_durably(&self, path: &Path, name: &str) -> Result<()> {
+        access_path(path, || fs::rename(path, self.path.join(name)))?;
+        self.sync_entries()
     }
 
     /// Makes the releases that lack `protocol_version` refuse the directory by its format version,
@@ -350,9 +387,7 @@ impl Directory {
     }
 
     fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
-        let mut paths: Vec<_> = access_path(&self.path, || {
-            fs::read_dir(&self.path)?.map(|entry| Ok(entry?.path())).collect()
-        })?;
+        let mut paths = list_entries(&self.path)?;
         paths.retain(|path| path.extension() == Some(extension.as_ref()));
         Ok(paths)
     }

@@ -54,6 +54,8 @@ pub enum StorageError {
     Corrupt { path: PathBuf, cause: String },
     #[error("{} is damaged: {cause}; copy the survivor's data directory again", path.display())]
     DamagedSource { path: PathBuf, cause: String },
+    #[error("{} holds a history that an earlier recovery abandoned; use another survivor", .0.display())]
+    AbandonedSource(PathBuf),
     #[error("the data directory {} is in use by another process", .0.display())]
     InUse(PathBuf),
     #[error("{} already holds a validator's data, so it cannot be initialized", .0.display())]

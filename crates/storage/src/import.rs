@@ -174,13 +174,15 @@ impl Storage {
     }
 
     /// Stores `plan` for the next start, and replaces all data with the staged `source`, if given.
-    /// An interruption leaves a directory that is refused as corrupt, or that counts as lost.
+    /// After an interruption, the next opening finds either the old data or all of the new.
     pub fn prepare_recovery(self, source: Option<Self>, plan: &RecoveryPlan) -> Result<()> {
         source.as_ref().unwrap_or(&self).archive(vec![ArchiveCommand::Sync])?;
         let directory = self.into_directory();
         match source {
             Some(source) => {
-                directory.replace_data(&source.into_directory(), || write_plan(&directory, plan))
+                let staged = source.into_directory();
+                write_plan(&staged, plan)?;
+                directory.replace_data(&staged)
             }
             None => write_plan(&directory, plan),
         }

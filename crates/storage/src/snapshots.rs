@@ -55,8 +55,9 @@ impl Snapshots {
         Ok(Self { stored, directory, pins })
     }
 
+    /// It does not queue behind a save, which can wait for a read on a hung disk.
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
-        self.stored.read().last().cloned()
+        self.stored.read_recursive().last().cloned()
     }
 
     /// Saves `snapshot` durably, unless it or a newer one is stored.
@@ -144,4 +145,22 @@ fn write_records(writer: &mut RecordWriter, snapshot: &Snapshot, priority: Prior
         writer.append_record(chunk)?;
     }
     writer.sync_records()
+}
+
+/// The guard stands for a read on a hung disk. A node asks for the latest checkpoint while it exits.
+#[test]
+fn latest_checkpoint_is_returned_while_a_save_waits_for_a_read() {
+    let path = tempfile::TempDir::new().unwrap();
+    let directory = Directory::open(path.path(), Default::default(), Default::default()).unwrap().0;
+    let snapshots = &Snapshots::open(Arc::new(directory)).unwrap();
+    std::thread::scope(|scope| {
+        let _guard = snapshots.stored.read();
+        scope.spawn(|| drop(snapshots.stored.write()));
+        while snapshots.stored.try_read().is_some() {
+            std::thread::yield_now();
+        }
+        let (sender, receiver) = std::sync::mpsc::channel();
+        scope.spawn(move || sender.send(snapshots.get_latest_checkpoint()));
+        assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(30)), Ok(None));
+    });
 }

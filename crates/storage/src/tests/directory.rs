@@ -6,7 +6,7 @@ use std::path::Path;
 use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, EpochDescriptor, Genesis, Handover, Round, ValidatorId};
-use proofledger_validator::{LogCommand, RecoveryPlan, Store};
+use proofledger_validator::{ArchiveCommand, LogCommand, RecoveryPlan, Store};
 use rustix::fs::{Advice, fadvise};
 
 use super::fixtures::*;
@@ -155,4 +155,51 @@ fn files_that_are_written_in_place_are_read_from_the_disk_after_a_restart() {
     paths.iter().for_each(|path| drop(fs::read(path).unwrap()));
     drop(Directory::open(directory.path(), CHAIN.id(), OWNER).unwrap());
     assert_eq!(paths.map(|path| is_read_from_disk(&path)), [has_disk; 3]);
+}
+
+#[test]
+fn source_that_awaits_the_move_of_its_abandoned_data_is_refused() {
+    let (directory, source) = (DataDirectory::new(), DataDirectory::new());
+    source.open_storage().unwrap().0.mark_abandoned().unwrap();
+    let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
+    let outcome = own.stage_source(source.path(), &CHAIN);
+    assert!(matches!(outcome, Err(StorageError::AbandonedSource(_))));
+}
+
+/// A subdirectory with the extension of a data file stops the removal of the old files at that kind.
+#[test]
+fn interrupted_import_is_completed_and_keeps_the_own_records() {
+    let market = Market {
+        slot_count: 10,
+        provider_count: 2,
+        challenges_per_checkpoint: 0,
+        miss_interval: 3,
+    };
+    let records = market.build_records(3);
+    let save_snapshot =
+        || ArchiveCommand::SaveSnapshot(build_snapshot(records[2].checkpoint.clone(), 1));
+    for extension in ["segment", "snapshot", "cutoffs"] {
+        let (directory, source) = (DataDirectory::new(), DataDirectory::new());
+        let source_storage = Storage::open(source.path(), &CHAIN, ValidatorId(1), 0).unwrap().0;
+        source_storage.archive(vec![save_snapshot()]).unwrap();
+        drop(source_storage);
+        let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
+        own.archive(records.iter().map(build_record_command).chain([save_snapshot()]).collect())
+            .unwrap();
+        let staged = own.stage_source(source.path(), &CHAIN).unwrap().0;
+        staged.merge_history(records[2].checkpoint.index, &own).unwrap();
+        let obstacle_path = directory.path().join("obstacle").with_extension(extension);
+        fs::create_dir(&obstacle_path).unwrap();
+        own.prepare_recovery(Some(staged), &RecoveryPlan::default()).unwrap_err();
+        fs::remove_dir(obstacle_path).unwrap();
+
+        let storage = directory.open_storage().unwrap().0;
+        assert_eq!(storage.read_recovery_plan().unwrap(), Some(RecoveryPlan::default()));
+        for record in &records {
+            assert_eq!(
+                storage.read_record(record.checkpoint.index).unwrap().as_ref(),
+                Some(record)
+            );
+        }
+    }
 }
