@@ -160,7 +160,7 @@ fn latest_checkpoint_is_returned_while_a_save_waits_for_a_read() {
             std::thread::yield_now();
         }
         let (sender, receiver) = std::sync::mpsc::channel();
-        scope.spawn(move || sender.send(snapshots.get_latest_checkpoint()));
+        scope.spawn(move || _ = sender.send(snapshots.get_latest_checkpoint()));
         assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(30)), Ok(None));
     });
 }

@@ -1,7 +1,5 @@
 //! A quick sample of the random schedules.
 
-use proofledger_expected_failure::expect_failure;
-
 use std::collections::BTreeSet;
 
 use proofledger_sim::*;
