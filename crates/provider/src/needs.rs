@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use proofledger_client::{Client, ClientError};
-use proofledger_types::api::{CertifiedOffers, SlotInfo};
+use proofledger_types::api::CertifiedOffers;
 use proofledger_types::{Offer, OwedSlot, ProviderId, Round, ValidatorIndex};
 
 /// The list and the status differ for a few rounds after a period opens with other slots.
@@ -24,7 +24,7 @@ pub struct ProviderNeeds {
 }
 
 impl ProviderNeeds {
-    /// The contents of `challenged_slots` are one validator's claim, and the rest is verified.
+    /// The contents of `challenged_slots` need more than 1/3 of stake, and the rest is verified.
     pub async fn fetch(client: &Client, provider: ProviderId) -> Result<Self> {
         let epoch = client.chain().latest_epoch();
         let mut client = client.clone();
@@ -42,7 +42,10 @@ impl ProviderNeeds {
                 slots.dedup();
                 let mut challenged_slots = Vec::new();
                 for slot in slots {
-                    challenged_slots.push(to_owed_slot(&client.get_slot(slot).await?));
+                    challenged_slots.push(OwedSlot {
+                        slot,
+                        content: client.clone().fetch_content(slot).await?,
+                    });
                 }
                 let commit_round = certified.checkpoint.commit_round;
                 return Ok(Self { commit_round, owed_slots, offers, challenged_slots });
@@ -91,8 +94,4 @@ impl ProviderNeeds {
         let slots = self.owed_slots.iter().chain(&self.challenged_slots).copied().chain(accepted);
         BTreeMap::from_iter(slots.map(|owed| (owed.slot, owed))).into_values().collect()
     }
-}
-
-fn to_owed_slot(&SlotInfo { slot, content, .. }: &SlotInfo) -> OwedSlot {
-    OwedSlot { slot, content }
 }

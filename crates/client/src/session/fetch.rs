@@ -44,7 +44,8 @@ impl Client {
         .await
     }
 
-    pub(super) async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
+    /// Returns the content of `slot`, as more than 1/3 of stake reports it.
+    pub async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
         let path = &format!("/v1/slots/{slot}");
         self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
             Ok(endpoint.fetch_json::<SlotInfo>(path).await?.content)

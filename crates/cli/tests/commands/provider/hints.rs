@@ -285,6 +285,34 @@ fn endless_list_of_owed_slots_is_refused_at_the_certified_count() {
     assert!(page_count.load(Relaxed) <= 2, "{page_count:?} pages");
 }
 
+/// Slot 0 has moved, but its challenge is open. Validator 0 gives it the content of slot 1.
+#[test]
+fn scrub_is_not_misled_about_the_content_of_a_challenged_slot() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.parameters.period_rounds, config.parameters.response_window_rounds) = (40, 2400);
+    });
+    let directory = &network.directory;
+    directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 0 --no-wait"));
+    rename_file(directory, "slots-0/0", "slots-1/moved");
+    directory.run_command("market move --slot 0 --provider 1");
+    let _agent = network.start_agent(1, "");
+    wait_until(|| directory.run_command("provider slots --provider 0 --json").lines().count() == 2);
+    let proxy = RewritingProxy::start(&network, &[0]);
+    proxy.set_rewrite(|request| {
+        let (code, body) = request.forward();
+        if request.path != "/v1/slots/0" {
+            return (code, body);
+        }
+        let (_, body) = Request { path: "/v1/slots/1".into(), ..request.clone() }.forward();
+        let info = api::SlotInfo { slot: SlotId(0), ..serde_json::from_slice(&body).unwrap() };
+        (code, serde_json::to_vec(&info).unwrap())
+    });
+    directory.assert_error(
+        "provider scrub --provider 0 --slot-directory slots-0 --genesis proxied.json --validator 0",
+        "1 slots have no intact file",
+    );
+}
+
 #[test]
 fn scrub_is_not_misled_by_a_certificate_from_before_an_acceptance() {
     let network = start_network(ProofScheme::Compact, &["owed"], 1000);
