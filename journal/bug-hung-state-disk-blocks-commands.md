@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Left.** `index` creates the directory and links trees by slot in its main process, so a hang that starts just then still blocks it.
+**Later.** `index` still created the directory and linked trees by slot in its main process, so a hang that started after the read blocked it. Workers now do both
+(`index_reports_a_state_disk_that_hangs_after_the_catalog_was_read`).

@@ -19,7 +19,10 @@ use crate::parameters;
 use crate::rows::{CsvRecord, parse_public_key, parse_slot_row};
 
 /// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
+/// It has the unkeyed commitment, because release 0.3.0 reads it for a chain of protocol version 3.
 pub const COMPACT_COLUMN: &str = "compact_commitment";
+/// Printed beside [`COMPACT_COLUMN`], which it replaces.
+pub const KEYED_COLUMN: &str = "keyed_commitment";
 
 /// Found a network: write genesis.json and registry.bin
 ///
@@ -50,7 +53,7 @@ pub struct GenesisArguments {
     #[arg(long, value_name = "FILE", num_args = 1..)]
     providers: Vec<PathBuf>,
     /// CSV files from `provider index`: provider, commitment, size_bytes and optionally slot.
-    /// Under `compact`, a column compact_commitment replaces commitment
+    /// Under `compact`, a column keyed_commitment, or else compact_commitment, replaces commitment
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "providers")]
     slots: Vec<PathBuf>,
     /// CSV files with the columns customer, public_key, challenge_quota
@@ -129,7 +132,8 @@ impl GenesisArguments {
             let (provider, is_known) =
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");
-            unlabeled_count += usize::from(!row.has_value(COMPACT_COLUMN));
+            unlabeled_count +=
+                usize::from(!row.has_value(COMPACT_COLUMN) && !row.has_value(KEYED_COLUMN));
             Ok(record)
         })?;
         // Nothing in a commitment shows its scheme, and under a wrong one every slot is slashed.

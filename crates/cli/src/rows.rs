@@ -6,7 +6,7 @@ use proofledger_types::{
     SlotRecord,
 };
 
-use crate::genesis::COMPACT_COLUMN;
+use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
 use crate::table::Row;
 
 /// A registry record with a CSV form.
@@ -53,11 +53,12 @@ impl CsvRecord for SlotRecord {
     }
 }
 
-/// Under `compact`, a value in [`COMPACT_COLUMN`] replaces `commitment`.
+/// Under `compact`, a value in [`KEYED_COLUMN`], or else in [`COMPACT_COLUMN`], replaces `commitment`.
 pub fn parse_slot_row(row: &Row, scheme: ProofScheme) -> Result<SlotRecord> {
     let mut record = SlotRecord::parse_row(row)?;
-    if scheme == ProofScheme::Compact && row.has_value(COMPACT_COLUMN) {
-        record.content.commitment = Digest(row.parse_field(COMPACT_COLUMN, parse_hex)?);
+    let column = [KEYED_COLUMN, COMPACT_COLUMN].into_iter().find(|column| row.has_value(column));
+    if let Some(column) = column.filter(|_| scheme == ProofScheme::Compact) {
+        record.content.commitment = Digest(row.parse_field(column, parse_hex)?);
     }
     Ok(record)
 }

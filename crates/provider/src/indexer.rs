@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf, absolute};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use anyhow::{Context, Error, Result};
 use futures::future::join_all;
@@ -14,9 +13,11 @@ use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 use crate::catalog::{CatalogCursor, FileVersion};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::directory::DirectoryEntry;
-use crate::disk::{Demand, Scheduler};
+use crate::disk::{Demand, Job, Scheduler};
 use crate::file_index::FileIndex;
-use crate::jobs::{IndexFile, IndexedFile, ReadCatalog, ReadFingerprint};
+use crate::jobs::{
+    CreateDirectory, IndexFile, IndexedFile, LinkTrees, ReadCatalog, ReadFingerprint,
+};
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
 use crate::walk::{DirectoryWalk, walk_directories};
 
@@ -31,16 +32,24 @@ pub struct FileSource<'a> {
 }
 
 impl FileSource<'_> {
+    /// Returns `None` without a state directory.
+    async fn run_state_job<J: Job>(
+        &self,
+        scheduler: &Arc<Scheduler>,
+        job: J,
+    ) -> Result<Option<J::Output>> {
+        let Some(directory) = self.state_directory else { return Ok(None) };
+        let path = absolute(directory)?.into();
+        let run = scheduler.run_job(&path, Demand::new_short(Round::MAX), &job);
+        let result = scheduler.run_until_stall(self.timeout, run).await.flatten();
+        let describe_failure = || format!("cannot use the state directory {}", directory.display());
+        result.map(Some).with_context(describe_failure)
+    }
+
     pub(crate) async fn read_catalog(&self, scheduler: &Arc<Scheduler>) -> Result<FileIndex> {
         let mut index = FileIndex::default();
-        if let Some(directory) = self.state_directory {
-            let (path, job) = (absolute(directory)?.into(), ReadCatalog(CatalogCursor::default()));
-            let read = scheduler.run_job(&path, Demand::new_short(Round::MAX), &job);
-            let result = scheduler.run_until_stall(self.timeout, read).await.flatten();
-            let describe_failure =
-                || format!("cannot use the state directory {}", directory.display());
-            index.extend(result.with_context(describe_failure)?.0);
-        }
+        let output = self.run_state_job(scheduler, ReadCatalog(CatalogCursor::default())).await?;
+        index.extend(output.into_iter().flat_map(|(records, _)| records));
         Ok(index)
     }
 }
@@ -87,9 +96,7 @@ pub async fn index_directories(
     let DirectoryWalk { files, mut failures, .. } =
         walk_directories(&scheduler, source.directories, source.timeout).await;
     let catalog = source.read_catalog(&scheduler).await?;
-    if let Some(path) = source.state_directory {
-        fs::create_dir_all(path).with_context(|| format!("cannot create {}", path.display()))?;
-    }
+    source.run_state_job(&scheduler, CreateDirectory).await?;
     let store = source.state_directory.map(TreeStore::new);
     let assigned: HashSet<_> = assigned.flat_map(ContentKey::list_for_commitment).collect();
     let list_schemes = |plain| {
@@ -148,12 +155,12 @@ pub async fn index_directories(
 }
 
 /// Gives the stored Bao trees of `slots` the names under which version 0.1 reads them.
-pub fn link_slot_trees(
-    state_directory: &Path,
-    mut slots: impl Iterator<Item = (SlotId, SlotContent)>,
-) -> io::Result<()> {
-    let store = TreeStore::new(state_directory);
-    slots.try_for_each(|(slot, content)| store.link_tree(slot, content.commitment))
+pub async fn link_slot_trees(source: FileSource<'_>, slots: Vec<(SlotId, Digest)>) -> Result<()> {
+    if source.state_directory.is_some() && !slots.is_empty() {
+        let scheduler = Scheduler::start(source.build_launcher_command)?;
+        source.run_state_job(&scheduler, LinkTrees(slots)).await?;
+    }
+    Ok(())
 }
 
 /// Keeps one name of each linked file, except that every name that is a slot identifier stays.

@@ -42,7 +42,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath, RebuildTree);
     try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
     try_jobs!(OpenDirectory, LockStateDirectory, AppendReceipts, ReadStateFile, WriteStateFile);
-    try_jobs!(ListState, CheckExistence, RemoveState);
+    try_jobs!(ListState, CheckExistence, RemoveState, CreateDirectory, LinkTrees);
     try_jobs!(ListSummaryCopies, StoreSummaryCopy, RemoveSummaryCopies);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
@@ -146,6 +146,34 @@ impl Job for StoreSummary {
 
     fn run(self, directory: &Arc<Path>) -> Result<()> {
         TreeStore::new(directory).store_summary(self.0, &self.1)
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CreateDirectory;
+
+impl Job for CreateDirectory {
+    type Output = ();
+
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        Ok(fs::create_dir_all(directory)?)
+    }
+}
+
+/// Links the tree of each commitment under its slot.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LinkTrees(pub Vec<(SlotId, Digest)>);
+
+impl Job for LinkTrees {
+    type Output = ();
+
+    fn run(self, directory: &Arc<Path>) -> Result<()> {
+        let store = TreeStore::new(directory);
+        for (slot, commitment) in self.0 {
+            store.link_tree(slot, commitment)?;
+            report_progress();
+        }
+        Ok(())
     }
 }
 

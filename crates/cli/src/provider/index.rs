@@ -18,7 +18,7 @@ use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 
-use crate::genesis::{COMPACT_COLUMN, ProofSchemeArgument};
+use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument};
 use crate::market::AssignedContents;
 use crate::network::NetworkOptions;
 use crate::output::{Stdout, format_path_field};
@@ -79,18 +79,19 @@ impl IndexArguments {
                 commitments.into_iter(),
             )
             .await?;
-        // `genesis` takes the column of the scheme that the founder chooses.
+        // `genesis` takes the column of the founder's scheme and release.
         let mut compact_commitments = None;
         if scheme.is_none() {
             let report =
                 index_directories(build_source(), ProofScheme::Compact, std::iter::empty()).await?;
-            let entries =
-                report.files.into_iter().map(|(file, content)| (file.path.0, content.commitment));
-            let commitments = compact_commitments.insert(HashMap::from_iter(entries));
+            let commitments = compact_commitments
+                .insert(pair_commitments(&report.files, &report.unkeyed_commitments));
             files.retain(|(file, _)| commitments.contains_key(&*file.path));
             if failures.is_empty() {
                 failures = report.failures;
             }
+        } else if scheme == Some(ProofScheme::Compact) && self.network.create_client().is_err() {
+            compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
         }
         if repaired_count > 0 {
             print_diagnostic!(
@@ -107,11 +108,9 @@ impl IndexArguments {
             links::update_links(directory, &slots.iter().copied().zip(targets).collect())
                 .with_context(|| format!("cannot create links in {}", directory.display()))?;
         }
-        let numbered = slots.iter().copied().zip(files.iter().map(|&(_, content)| content));
-        if let Some(directory) = &self.state_directory
-            && let Err(error) = link_slot_trees(directory, numbered)
-        {
-            print_diagnostic!("warning: cannot link trees in {}: {error}", directory.display());
+        let numbered = slots.iter().copied().zip(files.iter().map(|(_, it)| it.commitment));
+        if let Err(error) = link_slot_trees(build_source(), numbered.collect()).await {
+            print_diagnostic!("warning: cannot link trees: {error:#}");
         }
         self.print_rows(&files, &slots, compact_commitments.as_ref())?;
         if scheme.is_none() {
@@ -227,14 +226,15 @@ impl IndexArguments {
         &self,
         files: &[(DirectoryEntry, SlotContent)],
         slots: &[SlotId],
-        compact_commitments: Option<&HashMap<Arc<Path>, Digest>>,
+        compact_commitments: Option<&HashMap<Arc<Path>, [Digest; 2]>>,
     ) -> Result<()> {
         let mut writer = csv::Writer::from_writer(Stdout);
         let columns = ["slot", "provider", "commitment", "size_bytes", "file"].into_iter();
-        writer.write_record(columns.chain(compact_commitments.map(|_| COMPACT_COLUMN)))?;
+        let compact_columns = compact_commitments.map(|_| [COMPACT_COLUMN, KEYED_COLUMN]);
+        writer.write_record(columns.chain(compact_columns.into_iter().flatten()))?;
         for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
             let name = format_path_field(&file.name);
-            let compact = Vec::from_iter(compact_commitments.map(|by_path| by_path[&*file.path]));
+            let compact = compact_commitments.map_or(&[][..], |by_path| &by_path[&*file.path]);
             writer.serialize((
                 slots.get(index),
                 self.provider,
@@ -246,4 +246,16 @@ impl IndexArguments {
         }
         Ok(writer.flush()?)
     }
+}
+
+/// Returns the unkeyed and the keyed commitment of each of `files`, which are `compact`.
+fn pair_commitments(
+    files: &[(DirectoryEntry, SlotContent)],
+    unkeyed_commitments: &HashMap<Digest, Digest>,
+) -> HashMap<Arc<Path>, [Digest; 2]> {
+    let build_entry = |(file, SlotContent { commitment, .. }): &(DirectoryEntry, SlotContent)| {
+        let unkeyed = unkeyed_commitments.get(commitment).unwrap_or(commitment);
+        (file.path.0.clone(), [*unkeyed, *commitment])
+    };
+    files.iter().map(build_entry).collect()
 }

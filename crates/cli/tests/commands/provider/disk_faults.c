@@ -12,6 +12,8 @@
 // While the control file "full" exists, each write or creation below "state" fails with ENOSPC.
 // While "hang-state" exists, the calls below "state" block.
 // While "hang-trees" exists, opening a file below "trees-v1" blocks.
+// While "hang-state-creation" exists, creating the state directory blocks.
+// While "hang-state-links" exists, creating a link below it blocks.
 // While "task-limit" exists, threads start slowly, and none starts after the first fork.
 // While "no-forks" exists, fork fails.
 // While "few-forks" exists, a process has at most MAX_CHILDREN children.
@@ -84,6 +86,18 @@ DIR *opendir(const char *path) {
   wait_for_disk(classify_path(path));
   int descriptor = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   return descriptor < 0 ? NULL : fdopendir(descriptor);
+}
+
+int mkdir(const char *path, mode_t mode) {
+  const char *name = strrchr(path, '/');
+  bool is_state_directory = classify_path(name ? name : path) == STATE_FILE;
+  while (is_state_directory && is_active("hang-state-creation")) usleep(POLL_INTERVAL_US);
+  return syscall(SYS_mkdirat, AT_FDCWD, path, mode);
+}
+
+int symlink(const char *target, const char *path) {
+  while (classify_path(path) == STATE_FILE && is_active("hang-state-links")) usleep(POLL_INTERVAL_US);
+  return syscall(SYS_symlinkat, target, AT_FDCWD, path);
 }
 
 int close(int descriptor) {

@@ -493,6 +493,23 @@ fn index_and_scrub_report_a_hung_state_disk() {
     }
 }
 
+#[test]
+fn index_reports_a_state_disk_that_hangs_after_the_catalog_was_read() {
+    let network = start_network(1, 1, ProofScheme::Merkle, 36_000);
+    let directory = &network.directory;
+    let command = "provider index slots-0 --provider 0 --state-directory state-0 --all \
+                   --first-slot 0 --read-timeout-seconds 1";
+    for fault in ["hang-state-creation", "hang-state-links"] {
+        directory.write_file(fault, "");
+        let mut process = directory.spawn_configured(command, |it| {
+            it.env("LD_PRELOAD", directory.get_path("faults.so"));
+        });
+        process
+            .wait_for_output("cannot use the state directory state-0: the file or its disk hangs");
+        fs::remove_file(directory.get_path(fault)).unwrap();
+    }
+}
+
 /// A retry of a timed-out job needs seven idle workers, and only six can start.
 #[test]
 fn hung_state_disk_costs_no_proof_when_few_workers_can_start() {

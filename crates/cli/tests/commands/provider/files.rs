@@ -1,6 +1,7 @@
 //! `provider index`, `provider scrub`, and how the daemon finds files.
 
 use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::ffi::OsStrExt;
@@ -16,6 +17,23 @@ use crate::network::{Network, generate_contents};
 pub fn summarize_rows(table: &str) -> Vec<String> {
     let rows = csv::Reader::from_reader(table.as_bytes()).into_records().map(Result::unwrap);
     rows.map(|row| format!("{}:{}", &row[0], &row[4])).collect()
+}
+
+/// `genesis` of release 0.3.0 takes `compact_commitment` for protocol version 3, which has no keys.
+#[test]
+fn index_before_founding_gives_each_release_a_commitment_that_it_can_prove() {
+    let directory = WorkingDirectory::new();
+    directory.write_file("data/a", generate_contents(0));
+    let read_row = |command: &str| -> HashMap<String, String> {
+        let table = directory.run_command(command);
+        csv::Reader::from_reader(table.as_bytes()).deserialize().next().unwrap().unwrap()
+    };
+    let expected = read_row("commitment data/a");
+    for option in ["", "--proof-scheme compact"] {
+        let row = read_row(&format!("provider index data --provider 0 {option}"));
+        assert_eq!(row["compact_commitment"], expected["unkeyed_commitment"]);
+        assert_eq!(row["keyed_commitment"], expected["commitment"]);
+    }
 }
 
 #[test]
