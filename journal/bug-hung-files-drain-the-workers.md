@@ -1,4 +1,4 @@
-# Hung files cost the intact slots of another directory when the CPU was short (partly open)
+# Hung files cost the intact slots of another directory when the CPU was short
 
 **Found by** the project's own records. A model that wrote none of the product then showed it with a script.
 
@@ -32,12 +32,28 @@ about 16 forks a second. The script passes with 12 and with 20 busy loops (one r
 
 **Cost.** The first proof of 60,000 starts 1 to 2 s later. A copy of a hung file can be found later. A directory with both hung and intact files gets about 5 timeouts a second while another has a backlog.
 
-**Still open.** The test with 30,000 files and periods of 15 s failed in all eight complete runs on 3 cores, one before these fixes and seven with some or all of them, by period 8 at the latest. The machine's load average was 40 to 350, and
+**After it,** the test with 30,000 files and periods of 15 s failed in all eight complete runs on 3 cores, one before these fixes and seven with some or all of them, by period 8 at the latest. The machine's load average was 40 to 350, and
 the cores proved 2,200 to 3,000 slots a second, so the intact slots alone took 10 to 14 s. The hung files add two things:
 
 - 2 to 2.5 s at a period's start, in which their requests are cancelled and spawned again beside the intact ones, on one thread.
-- 2 s for a full scan, which a challenge to a hung file lets start during the backlog (`hung_file_causes_no_full_scan_while_proofs_are_being_built`, an expected failure).
-
-**Left to try.** Keep a deferred scan from being a full one. Spawn the requests of a directory with timeouts last, outside the pause.
+- 2 s for a full scan, which a challenge to a hung file lets start during the backlog.
 
 **What failed.** Interleaving the requests of the two directories left 130 forks a second, because the intact queue still ran empty.
+
+## Third attempt
+
+The metrics and the CPU time were sampled each second, beside `perf`. No function stood out: the cost was that of 60,000 tasks, timers and queue entries on contended locks.
+
+| Cause | Fix |
+| --- | --- |
+| No proof started in the first 2.7 s of a period, while 30,000 requests were cancelled and 60,000 were queued | Each directory has a window of 512 proofs that wait for a first worker. The rest is a list, which is checked for announced copies four times a second. Proofs now start after about 0.5 s |
+| A full scan took 1.5 s in the middle of a backlog | While proofs are built and nothing is lost, a full scan waits for up to a period, so it runs in the idle end of one |
+| By reading: during continuous proofs, an unchallenged hung file had one scan per period, which can miss a copy until after the deadline | Such scans are paced by their cost as all others are, and at most half a response window apart. The special case for challenges is gone |
+
+**Tests.** `hung_directory_starts_one_window_and_the_proofs_of_copied_files`, `hung_file_causes_no_full_scan_while_proofs_are_being_built` (the former expected failure) and
+`only_the_scan_for_hung_files_waits_for_proofs_and_never_for_a_whole_window`, which now allows half a window instead of a period. Planted bugs show that these and `pause_stops_proofs_and_no_other_job` can fail.
+
+**Cost.** Where each directory has only a few files, all requests still start at once. Directories with a single file share a window.
+
+**What failed.** The first version refilled the windows through the loop that yields after 16 tasks. On a busy runtime a yield takes several milliseconds, so the intact window ran empty, and the hung directory got 140 forks
+a second. That is probably also why interleaving failed.

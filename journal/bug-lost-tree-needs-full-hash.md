@@ -24,8 +24,21 @@ challenge. The directories are now listed once per period and full scan, and an 
 **Cost.** One read of each summary at the start, and of its copy in each period. The daemon now writes to slot directories: at most 33 KB per file above 256 KiB. A copy stays behind if its
 catalog record is lost before its file is removed. A slot directory that hangs can delay the search for a file without a stored summary by an eighth of the response window.
 
-**Still open, and not fixable within bounded memory.** With a read-only slot directory and no state directory, nothing holds the hashes that an opening needs
-(`proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too`). More than 64 MiB of unconfirmed receipts do not fit while the disk hangs (`no_unconfirmed_receipt_is_lost_while_the_state_disk_hangs`).
+## Read-only slot directories
 
-**Rejected.** Coarser summaries when memory is short help only against a hang, and the bytes read per period grow with the square of the file count. An extended attribute holds
-4 KB, and changes the ctime by which the catalog recognizes a file. Receipts do not spill to a slot directory, because `explain` would then need to know every one.
+| Case | Fix | Test |
+| --- | --- | --- |
+| The file's slot directory is read-only | The next writable one gets the copy, and a request looks in all of them before it starts a hash | `summary_of_a_read_only_slot_directory_is_copied_to_another` |
+| The listing kept one directory per content, so a damaged copy hid an intact one | It keeps all | `damaged_summary_copy_hides_no_intact_one` |
+| No directory is writable, and the 256 MiB for summaries are full | Another 256 MiB hold summaries three levels higher, for 88,000 more files of 1.5 GB. Their samples read eight times as much, and run as long jobs to bound the memory | `file_without_room_for_its_summary_anywhere_is_proved_from_a_coarse_one` |
+| Unconfirmed receipts exceed 64 MiB while the state disk hangs or is full | From 32 MiB on they are also appended to a log in a slot directory, and then count as evictable. They stay queued, so the state directory still gets all that fit | `unconfirmed_receipts_overflow_into_a_slot_directory_while_the_state_disk_fails` |
+
+**Cost.** During an outage of the state disk, a slot directory can get receipts up to the same size limits. `explain` must be pointed there; the log names the directory.
+
+**Still open, and not fixable.** Both cases have no writable disk at all.
+
+- A restarted daemon has nothing but the file. An opening holds hashes that depend on every other byte of it, and validators keep only the root, so it must read all of them
+  (`proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too`). A running one with *B* bytes per file reads a share of about 32/*B* of it per sample, so any limit on memory is one on files.
+- Receipts are signatures, which cannot be derived again. Bounded memory holds a bounded number, and to stop proving instead would cost the slots (`no_unconfirmed_receipt_is_lost_while_the_state_disk_hangs`).
+
+**Rejected.** An extended attribute holds 4 KB, and changes the ctime by which the catalog recognizes a file. A directory that the operator did not name, such as `/var/tmp`, must not get masking keys.

@@ -14,4 +14,15 @@ level has its own notification, because a shared one would wake 30,000 hung jobs
 
 **Cost.** One lookup in the mount table per call.
 
-**Left.** A union file system with a slow and a fast branch is one mount, and has one average (`timeout_covers_the_slow_branch_of_a_mount`, an expected failure).
+## A slow and a fast branch in one mount
+
+**Found by** the project's own records. A union file system has one average, which the calls on its fast branch keep below the latency of the slow one.
+
+**Fix.** A mount also counts its recent slow calls for each level of the timeout, and uses the highest level that 8 of them needed. Fast calls do not lower it. A call that times out at that level takes one back, so
+thousands of hung files get the short timeout again after one lane's worth. The counts expire 10 s after the last slow call.
+
+**Tests.** `timeout_covers_the_slow_branch_of_a_mount`, the former expected failure, now also with one slow call in 1,000, and `one_lane_of_hung_calls_restores_the_short_timeout`.
+
+**Cost.** If files start to hang within 10 s of slow calls, their first attempts hold the workers once for up to 3.2 s.
+
+**Rejected.** A percentile has the same fault at another ratio. A timeout per path knows nothing in the first period.

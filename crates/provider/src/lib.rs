@@ -146,10 +146,11 @@ pub async fn run_agent(
     let [plain_path, certified_path] =
         [RECEIPT_DIRECTORY, CERTIFIED_RECEIPT_DIRECTORY].map(|name| state_directory.join(name));
     let (plain, plain_writer) =
-        start_receipt_writer(&scheduler, &plain_path, config.max_receipt_bytes, &metrics);
+        start_receipt_writer(&scheduler, &plain_path, &roots, config.max_receipt_bytes, &metrics);
     let (certified, certified_writer) = start_receipt_writer(
         &scheduler,
         &certified_path,
+        &roots,
         config.max_certified_receipt_bytes,
         &metrics,
     );

@@ -1,5 +1,7 @@
 //! Turns the session's evidence requests into disk jobs.
 
+mod admission;
+mod coarse_summaries;
 mod dispatch;
 mod hashing;
 mod identify;
@@ -24,6 +26,8 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, mpsc};
 
+use self::admission::WindowPermit;
+use self::coarse_summaries::CoarseSummaries;
 use self::dispatch::Dispatcher;
 use self::hashing::HashHistory;
 use self::missing::Deadlines;
@@ -31,8 +35,10 @@ use self::request::Request;
 use self::search::SearchState;
 use self::state_disk::CacheDisk;
 use self::summaries::MAX_SUMMARY_BYTES;
+pub use self::summary_copies::{
+    COPY_DIRECTORY, ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy,
+};
 use self::summary_copies::{CopyListing, SummaryCopies};
-pub use self::summary_copies::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::TASK_LIMIT_HINT;
 use crate::content_key::ContentKey;
 use crate::disk::Scheduler;
@@ -50,8 +56,8 @@ const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
 /// The proofs that wait for room in the session. A further one parks its lease.
 const MAX_QUEUED_EVIDENCE: usize = 64;
-/// No proof starts until a batch of at least this many requests is queued.
-const MIN_PAUSING_REQUESTS: usize = 1024;
+/// The requests of a smaller batch all start at once.
+const MIN_WINDOWED_REQUESTS: usize = 1024;
 /// The records and trees that wait for the state directory. Further ones are not stored.
 const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
 
@@ -77,6 +83,7 @@ pub struct Prover {
     /// Each summary holds a permit for each of its bytes.
     summaries: Mutex<HashMap<ContentKey, (Arc<Summary>, OwnedSemaphorePermit)>>,
     summary_permits: Arc<Semaphore>,
+    coarse_summaries: Mutex<CoarseSummaries>,
     write_permits: Arc<Semaphore>,
     /// The trees whose replacement has started in this period.
     rebuilt_keys: Mutex<HashSet<ContentKey>>,
@@ -100,11 +107,10 @@ impl EvidenceScheduler for Prover {
         self.runtime.spawn(async move {
             // Without the catalog, every request would report a lost file and start a search.
             prover.first_catalog_read.get_or_init(|| prover.read_catalog()).await;
-            // Otherwise the workers outrun the spawning, and only the jobs of hung files accumulate.
-            // Those would get every worker, and their forks would take the CPU from the rest.
-            let is_large = requests.len() >= MIN_PAUSING_REQUESTS;
-            let _pause = is_large.then(|| prover.scheduler.pause_proofs());
-            let serve = |request| prover.clone().serve_request(request);
+            if requests.len() >= MIN_WINDOWED_REQUESTS {
+                return prover.admit_requests(requests).await;
+            }
+            let serve = |request| prover.clone().serve_request(request, None);
             prover.dispatcher.spawn_requests(requests, serve).await;
         });
     }
@@ -142,6 +148,7 @@ impl Prover {
             hashes: Mutex::default(),
             summaries: Mutex::default(),
             summary_permits: Semaphore::new(MAX_SUMMARY_BYTES).into(),
+            coarse_summaries: Mutex::default(),
             write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             preload_permits: Semaphore::new(1),
             rebuild_permits: Semaphore::new(2),
@@ -163,11 +170,15 @@ impl Prover {
         Deadlines::new(&(self.get_parameters)())
     }
 
-    async fn serve_request(self: Arc<Self>, request: EvidenceRequest) {
+    async fn serve_request(
+        self: Arc<Self>,
+        request: EvidenceRequest,
+        permit: Option<WindowPermit>,
+    ) {
         let wait_for_cancellation =
             self.dispatcher.wait_for_cancellation(|| request.is_cancelled());
         let result = tokio::select! {
-            result = self.build_evidence(Request::from(&request)) => result,
+            result = self.build_evidence(Request::from(&request), permit) => result,
             () = wait_for_cancellation => return,
         };
         match result {
@@ -191,6 +202,7 @@ impl Prover {
         let mut search = self.search.lock();
         search.open_period(owed_slots);
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
+        self.coarse_summaries.lock().retain_keys(|key| search.is_needed(key));
         drop(search);
         self.dispatcher.notify_new_period();
         self.rebuilt_keys.lock().clear();
@@ -217,7 +229,8 @@ impl Prover {
         loop {
             wait_for_poll(REPORT_INTERVAL).await;
             metrics.tree_summaries.set(self.summaries.lock().len() as u64);
-            let (duration, path) = self.scheduler.update_metrics(metrics).unzip();
+            let withheld_count = self.dispatcher.count_withheld();
+            let (duration, path) = self.scheduler.update_metrics(metrics, withheld_count).unzip();
             let duration = duration.unwrap_or_default();
             metrics.longest_disk_call_seconds.set(duration.as_secs());
             if metrics.disk_workers.get() > 0 || metrics.queued_disk_tasks.get() == 0 {

@@ -1,6 +1,7 @@
 //! The receipt logs: numbered segment files with one JSON receipt per line.
 
 mod backlog;
+mod overflow;
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
@@ -19,6 +20,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 
 use self::backlog::Backlog;
+use self::overflow::OverflowWriter;
 use crate::disk::{Job, Scheduler, report_progress};
 use crate::metrics::Metrics;
 use crate::state_file::STATE_DEMAND;
@@ -49,15 +51,19 @@ impl<T: BorshSerialize> ReceiptQueue<T> {
     }
 }
 
-/// Returns a queue, and the task that stores its receipts in `directory` until it is dropped.
+/// Returns a queue, and the task that stores its receipts in `directory` until it is dropped. While
+/// that stalls, one of `slot_directories` gets those that would otherwise be dropped.
 pub fn start_receipt_writer<T: Serialize + BorshSerialize + Send + Sync + 'static>(
     scheduler: &Arc<Scheduler>,
     directory: &Path,
+    slot_directories: &[PathBuf],
     max_bytes: u64,
     metrics: &Metrics,
 ) -> (ReceiptQueue<T>, JoinHandle<()>) {
     let (backlog, (changes, receiver)) = (Arc::new(Mutex::new(Backlog::new())), watch::channel(()));
     let queue = ReceiptQueue { backlog: backlog.clone(), changes };
+    let overflow = OverflowWriter::new(scheduler, directory, slot_directories, max_bytes);
+    tokio::spawn(overflow.write_receipts(backlog.clone(), receiver.clone(), metrics.clone()));
     let (scheduler, metrics) = (scheduler.clone(), metrics.clone());
     let write = write_receipts(scheduler, directory.into(), max_bytes, backlog, receiver, metrics);
     (queue, tokio::spawn(write))
@@ -78,10 +84,7 @@ async fn write_receipts(
     loop {
         let is_closed = changes.has_changed().is_err();
         let receipts = backlog.lock().start_batch();
-        let encode =
-            |receipt: Arc<_>| serde_json::to_string(&*receipt).expect("the keys are strings");
-        let lines = receipts.into_iter().map(encode).collect();
-        let job = AppendReceipts { max_bytes, segment_number, lines };
+        let job = AppendReceipts { max_bytes, segment_number, lines: encode_lines(receipts) };
         match scheduler.run_job(&directory, STATE_DEMAND, &job).await {
             Ok((next_number, skipped_count)) => {
                 segment_number = next_number;
@@ -103,6 +106,11 @@ async fn write_receipts(
             return;
         }
     }
+}
+
+fn encode_lines(receipts: Vec<Arc<impl Serialize>>) -> Vec<String> {
+    let encode = |receipt: Arc<_>| serde_json::to_string(&*receipt).expect("the keys are strings");
+    receipts.into_iter().map(encode).collect()
 }
 
 /// Its path is the directory of a log. Returns the next `segment_number`, and the number of skipped

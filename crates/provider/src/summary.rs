@@ -50,6 +50,16 @@ impl Summary {
         let SummaryNodes::Tree(index) = &self.nodes else { return None };
         Some(Self { nodes: SummaryNodes::Compact(IndexSummary::from_index(index)?), ..*self })
     }
+
+    /// Returns the summary `level_count` levels higher, unless it is a whole tree.
+    pub fn raise_level(&self, level_count: u32) -> Option<Self> {
+        let nodes = match &self.nodes {
+            SummaryNodes::Tree(_) => return self.shrink_nodes()?.raise_level(level_count),
+            SummaryNodes::Groups(groups) => SummaryNodes::Groups(groups.raise_level(level_count)),
+            SummaryNodes::Compact(level) => SummaryNodes::Compact(level.raise_level(level_count)),
+        };
+        Some(Self { nodes, ..*self })
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -83,6 +93,11 @@ impl GroupHashes {
         size > self.group_bytes
     }
 
+    fn raise_level(&self, level_count: u32) -> Self {
+        let hashes = (0..level_count).fold(self.hashes.clone(), |level, _| merge_level(&level));
+        Self { group_bytes: self.group_bytes << level_count, hashes, ..*self }
+    }
+
     /// The opening is invalid if the group at `offset` is damaged.
     pub fn open_chunk(&self, mut file: impl Read + Seek, offset: u64) -> io::Result<ChunkOpening> {
         let start = file.seek(SeekFrom::Start(offset - offset % self.group_bytes))?;
@@ -94,16 +109,20 @@ impl GroupHashes {
         let levels = [hash_chunks(start, &group), self.hashes.clone()];
         let mut opening = vec![chunk.to_vec()];
         for (mut level, mut index) in levels.into_iter().zip([chunk_index, group_index]) {
-            // The last node of a level moves up unchanged if it has no sibling.
-            while let (pairs @ [_, ..], last) = level.as_chunks::<2>() {
+            while let (pairs @ [_, ..], _) = level.as_chunks::<2>() {
                 index /= 2;
                 opening.extend(pairs.get(index).map(|pair| pair.concat()));
-                let merge =
-                    |[left, right]: &[_; 2]| merge_subtrees_non_root(left, right, Mode::Hash);
-                level = pairs.iter().map(merge).chain(last.first().copied()).collect();
+                level = merge_level(&level);
             }
         }
         opening.push(self.size_bytes.to_le_bytes().into());
         Ok(ChunkOpening(opening.into_iter().rev().flatten().collect()))
     }
+}
+
+/// Returns the parents of `level`. Its last node moves up unchanged if it has no sibling.
+fn merge_level(level: &[ChainingValue]) -> Vec<ChainingValue> {
+    let (pairs, last) = level.as_chunks::<2>();
+    let merge = |[left, right]: &[_; 2]| merge_subtrees_non_root(left, right, Mode::Hash);
+    pairs.iter().map(merge).chain(last.first().copied()).collect()
 }

@@ -36,6 +36,13 @@ impl IndexSummary {
         Some(Self { keys, level, nodes: keys.hash_to_level(lowest, level, |_| {}).nodes })
     }
 
+    /// Returns the summary `level_count` levels higher. Each halves its size, and doubles its reads.
+    pub fn raise_level(&self, level_count: u32) -> Self {
+        let stored = NodeRange { level: self.level, first_index: 0, nodes: self.nodes.clone() };
+        let level = compute_depth(self.keys.size_bytes).min(self.level + level_count);
+        Self { keys: self.keys, level, nodes: self.keys.hash_to_level(stored, level, |_| {}).nodes }
+    }
+
     /// Appends the opening of leaf `leaf_index` to `output`. `read_file` fills its buffer with the
     /// file's bytes at an offset. Damage to those bytes yields an invalid opening.
     pub fn append_opening(

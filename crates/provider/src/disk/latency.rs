@@ -4,10 +4,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 pub const MIN_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_TIMEOUT: Duration = Duration::from_secs(5);
 const LEVEL_COUNT: usize = compute_level(MAX_TIMEOUT) + 1;
+/// The timeout covers a latency that this many recent calls have had, however many others were fast.
+const MIN_SLOW_CALLS: u32 = 8;
+const MAX_SLOW_CALLS: u32 = 4 * MIN_SLOW_CALLS;
+/// The slow calls are forgotten once there has been none for this long.
+const SLOW_CALL_MEMORY: Duration = Duration::from_secs(10);
 
 /// Returns how often `MIN_TIMEOUT` can be doubled within `timeout`.
 const fn compute_level(timeout: Duration) -> usize {
@@ -17,10 +23,39 @@ const fn compute_level(timeout: Duration) -> usize {
     }
 }
 
+/// The recent calls that needed the timeout of one level.
+#[derive(Clone, Copy, Default)]
+struct SlowCalls {
+    /// Less one for each call that has timed out although it had that timeout.
+    count: u32,
+    expires_at: Option<Instant>,
+}
+
+impl SlowCalls {
+    fn count_current(self, now: Instant) -> u32 {
+        if self.expires_at.is_some_and(|time| now < time) { self.count } else { 0 }
+    }
+}
+
+#[derive(Default)]
+struct Estimate {
+    /// Four times a moving average of the time between two frames of a worker.
+    average: Duration,
+    /// By level. The fast branch of a union file system keeps the slow one out of `average`.
+    slow_calls: [SlowCalls; LEVEL_COUNT],
+}
+
+impl Estimate {
+    fn compute_timeout(&self, now: Instant) -> Duration {
+        let is_needed = |calls: &SlowCalls| calls.count_current(now) >= MIN_SLOW_CALLS;
+        let level = self.slow_calls.iter().rposition(is_needed).unwrap_or(0);
+        self.average.clamp(MIN_TIMEOUT * (1 << level), MAX_TIMEOUT)
+    }
+}
+
 #[derive(Default)]
 pub struct MountLatency {
-    /// Four times a moving average of the time between two frames of a worker.
-    estimate: Mutex<Duration>,
+    estimate: Mutex<Estimate>,
     /// Each is notified when the timeout rises to its level. A shared one would wake every waiting job
     /// whenever the latency varies.
     level_reached: [Notify; LEVEL_COUNT],
@@ -28,16 +63,31 @@ pub struct MountLatency {
 
 impl MountLatency {
     pub fn get_timeout(&self) -> Duration {
-        (*self.estimate.lock()).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        self.estimate.lock().compute_timeout(Instant::now())
     }
 
     pub fn record_latency(&self, latency: Duration) {
-        let mut estimate = self.estimate.lock();
-        let timeout = (*estimate).clamp(MIN_TIMEOUT, MAX_TIMEOUT);
+        let (mut estimate, now) = (self.estimate.lock(), Instant::now());
+        let timeout = estimate.compute_timeout(now);
         // One call that returns after a long hang must not hide the next hang.
-        *estimate = (*estimate * 15 + latency.min(2 * timeout) * 4) / 16;
-        for level in compute_level(timeout)..compute_level((*estimate).min(MAX_TIMEOUT)) {
+        let latency = latency.min(2 * timeout);
+        estimate.average = (estimate.average * 15 + latency * 4) / 16;
+        if latency > MIN_TIMEOUT {
+            for calls in estimate.slow_calls.iter_mut().take(compute_level(4 * latency) + 1) {
+                let count = MAX_SLOW_CALLS.min(calls.count_current(now) + 1);
+                *calls = SlowCalls { count, expires_at: Some(now + SLOW_CALL_MEMORY) };
+            }
+        }
+        for level in compute_level(timeout)..compute_level(estimate.compute_timeout(now)) {
             self.level_reached[level + 1].notify_waiters();
+        }
+    }
+
+    /// Records that a call has not returned within `limit`. So many hung files get a short timeout,
+    /// also beside a few slow ones.
+    pub fn record_timeout(&self, limit: Duration) {
+        for calls in self.estimate.lock().slow_calls.iter_mut().take(compute_level(limit) + 1) {
+            calls.count = calls.count.saturating_sub(1);
         }
     }
 
@@ -54,14 +104,39 @@ impl MountLatency {
     }
 }
 
-/// A known issue. One call in 20 goes to the slow branch of a union file system.
-#[test]
-fn timeout_covers_the_slow_branch_of_a_mount() {
-    let (mount, slow_latency) = (MountLatency::default(), Duration::from_millis(400));
-    for index in 0..1000 {
-        mount.record_latency(if index % 20 == 0 { slow_latency } else { Duration::from_millis(1) });
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOW_LATENCY: Duration = Duration::from_millis(400);
+
+    /// One call in `call_count` goes to the slow branch of a union file system.
+    fn simulate_union_mount(call_count: u32) -> MountLatency {
+        let mount = MountLatency::default();
+        for index in 0..50 * call_count {
+            let is_slow = index % call_count == 0;
+            mount.record_latency(if is_slow { SLOW_LATENCY } else { Duration::from_millis(1) });
+        }
+        mount
     }
-    proofledger_expected_failure::expect_failure("the slow branch times out", || {
-        assert!(mount.get_timeout() > slow_latency, "the slow branch times out");
-    });
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_covers_the_slow_branch_of_a_mount() {
+        for call_count in [20, 1000] {
+            let mount = simulate_union_mount(call_count);
+            assert!(mount.get_timeout() > SLOW_LATENCY, "the slow branch times out");
+            tokio::time::advance(SLOW_CALL_MEMORY).await;
+            assert_eq!(mount.get_timeout(), MIN_TIMEOUT);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_lane_of_hung_calls_restores_the_short_timeout() {
+        let mount = simulate_union_mount(1000);
+        let limit = mount.get_timeout();
+        (0..64).for_each(|_| mount.record_timeout(MIN_TIMEOUT));
+        assert_eq!(mount.get_timeout(), limit);
+        (0..64).for_each(|_| mount.record_timeout(limit));
+        assert_eq!(mount.get_timeout(), MIN_TIMEOUT);
+    }
 }

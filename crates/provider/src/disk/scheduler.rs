@@ -147,6 +147,10 @@ impl State {
         free_count.max(MIN_LANE_WORKERS).min(capacity)
     }
 
+    fn get_job_duration(&self, path: &Path) -> Duration {
+        self.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration)
+    }
+
     fn find_latency(&mut self, path: &Path) -> Arc<MountLatency> {
         self.latencies.entry(self.mounts.find_mount(path)).or_default().clone()
     }
@@ -359,7 +363,7 @@ impl Scheduler {
         let (sender, receiver) = oneshot::channel();
         let (key, rank) = self.update_state(|state| {
             let key = state.build_key(path);
-            let duration = state.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration);
+            let duration = state.get_job_duration(path);
             let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
             state.next_sequence += 1;
             state.waiters.insert(rank.sequence, (key.clone(), sender));
@@ -449,6 +453,15 @@ impl Scheduler {
         Some(self.state.lock().slow_paths.get(path)?.hung_since?.elapsed())
     }
 
+    /// Returns the duration of the last job on `path`: zero if it was fast, and the maximum if it hung.
+    pub fn get_job_duration(&self, path: &Path) -> Duration {
+        self.state.lock().get_job_duration(path)
+    }
+
+    pub fn has_killed_workers(&self, path: &Path) -> bool {
+        self.state.lock().find_killed_workers(path).is_some()
+    }
+
     /// Returns whether `path` holds a worker that cannot exit, and a further one could not be replaced.
     pub fn is_probe_too_costly(&self, path: &Path) -> bool {
         let state = self.state.lock();
@@ -464,8 +477,13 @@ impl Scheduler {
         slow_paths.retain(|_, slow| take(&mut slow.is_used) || !slow.killed_workers.is_closed());
     }
 
-    /// Updates the gauges. Returns for how long the calls on one path have timed out, at most.
-    pub fn update_metrics(&self, metrics: &Metrics) -> Option<(Duration, Arc<Path>)> {
+    /// Updates the gauges, in which `withheld_count` further jobs count as queued. Returns for how long
+    /// the calls on one path have timed out, at most.
+    pub fn update_metrics(
+        &self,
+        metrics: &Metrics,
+        withheld_count: usize,
+    ) -> Option<(Duration, Arc<Path>)> {
         let state = self.state.lock();
         let active_lanes = FIRST_LANES.into_iter().chain([SPARE_LANE]);
         let active_count: usize = active_lanes.map(|lane| state.running_counts[lane]).sum();
@@ -473,7 +491,7 @@ impl Scheduler {
         let hung =
             state.slow_paths.iter().filter_map(|(path, slow)| Some((slow.hung_since?, path)));
         metrics.disk_workers.set(state.worker_count as u64);
-        metrics.queued_disk_tasks.set(state.waiters.len() as u64);
+        metrics.queued_disk_tasks.set((state.waiters.len() + withheld_count) as u64);
         metrics.stalled_disk_tasks.set(stalled_count as u64);
         metrics.failed_probes.set(hung.clone().count() as u64);
         hung.min().map(|(time, path)| (time.elapsed(), path.clone()))
@@ -508,6 +526,7 @@ impl Lease {
         let result = worker.run_job(path, job, limit, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         if is_hung {
+            mount.record_timeout(limit);
             self.record_timeout(path, limit);
         }
         self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));

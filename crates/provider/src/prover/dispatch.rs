@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::Notify;
@@ -17,7 +17,9 @@ const CHECK_INTERVAL_PER_REQUEST: Duration = Duration::from_millis(1);
 pub(super) struct Dispatcher {
     /// The requests that are running or wait to be spawned.
     request_count: AtomicU32,
-    period_opened: Notify,
+    /// The proofs that wait for room in the window of their directory.
+    pub withheld_count: AtomicUsize,
+    pub period_opened: Notify,
 }
 
 impl Dispatcher {
@@ -27,18 +29,32 @@ impl Dispatcher {
         requests: Vec<R>,
         serve: impl Fn(R) -> F,
     ) {
+        // They count from now on, so that the first ones do not check for their cancellation too often.
         self.request_count.fetch_add(requests.len() as u32, Relaxed);
         for (index, request) in requests.into_iter().enumerate() {
             if index > 0 && index % SPAWN_BATCH_COUNT == 0 {
                 tokio::task::yield_now().await;
             }
-            // `Box::pin` keeps the task from holding the future twice.
-            let (task, dispatcher) = (Box::pin(serve(request)), self.clone());
-            tokio::spawn(async move {
-                task.await;
-                dispatcher.request_count.fetch_sub(1, Relaxed);
-            });
+            self.spawn_counted(serve(request));
         }
+    }
+
+    pub fn spawn_request(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        self.request_count.fetch_add(1, Relaxed);
+        self.spawn_counted(task);
+    }
+
+    fn spawn_counted(self: &Arc<Self>, task: impl Future<Output = ()> + Send + 'static) {
+        // `Box::pin` keeps the task from holding the future twice.
+        let (task, dispatcher) = (Box::pin(task), self.clone());
+        tokio::spawn(async move {
+            task.await;
+            dispatcher.request_count.fetch_sub(1, Relaxed);
+        });
+    }
+
+    pub fn count_withheld(&self) -> usize {
+        self.withheld_count.load(Relaxed)
     }
 
     /// Makes every request check at once, because the proofs of the last period are cancelled.

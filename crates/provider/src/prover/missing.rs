@@ -23,8 +23,6 @@ pub(super) struct MissingContent {
     pub since: Instant,
     /// Whether it is owed, and a request has failed for another cause than a file that hangs.
     pub is_lost: bool,
-    /// Whether a response has failed.
-    is_challenged: bool,
     /// `None` until its summary was looked for.
     pub fingerprint: Option<Option<Digest>>,
 }
@@ -103,16 +101,9 @@ impl MissingSet {
             *self.size_counts.entry(request.statement.content.size_bytes).or_default() += 1;
             let fingerprint = (!request.is_large()).then_some(None);
             entries.reserve_exact(1);
-            entries.push(MissingContent {
-                request,
-                since: now,
-                is_lost: false,
-                is_challenged: false,
-                fingerprint,
-            });
+            entries.push(MissingContent { request, since: now, is_lost: false, fingerprint });
             entries.len() - 1
         });
-        entries[index].is_challenged |= !request.is_proof() && !request.is_acceptance;
         if !is_hung && !request.is_acceptance && !entries[index].is_lost {
             (entries[index].is_lost, self.has_new_loss) = (true, true);
             if self.full_scan_timer.is_none_or(|(_, delay)| delay > HINTED_SEARCH_DURATION) {
@@ -155,30 +146,31 @@ impl MissingSet {
         }
     }
 
-    /// Returns whether a scan can wait for the proofs of intact files, which need the CPU time more.
-    /// It can while owed content only hangs, for a period, or for half of a challenge's window.
-    pub fn can_defer_scan(&self, deadlines: Deadlines, now: Instant) -> bool {
-        let is_challenged = self.iter_entries().any(|entry| entry.is_challenged);
-        let max_pause =
-            if is_challenged { deadlines.shortest_window / 2 } else { deadlines.period };
-        self.last_scan.is_some_and(|(started_at, _)| now < started_at + max_pause)
-            && self.iter_entries().all(|entry| !entry.is_lost && !entry.request.is_acceptance)
-    }
-
     /// Returns `None` unless a scan is due, and otherwise whether it is a full one. The pause after a
     /// scan grows with its cost, but a new loss ends it, and it spans no deadline of owed content.
-    pub fn start_scan(&mut self, deadlines: Deadlines, now: Instant) -> Option<bool> {
+    ///
+    /// While the prover `is_busy` with other proofs and nothing is lost, those need the CPU time more.
+    /// The longest pause then doubles, and a full scan, which has a job for every file, waits for up
+    /// to a period.
+    pub fn start_scan(
+        &mut self,
+        deadlines: Deadlines,
+        is_busy: bool,
+        now: Instant,
+    ) -> Option<bool> {
         let Deadlines { period, shortest_window } = deadlines;
         let is_owed = self.iter_entries().any(|entry| !entry.request.is_acceptance);
         let is_lost = self.iter_entries().any(|entry| entry.is_lost);
-        let max_pause = if is_owed { shortest_window / 4 } else { period };
+        let is_deferred = is_busy && !is_lost;
+        let owed_pause = shortest_window / if is_deferred { 2 } else { 4 };
+        let max_pause = if is_owed { owed_pause } else { period };
         let factor = if is_owed && !is_lost { HUNG_SCAN_FACTOR } else { 1 };
         let is_paused = self.last_scan.is_some_and(|(started_at, entry_count)| {
             now < started_at + (SCAN_INTERVAL_PER_ENTRY * factor * entry_count).min(max_pause)
         });
         let max_delay = if is_lost { shortest_window / 2 } else { period * MAX_FULL_SCAN_PERIODS };
         let (timer_start, delay) = *self.full_scan_timer.get_or_insert((now, period));
-        let is_full = now >= timer_start + delay.min(max_delay);
+        let is_full = now >= timer_start + delay.min(max_delay) + period * u32::from(is_deferred);
         if is_paused && !is_full && !self.has_new_loss {
             return None;
         }

@@ -13,6 +13,7 @@ use proofledger_types::{Evidence, Obligation, ProofScheme, Round, SlotContent, S
 use tokio::time::{Instant, timeout};
 
 use super::Prover;
+use super::admission::WindowPermit;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::is_skipped_name;
@@ -119,23 +120,46 @@ impl Prover {
     pub(super) async fn build_evidence(
         self: &Arc<Self>,
         request: Request,
+        mut permit: Option<WindowPermit>,
     ) -> Result<(Evidence, Lease), String> {
         let mut changes = self.search.lock().watch_content(request.key);
         let mut first_demand = Demand::new_short(request.deadline_round);
         first_demand.is_proof = request.is_proof();
         let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
+        // The outer value is `None` until the last sources before a hash were tried.
+        let mut summary_copy = None;
         loop {
-            let summary = changes.borrow_and_update().clone();
+            let summary = changes.borrow_and_update().clone().or(summary_copy.clone().flatten());
             let failures = tokio::select! {
-                result = self.try_candidates(&request, demand, summary) => match result {
+                result = self.try_candidates(&request, demand, summary, &mut permit) => match result {
                     Ok(output) => return Ok(output),
                     Err(failures) => failures,
                 },
                 _ = changes.changed() => {
-                    demand = first_demand;
+                    (demand, permit) = (first_demand, None);
                     continue;
                 }
             };
+            permit = None;
+            let unopened = failures.iter().find(|(_, it)| matches!(it, Failure::NeedsHash(_)));
+            if let Some((path, _)) = unopened.filter(|_| summary_copy.is_none()) {
+                // Boxing keeps the many requests that wait for a worker small.
+                if summary_copy.insert(Box::pin(self.load_summary_copy(&request)).await).is_some() {
+                    continue;
+                }
+                tokio::select! {
+                    biased;
+                    output = Box::pin(self.sample_coarsely(&request, path)) => {
+                        if let Some(output) = output {
+                            return Ok(output);
+                        }
+                    }
+                    _ = changes.changed() => {
+                        summary_copy = None;
+                        continue;
+                    }
+                }
+            }
             let is_hung = failures
                 .iter()
                 .any(|(_, failure)| matches!(failure, Failure::TimedOut | Failure::WorkerLost));
@@ -186,7 +210,7 @@ impl Prover {
         }
     }
 
-    fn record_missing(&self, request: &Request, is_hung: bool) {
+    pub(super) fn record_missing(&self, request: &Request, is_hung: bool) {
         self.search.lock().missing.insert_request(request, is_hung, Instant::now().into_std());
     }
 
@@ -219,14 +243,21 @@ impl Prover {
         self.index.lock().find_hash(path, version).cloned()
     }
 
+    /// Returns the files to try, those that have hung for longest last.
+    pub(super) fn list_candidates(&self, request: &Request) -> Vec<Arc<Path>> {
+        let mut candidates = self.index.lock().list_candidates(request.slot, request.key);
+        candidates.sort_by_cached_key(|path| self.scheduler.get_hung_duration(path));
+        candidates
+    }
+
     async fn try_candidates(
         self: &Arc<Self>,
         request: &Request,
         demand: Demand,
         summary: Option<Arc<Summary>>,
+        permit: &mut Option<WindowPermit>,
     ) -> Result<(Evidence, Lease), Failures> {
-        let mut candidates = self.index.lock().list_candidates(request.slot, request.key);
-        candidates.sort_by_cached_key(|path| self.scheduler.get_hung_duration(path));
+        let candidates = self.list_candidates(request);
         // A worker that cannot be killed in one copy must not keep the request from the others.
         let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
         let mut failures = Vec::new();
@@ -234,6 +265,7 @@ impl Prover {
             if self.scheduler.get_hung_duration(&path).is_some() {
                 self.record_missing(request, true);
             }
+            permit.take_if(|_| self.scheduler.has_killed_workers(&path));
             let mut demand = demand;
             let wait = self.scheduler.wait_for_exits(&path, &mut demand);
             if timeout(exit_timeout, wait).await.is_err() {
@@ -242,6 +274,7 @@ impl Prover {
             }
             for attempt in 1.. {
                 let mut lease = self.scheduler.acquire_worker(&path, demand).await;
+                *permit = None;
                 // Boxing keeps the many requests that wait for a worker small.
                 match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await
                 {
@@ -259,7 +292,7 @@ impl Prover {
         Err(failures)
     }
 
-    fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
+    pub(super) fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
         let is_satisfied = |other: &Request| other.has_same_need(request);
         let mut search = self.search.lock();
         search.missing.remove_entries(request.key, is_satisfied);

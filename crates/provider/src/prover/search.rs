@@ -197,10 +197,7 @@ impl Prover {
         let (deadlines, now) = (self.get_deadlines(), Instant::now());
         let is_proving = self.scheduler.has_parked_leases()
             || search.last_proof_at.is_some_and(|time| now < time + PROOF_ACTIVITY_DURATION);
-        if is_proving && search.missing.can_defer_scan(deadlines, now) {
-            return None;
-        }
-        let is_full = search.missing.start_scan(deadlines, now)?;
+        let is_full = search.missing.start_scan(deadlines, is_proving, now)?;
         if is_full {
             self.reset_copy_listing();
         }

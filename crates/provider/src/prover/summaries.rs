@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use proofledger_types::{ProofScheme, Round};
+use proofledger_types::{ProofScheme, Round, SlotContent};
 
 use super::Prover;
 use super::request::Request;
@@ -54,7 +54,7 @@ impl Prover {
     /// Keeps and stores `summary`. If it is only a part of its tree and the stored tree is not intact,
     /// `file` is read again, once per period.
     pub fn store_tree(self: &Arc<Self>, scheme: ProofScheme, file: &Path, summary: Arc<Summary>) {
-        let (prover, content) = (self.clone(), summary.content);
+        let content = summary.content;
         let key = ContentKey::from_commitment(scheme, content.commitment);
         self.cache_summary(key, &summary);
         let is_queued =
@@ -62,7 +62,20 @@ impl Prover {
         // The index of a `compact` file above 128 GB exceeds the queue.
         let is_complete = matches!(summary.nodes, SummaryNodes::Tree(_))
             && (is_queued || content.size_bytes <= MAX_SMALL_FILE_BYTES);
-        if is_complete || !self.rebuilt_keys.lock().insert(key) {
+        if !is_complete {
+            self.rebuild_tree(scheme, file, content);
+        }
+    }
+
+    /// Reads `file` in the background, once per period, unless the stored tree is intact.
+    pub(super) fn rebuild_tree(
+        self: &Arc<Self>,
+        scheme: ProofScheme,
+        file: &Path,
+        content: SlotContent,
+    ) {
+        let (prover, key) = (self.clone(), ContentKey::from_commitment(scheme, content.commitment));
+        if !self.rebuilt_keys.lock().insert(key) {
             return;
         }
         let known = self.index.lock().get_record(file).cloned();

@@ -1,5 +1,5 @@
 //! Keeps a copy of each summary in the slot directory of its file. So a state directory that is lost
-//! or hangs makes no proof wait for a full hash. A slot directory may be read-only, and then has none.
+//! or hangs makes no proof wait for a full hash. If that directory is read-only, another one gets the copy.
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -29,8 +29,8 @@ use crate::trees::{SUMMARY_DIRECTORY, TreeStore};
 pub const COPY_DIRECTORY: &str = ".proofledger";
 const WRITE_DEMAND: Demand = Demand::new_short(Round::MAX);
 
-/// The index of a slot directory with a copy, for each content. The first lookup lists the directories.
-pub(super) type CopyListing = Arc<OnceCell<HashMap<ContentKey, usize>>>;
+/// The contents with a copy in each slot directory. The first lookup lists the directories.
+pub(super) type CopyListing = Arc<OnceCell<Vec<Mutex<HashSet<ContentKey>>>>>;
 
 /// The copies in one slot directory.
 pub(super) struct SummaryCopies {
@@ -39,6 +39,8 @@ pub(super) struct SummaryCopies {
     checked_keys: Mutex<HashMap<ContentKey, bool>>,
     /// Allows one check at a time.
     permits: Semaphore,
+    /// Whether a write has failed in this period. Then no other is tried.
+    is_unwritable: AtomicBool,
     has_warned: AtomicBool,
 }
 
@@ -48,12 +50,14 @@ impl SummaryCopies {
             disk: CacheDisk::new(&slot_directory.join(COPY_DIRECTORY)),
             checked_keys: Mutex::default(),
             permits: Semaphore::new(1),
+            is_unwritable: AtomicBool::new(false),
             has_warned: AtomicBool::new(false),
         })
     }
 
     pub fn open_period(&self) {
         self.checked_keys.lock().retain(|_, is_running| *is_running);
+        self.is_unwritable.store(false, Relaxed);
     }
 
     #[cfg(test)]
@@ -102,7 +106,7 @@ impl Job for RemoveSummaryCopies {
 
     fn run(self, directory: &Arc<Path>) -> Result<()> {
         for key in self.0 {
-            // Only one of the slot directories has a copy, and only of a large file.
+            // Few of the slot directories have a copy, and only of a large file.
             let _ = fs::remove_file(TreeStore::new(directory).get_summary_path(key));
             report_progress();
         }
@@ -113,20 +117,30 @@ impl Job for RemoveSummaryCopies {
 impl Prover {
     /// Returns those of the slot directory that contains `file`, or else of the first one.
     pub(super) fn find_summary_copies(&self, file: &Path) -> Option<&Arc<SummaryCopies>> {
-        let index = self.slot_directories.iter().position(|root| file.starts_with(root));
-        self.summary_copies.get(index.unwrap_or(0))
+        self.summary_copies.get(self.find_directory_index(file))
     }
 
-    /// Returns the copy in any slot directory. An acceptance needs a full hash anyway, and gets none.
+    fn find_directory_index(&self, file: &Path) -> usize {
+        self.slot_directories.iter().position(|root| file.starts_with(root)).unwrap_or(0)
+    }
+
+    /// Returns an intact copy in any slot directory. An acceptance needs a full hash anyway, and gets none.
     pub(super) async fn load_summary_copy(&self, request: &Request) -> Option<Arc<Summary>> {
         if request.is_acceptance {
             return None;
         }
         let listing = self.copy_listing.lock().clone();
-        let index = *listing.get_or_init(|| self.list_summary_copies()).await.get(&request.key)?;
-        // A dead mount may never get a worker.
-        let read = self.read_summary_copy(&self.summary_copies[index], request);
-        timeout(2 * self.state_timeout, read).await.ok()?
+        let key_sets = listing.get_or_init(|| self.list_summary_copies()).await;
+        for (copies, keys) in self.summary_copies.iter().zip(key_sets) {
+            // A dead mount may never get a worker.
+            if keys.lock().contains(&request.key)
+                && let Ok(Some(summary)) =
+                    timeout(2 * self.state_timeout, self.read_summary_copy(copies, request)).await
+            {
+                return Some(summary);
+            }
+        }
+        None
     }
 
     /// Makes the next lookup list the slot directories again.
@@ -134,17 +148,14 @@ impl Prover {
         *self.copy_listing.lock() = CopyListing::default();
     }
 
-    async fn list_summary_copies(&self) -> HashMap<ContentKey, usize> {
-        let lists = self.summary_copies.iter().map(|copies| {
+    async fn list_summary_copies(&self) -> Vec<Mutex<HashSet<ContentKey>>> {
+        let list_keys = async |copies: &Arc<SummaryCopies>| {
             let list =
                 self.run_disk_job(&copies.disk, Demand::new_short(Round(0)), &ListSummaryCopies);
-            timeout(2 * self.state_timeout, list)
-        });
-        let mut listing = HashMap::new();
-        for (index, result) in join_all(lists).await.into_iter().enumerate() {
-            listing.extend(result.into_iter().flatten().flatten().map(|key| (key, index)));
-        }
-        listing
+            let result = timeout(2 * self.state_timeout, list).await;
+            Mutex::new(result.into_iter().flatten().flatten().collect())
+        };
+        join_all(self.summary_copies.iter().map(list_keys)).await
     }
 
     async fn read_summary_copy(
@@ -166,14 +177,15 @@ impl Prover {
             mut keys => keys.insert(request.key, true),
         };
         let (prover, request) = (self.clone(), Request { deadline_round: Round::MAX, ..*request });
+        let own_index = self.find_directory_index(file);
         tokio::spawn(async move {
             let _permit = copies.permits.acquire().await;
             // Boxing keeps the many tasks that wait for the permit small.
-            if let Err(error) = Box::pin(prover.restore_summary_copy(&copies, &request)).await
+            if let Err(error) = Box::pin(prover.restore_summary_copy(own_index, &request)).await
                 && !copies.has_warned.swap(true, Relaxed)
             {
                 tracing::warn!(
-                    "cannot copy a summary into a slot directory: {error:#}; if the state directory \
+                    "cannot copy a summary into any slot directory: {error:#}; if the state directory \
                      is lost, such files are read in full before their next proof"
                 );
             }
@@ -181,13 +193,29 @@ impl Prover {
         });
     }
 
-    async fn restore_summary_copy(&self, copies: &SummaryCopies, request: &Request) -> Result<()> {
-        if self.read_summary_copy(copies, request).await.is_some() {
-            return Ok(());
+    /// Uses the first directory from `own_index` on that has an intact copy, or accepts one.
+    async fn restore_summary_copy(&self, own_index: usize, request: &Request) -> Result<()> {
+        let mut result = Ok(());
+        for index in (own_index..self.summary_copies.len()).chain(0..own_index) {
+            let copies = &self.summary_copies[index];
+            if copies.is_unwritable.load(Relaxed) {
+                continue;
+            }
+            if self.read_summary_copy(copies, request).await.is_some() {
+                return Ok(());
+            }
+            let Some(summary) = self.load_summary(request).await else { return Ok(()) };
+            let job = StoreSummaryCopy(request.statement.scheme, summary);
+            result = self.run_disk_job(&copies.disk, WRITE_DEMAND, &job).await;
+            if result.is_ok() {
+                let listing = self.copy_listing.lock();
+                listing.get().map(|key_sets| key_sets[index].lock().insert(request.key));
+                return result;
+            }
+            copies.is_unwritable.store(true, Relaxed);
         }
-        let Some(summary) = self.load_summary(request).await else { return Ok(()) };
-        let job = StoreSummaryCopy(request.statement.scheme, summary);
-        self.run_disk_job(&copies.disk, WRITE_DEMAND, &job).await
+        self.keep_coarse_summary(request).await;
+        result
     }
 
     pub(super) fn remove_summary_copies(self: &Arc<Self>, keys: &HashSet<ContentKey>) {

@@ -7,7 +7,6 @@ use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
 
-use super::summary_copies::COPY_DIRECTORY;
 use super::*;
 use crate::catalog::{Catalog, CatalogCursor};
 use crate::cleanup::Cleanup;
@@ -19,7 +18,8 @@ const SLOT: SlotId = SlotId(7);
 const SCHEMES: [ProofScheme; 3] = [ProofScheme::Merkle, ProofScheme::Token, ProofScheme::Compact];
 const LARGE_BYTES: usize = 3_000_000;
 
-/// The slot's file is `slots/7`, and the state directory is `state`.
+/// The slot's file is `slots/7`, and the state directory is `state`. If `other-slots` exists, it is a
+/// second slot directory.
 struct Fixture {
     directory: TempDir,
     parameters: Parameters,
@@ -29,11 +29,12 @@ struct Fixture {
 }
 
 fn start_prover(directory: &TempDir, parameters: &Parameters) -> Arc<Prover> {
-    let ([slots, state], parameters) =
-        (["slots", "state"].map(|name| directory.path().join(name)), parameters.clone());
+    let get_path = |name| directory.path().join(name);
+    let mut roots = vec![get_path("slots")];
+    roots.extend(Some(get_path("other-slots")).filter(|path| path.exists()));
+    let (state, parameters) = (get_path("state"), parameters.clone());
     let get_parameters = Box::new(move || parameters.clone());
-    Prover::start(start_scheduler(), vec![slots], &state, get_parameters, Metrics::default())
-        .unwrap()
+    Prover::start(start_scheduler(), roots, &state, get_parameters, Metrics::default()).unwrap()
 }
 
 impl Fixture {
@@ -99,7 +100,7 @@ impl Fixture {
             deadline_round: Round(1),
             is_acceptance,
         };
-        let (evidence, _) = self.prover.build_evidence(request).await?;
+        let (evidence, _) = self.prover.build_evidence(request, None).await?;
         assert!(statement.verify_evidence(&self.parameters, &evidence));
         Ok(())
     }
@@ -442,6 +443,7 @@ async fn prove_without_state(mut fixture: Fixture, has_summary_memory: bool) -> 
         // The summaries of 11,000 other files take it, and this file is proved once.
         fixture.prover.summary_permits.forget_permits(MAX_SUMMARY_BYTES);
         fixture.prove_period(1).await.unwrap();
+        fixture.wait_for_stored_state().await;
     }
     fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
     fixture.prove_period(2).await.unwrap();
@@ -479,6 +481,47 @@ async fn summary_copy_is_private_and_is_restored_until_its_content_is_obsolete()
 }
 
 #[tokio::test]
+async fn summary_of_a_read_only_slot_directory_is_copied_to_another() {
+    for has_summary_memory in [true, false] {
+        let mut fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+        fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
+        fs::create_dir(fixture.get_path("other-slots")).unwrap();
+        fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
+        fixture.prove_period(0).await.unwrap();
+        fixture.wait_for_stored_state().await;
+        assert_eq!(prove_without_state(fixture, has_summary_memory).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn file_without_room_for_its_summary_anywhere_is_proved_from_a_coarse_one() {
+    let cases = [(ProofScheme::Merkle, LARGE_BYTES), (ProofScheme::Compact, 40_000_001)];
+    for (scheme, size_bytes) in cases {
+        let fixture = Fixture::new(scheme, size_bytes);
+        fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
+        fixture.prove_period(0).await.unwrap();
+        fixture.wait_for_stored_state().await;
+        assert_eq!(prove_without_state(fixture, false).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn damaged_summary_copy_hides_no_intact_one() {
+    for damaged_name in ["slots", "other-slots"] {
+        let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+        let get_copy_path = |name| {
+            let store = TreeStore::new(&fixture.get_path(name).join(COPY_DIRECTORY));
+            store.get_summary_path(fixture.get_key())
+        };
+        fs::create_dir_all(get_copy_path("other-slots").parent().unwrap()).unwrap();
+        fs::copy(get_copy_path("slots"), get_copy_path("other-slots")).unwrap();
+        fs::write(get_copy_path(damaged_name), "damaged").unwrap();
+        fs::rename(fixture.get_path("slots/7"), fixture.get_path("slots/renamed")).unwrap();
+        assert_eq!(prove_without_state(fixture, true).await, 0);
+    }
+}
+
+#[tokio::test]
 async fn content_without_a_summary_costs_no_job_per_slot_directory() {
     let (directory, scheduler) = (TempDir::new().unwrap(), start_scheduler());
     let roots = (0..36).map(|name| directory.path().join(format!("disk-{name}"))).collect();
@@ -496,7 +539,7 @@ async fn content_without_a_summary_costs_no_job_per_slot_directory() {
     assert!(scheduler.count_queued_jobs() <= 100 + 36, "{} jobs", scheduler.count_queued_jobs());
 }
 
-/// A known issue. Only a hash of the whole file yields the nodes of an opening.
+/// A known issue. No directory is writable, and only a hash of the whole file yields the nodes of an opening.
 #[test]
 fn proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too() {
     expect_failure("the proof waited for a full hash", || {

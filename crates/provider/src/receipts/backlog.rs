@@ -1,10 +1,11 @@
 //! The receipts that wait for the disk.
 //!
 //! A receipt is evidence only if one of its obligations does not count. So a full backlog evicts the
-//! *settled* receipts, whose obligations a certificate has all confirmed.
+//! *settled* receipts, whose obligations a certificate has all confirmed, or which another disk has.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use borsh::BorshSerialize;
 use proofledger_types::Obligation;
@@ -21,6 +22,8 @@ struct Entry<T> {
     receipt: Arc<T>,
     obligations: Vec<Obligation>,
     unconfirmed_count: usize,
+    /// Whether another disk has it.
+    is_stored: bool,
     byte_count: usize,
 }
 
@@ -30,7 +33,10 @@ pub struct Backlog<T> {
     next_sequence: u64,
     /// The entries below this sequence number are being written.
     batch_end: u64,
+    /// When the oldest of them was first given to the writer.
+    batch_started_at: Option<Instant>,
     byte_count: usize,
+    settled_byte_count: usize,
     unconfirmed: BTreeSet<(Obligation, u64)>,
     settled_sequences: BTreeSet<u64>,
 }
@@ -42,7 +48,9 @@ impl<T: BorshSerialize> Backlog<T> {
             entries,
             next_sequence: 0,
             batch_end: 0,
+            batch_started_at: None,
             byte_count: 0,
+            settled_byte_count: 0,
             unconfirmed,
             settled_sequences,
         }
@@ -59,17 +67,19 @@ impl<T: BorshSerialize> Backlog<T> {
             + OBLIGATION_OVERHEAD_BYTES * obligations.len();
         let mut evicted_count = 0;
         while self.byte_count + byte_count > MAX_BACKLOG_BYTES {
-            evicted_count += 1;
-            match self.settled_sequences.range(self.batch_end..).next() {
-                Some(&sequence) => self.remove_entry(sequence),
-                None => return evicted_count,
-            }
+            let Some(&sequence) = self.settled_sequences.range(self.batch_end..).next() else {
+                return evicted_count + 1;
+            };
+            evicted_count += usize::from(!self.entries[&sequence].is_stored);
+            self.remove_entry(sequence);
         }
         let sequence = self.next_sequence;
         let unconfirmed_count =
             obligations.iter().filter(|&&it| self.unconfirmed.insert((it, sequence))).count();
-        self.entries
-            .insert(sequence, Entry { receipt, obligations, unconfirmed_count, byte_count });
+        self.entries.insert(
+            sequence,
+            Entry { receipt, obligations, unconfirmed_count, is_stored: false, byte_count },
+        );
         self.next_sequence += 1;
         self.byte_count += byte_count;
         evicted_count
@@ -81,26 +91,49 @@ impl<T: BorshSerialize> Backlog<T> {
         for (_, sequence) in self.unconfirmed.extract_if(range, |_| true) {
             let entry = self.entries.get_mut(&sequence).expect("`unconfirmed` names only entries");
             entry.unconfirmed_count -= 1;
-            if entry.unconfirmed_count == 0 {
-                self.settled_sequences.insert(sequence);
+            if entry.unconfirmed_count == 0 && self.settled_sequences.insert(sequence) {
+                self.settled_byte_count += entry.byte_count;
             }
         }
     }
 
     /// Returns the oldest receipts. They stay in the backlog until [`Self::remove_batch`].
     pub fn start_batch(&mut self) -> Vec<Arc<T>> {
-        let (mut receipts, mut byte_count) = (Vec::new(), 0);
-        for (&sequence, entry) in self.entries.iter().take(MAX_RECEIPTS_PER_SYNC) {
-            if byte_count >= MAX_BATCH_BYTES {
-                break;
-            }
-            receipts.push(entry.receipt.clone());
-            (self.batch_end, byte_count) = (sequence + 1, byte_count + entry.byte_count);
+        let batch = take_batch(self.entries.iter());
+        self.batch_end = batch.last().map_or(self.batch_end, |(sequence, _)| sequence + 1);
+        self.batch_started_at.get_or_insert_with(Instant::now);
+        batch.into_iter().map(|(_, receipt)| receipt).collect()
+    }
+
+    /// Returns whether the receipts that cannot be evicted take half of the backlog.
+    pub fn is_overflowing(&self) -> bool {
+        self.byte_count - self.settled_byte_count > MAX_BACKLOG_BYTES / 2
+    }
+
+    /// Returns the receipts to store on another disk, by sequence number. There are some only if the
+    /// backlog overflows, and its batch has waited for `min_stall`.
+    pub fn list_overflow(&self, min_stall: Duration) -> Vec<(u64, Arc<T>)> {
+        let is_stalled = self.batch_started_at.is_some_and(|time| time.elapsed() >= min_stall);
+        if !is_stalled || !self.is_overflowing() {
+            return Vec::new();
         }
-        receipts
+        let entries = self.entries.range(self.batch_end..);
+        take_batch(entries.filter(|(_, entry)| entry.unconfirmed_count > 0 && !entry.is_stored))
+    }
+
+    /// Records that another disk has the receipts `sequences`. They stay until they must be evicted.
+    pub fn record_overflow(&mut self, sequences: Vec<u64>) {
+        for sequence in sequences {
+            let Some(entry) = self.entries.get_mut(&sequence) else { continue };
+            entry.is_stored = true;
+            if self.settled_sequences.insert(sequence) {
+                self.settled_byte_count += entry.byte_count;
+            }
+        }
     }
 
     pub fn remove_batch(&mut self) {
+        self.batch_started_at = None;
         while let Some((&sequence, _)) = self.entries.range(..self.batch_end).next() {
             self.remove_entry(sequence);
         }
@@ -111,9 +144,26 @@ impl<T: BorshSerialize> Backlog<T> {
         for obligation in entry.obligations {
             self.unconfirmed.remove(&(obligation, sequence));
         }
-        self.settled_sequences.remove(&sequence);
+        if self.settled_sequences.remove(&sequence) {
+            self.settled_byte_count -= entry.byte_count;
+        }
         self.byte_count -= entry.byte_count;
     }
+}
+
+/// Returns the first receipts of `entries` that one write may hold, with their sequence numbers.
+fn take_batch<'a, T: 'a>(
+    entries: impl Iterator<Item = (&'a u64, &'a Entry<T>)>,
+) -> Vec<(u64, Arc<T>)> {
+    let (mut receipts, mut byte_count) = (Vec::new(), 0);
+    for (&sequence, entry) in entries.take(MAX_RECEIPTS_PER_SYNC) {
+        if byte_count >= MAX_BATCH_BYTES {
+            break;
+        }
+        receipts.push((sequence, entry.receipt.clone()));
+        byte_count += entry.byte_count;
+    }
+    receipts
 }
 
 #[cfg(test)]
@@ -163,10 +213,10 @@ mod tests {
         assert!((9..250).step_by(10).all(|index| stored.contains(&index)), "{stored:?}");
         assert_eq!(stored.len(), 62);
         assert!(backlog.unconfirmed.is_empty() && backlog.settled_sequences.is_empty());
-        assert_eq!(backlog.byte_count, 0);
+        assert_eq!((backlog.byte_count, backlog.settled_byte_count), (0, 0));
     }
 
-    /// A known issue. No certificate confirms these obligations, and the disk hangs.
+    /// A known issue. No certificate confirms these obligations, and no disk accepts a write.
     #[test]
     fn no_unconfirmed_receipt_is_lost_while_the_state_disk_hangs() {
         expect_failure("a receipt is lost", || {

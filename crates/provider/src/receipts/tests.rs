@@ -1,3 +1,5 @@
+use std::collections::BTreeSet;
+
 use proofledger_types::{ChallengeId, Signature, ValidatorId};
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -65,7 +67,8 @@ async fn receipts_are_stored_once_the_disk_accepts_writes_again() {
         let (directory, metrics) = (TempDir::new().unwrap(), Metrics::default());
         let path = directory.path().join(RECEIPT_DIRECTORY);
         fs::write(&path, "not a directory").unwrap();
-        let (queue, writer) = start_receipt_writer(&start_scheduler(), &path, 1 << 20, &metrics);
+        let (queue, writer) =
+            start_receipt_writer(&start_scheduler(), &path, &[], 1 << 20, &metrics);
         for receipt in (0..300).map(build_receipt) {
             assert_eq!(queue.push_receipt(receipt.clone().into(), receipt.obligations), 0);
         }
@@ -80,6 +83,32 @@ async fn receipts_are_stored_once_the_disk_accepts_writes_again() {
             !is_repaired || (0..300).all(|challenge| count_receipts(&directory, challenge) == 1)
         );
     }
+}
+
+/// Each receipt takes 1 MiB of the backlog, and no certificate confirms its obligations.
+#[tokio::test]
+async fn unconfirmed_receipts_overflow_into_a_slot_directory_while_the_state_disk_fails() {
+    let (directory, metrics) = (TempDir::new().unwrap(), Metrics::default());
+    let [path, removed, slots] = ["log", "removed", "slots"].map(|it| directory.path().join(it));
+    fs::write(&path, "not a directory").unwrap();
+    fs::create_dir(&slots).unwrap();
+    let roots = [removed.clone(), slots.clone()];
+    let (queue, writer) =
+        start_receipt_writer(&start_scheduler(), &path, &roots, 1 << 30, &metrics);
+    for challenge in 0..100 {
+        let obligations = vec![build_receipt(challenge).obligations[0]; 1 << 14];
+        assert_eq!(queue.push_receipt(Arc::new(challenge), obligations), 0, "a receipt is lost");
+        wait_until(|| !queue.backlog.lock().is_overflowing()).await;
+    }
+    fs::remove_file(&path).unwrap();
+    drop(queue);
+    writer.await.unwrap();
+    let logs = [path, slots.join(crate::prover::COPY_DIRECTORY).join("log")];
+    let segments = logs.iter().flat_map(|log| list_segments(log).unwrap());
+    let text: String = segments.map(|(_, path)| fs::read_to_string(path).unwrap()).collect();
+    let stored: BTreeSet<u64> = text.lines().map(|line| line.parse().unwrap()).collect();
+    assert_eq!(stored, (0..100).collect());
+    assert!(!removed.exists());
 }
 
 proptest! {

@@ -58,7 +58,7 @@ fn start_jobs(
 
 fn collect_metrics(scheduler: &Scheduler) -> Metrics {
     let metrics = Metrics::default();
-    scheduler.update_metrics(&metrics);
+    scheduler.update_metrics(&metrics, 0);
     metrics
 }
 
