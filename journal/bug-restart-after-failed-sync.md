@@ -8,14 +8,14 @@
 **Cause.** Linux keeps the pages of a failed writeback in its cache, and marks them clean. The start read the failed batch from the cache, synced nothing, and durably recorded
 the batch as synced. A torn tail had become damage to synced data.
 
-**Fix.** Opening a directory syncs the files that are written in place, and drops their cache: the last segment, the history and its checksums. If the log is unreadable after
+**Fix.** Opening a directory syncs its files and drops their cache. If the log is unreadable after
 its recorded synced end, that tail is discarded.
 
-**Test.** `files_that_are_written_in_place_are_read_from_the_disk_after_a_restart` failed first. `only_an_unreadable_tail_after_a_known_synced_end_is_discarded` injects the read error, and was written
+**Test.** `every_file_is_read_from_the_disk_after_a_restart` failed first. `only_an_unreadable_tail_after_a_known_synced_end_is_discarded` injects the read error, and was written
 after the fix. A real failed sync needs a loop device and root, so only the finder's script has one. It passes with four victims and with its control. A variant in which the history's sync fails passes too:
 its commits have two phases, so the header stays old, and the start copies the intact records to a new file.
 
-**Cost.** Three more syncs per start, and a cold cache for the history.
+**Cost.** One sync per file at each start, and a cold cache.
 
 **Failed attempt.** Dropping the cache alone prevented the corruption, but the node still could not start. We expected zeros in the failed range. On Linux 7.3, ext4 answers `EIO` there until the next mount, also with `O_DIRECT`.
 

@@ -153,13 +153,11 @@ impl Directory {
         Ok((directory, is_new))
     }
 
-    /// Makes the files that are written in place show what is on the disk. Linux keeps the pages of a
-    /// failed sync in its cache and marks them clean, so a later sync succeeds without writing them.
+    /// Makes the files durable, as a copy may not be yet, and makes reads show what is on the disk. Linux
+    /// keeps the pages of a failed sync in its cache, so a later sync succeeds without writing them.
     fn discard_cached_pages(&self) -> Result<()> {
-        let mut paths = self.list_paths(CHECKSUM_EXTENSION)?;
-        paths.extend(self.contains_file(HISTORY_FILE)?.then(|| self.path.join(HISTORY_FILE)));
-        let last_segment = self.list_files(SEGMENT_EXTENSION)?.pop();
-        paths.extend(last_segment.map(|number| self.get_file_path(number, SEGMENT_EXTENSION)));
+        let mut paths = self.list_data_paths()?;
+        paths.push(self.path.join(IDENTITY_FILE));
         paths.iter().try_for_each(|path| {
             access_path(path, || {
                 let file = File::open(path)?;

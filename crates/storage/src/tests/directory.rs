@@ -142,19 +142,24 @@ fn is_read_from_disk(path: &Path) -> bool {
     count_bytes() > initial_count
 }
 
-/// After a failed sync, the page cache holds bytes that no later sync writes.
+/// After a failed sync, the page cache holds bytes that no later sync writes. After a copy, it holds
+/// bytes that are not synced yet.
 #[test]
-fn files_that_are_written_in_place_are_read_from_the_disk_after_a_restart() {
+fn every_file_is_read_from_the_disk_after_a_restart() {
     let directory = DataDirectory::new();
     drop(directory.open_storage().unwrap());
-    let paths = ["segment", "redb", "checksums"].map(|name| directory.list_files(name).remove(0));
-    let file = fs::File::open(&paths[0]).unwrap();
+    let file = fs::File::open(&directory.list_files("segment")[0]).unwrap();
     fadvise(&file, 0, None, Advice::DontNeed).unwrap();
     // It is false on a file system in memory.
-    let has_disk = is_read_from_disk(&paths[0]);
-    paths.iter().for_each(|path| drop(fs::read(path).unwrap()));
-    drop(Directory::open(directory.path(), CHAIN.id(), OWNER).unwrap());
-    assert_eq!(paths.map(|path| is_read_from_disk(&path)), [has_disk; 3]);
+    let has_disk = is_read_from_disk(&directory.list_files("segment")[0]);
+    let copy = directory.copy_files();
+    fs::write(copy.path().join("0000000001.snapshot"), [1]).unwrap();
+    drop(Directory::open(copy.path(), CHAIN.id(), OWNER).unwrap());
+    let paths = Vec::from_iter(fs::read_dir(copy.path()).unwrap().map(|it| it.unwrap().path()));
+    assert_eq!(paths.len(), 6, "{paths:?}");
+    for path in paths {
+        assert_eq!(is_read_from_disk(&path), has_disk, "{}", path.display());
+    }
 }
 
 #[test]
