@@ -12,9 +12,10 @@ validator without the version, because the authors of recent blocks are always a
 
 **Test.** `upgrade_waits_for_a_supporter_that_stopped_shortly_before_it` now also stops the supporter 5 and 4 rounds before the close, and failed without the fix. The script passes, and so does its control.
 
-**Cost.** While a validator without the version runs, a needed supporter that is three rounds behind at the deadline delays the upgrade by a period.
+**Cost.** While a validator without the version runs, a needed supporter that is three rounds behind at the deadline delays the upgrade by a period. That recurred until the [timeout became adaptive](bug-upgrade-late-in-random-schedules.md).
 
 **What remains.** A supporter can stop in the last three rounds, or after the close, when nobody can undo the upgrade
 (`known_issue_upgrade_starts_although_a_needed_supporter_has_just_stopped`). Up to that moment, such a run equals one in which it never stops. So a rule can avoid the halt only by never starting
 a version with a bare quorum. One Byzantine validator of four could then block every upgrade, also the one that ends a cheater's advantage, and
 `validator_that_lacks_the_version_stops_and_rejoins_with_a_new_binary` requires the opposite. Waiting a few periods first would only move the halt.
+A second check found no gap in this argument. In the new version the validator without it counts as crashed, so the stop is the second fault among four validators, which no quorum rule survives.

@@ -8,7 +8,7 @@ use proofledger_types::{Epoch, FragmentRef, Round, Stake, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
-use super::upgrade_support::StopDetectors;
+use super::upgrade_support::StopDetector;
 use crate::catch_up::CatchUp;
 use crate::cutoffs::Cutoffs;
 use crate::peer_budget::PeerBudgets;
@@ -37,7 +37,7 @@ pub(super) struct EpochCore {
     /// The last request for what the uncommitted blocks order, during a halt.
     pub requested_fragments: Vec<FragmentRef>,
     pub boundary: Boundary,
-    pub stop_detectors: StopDetectors,
+    pub stop_detector: StopDetector,
     pub is_connected: Vec<bool>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
     pub new_votes: Vec<BlockVote>,
@@ -77,7 +77,7 @@ impl EpochCore {
             cutoffs: Cutoffs::new(epoch.clone(), own_index),
             requested_fragments: Vec::new(),
             boundary: Boundary::new(committee.size()),
-            stop_detectors: StopDetectors::new(),
+            stop_detector: StopDetector::default(),
             is_connected: committee.iter_validators().map(|peer| peer == own_index).collect(),
             new_votes,
             epoch,

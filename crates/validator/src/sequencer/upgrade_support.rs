@@ -16,25 +16,41 @@ const STALE_BLOCK_ROUNDS: u64 = 3;
 /// From this lag on, the ledger also takes a supporter for stopped.
 const STOPPED_LAG_ROUNDS: u64 = 14;
 
-/// An adaptive failure detector for one validator. With a fixed timeout, a needed supporter that
-/// often lags would delay the upgrade at every deadline.
+/// An adaptive failure detector for supporters. With a fixed timeout, needed ones that often lag
+/// would delay the upgrade at every deadline.
 #[derive(Default)]
 pub(super) struct StopDetector {
-    /// The round of the validator's newest block at the last own proposal, and the lag at that time.
-    last_sample: (Round, u64),
-    /// The greatest lag at which the validator was taken for stopped, but then signed another block.
+    supporters: BTreeMap<ValidatorIndex, SupporterActivity>,
+    /// The greatest lag at which a supporter was taken for stopped, but then was active again.
     false_positive_lag_rounds: u64,
 }
 
-pub(super) type StopDetectors = BTreeMap<ValidatorIndex, StopDetector>;
+#[derive(Default)]
+struct SupporterActivity {
+    /// The round of its newest block or message.
+    active_round: Round,
+    /// `active_round` at the last own proposal, and its lag at that time.
+    last_sample: (Round, u64),
+}
 
 impl StopDetector {
-    /// Records that the newest block has `block_round` at the own proposal of `round`. Returns
-    /// whether the validator may have stopped.
-    fn detect_stop(&mut self, block_round: Round, round: Round) -> bool {
-        let sample @ (_, lag_rounds) = (block_round, round.saturating_sub(block_round));
-        let (last_round, last_lag_rounds) = std::mem::replace(&mut self.last_sample, sample);
-        if block_round > last_round
+    /// A supporter whose blocks lag has not stopped while it sends other messages, such as fetches.
+    /// One that arrives counts like a block of the round below the DAG's `highest_round`.
+    pub fn record_message(&mut self, peer: ValidatorIndex, highest_round: Round) {
+        if let Some(activity) = self.supporters.get_mut(&peer) {
+            activity.active_round = activity.active_round.max(highest_round.saturating_sub(1));
+        }
+    }
+
+    /// Records that the newest block of `author` has `block_round` at the own proposal of `round`.
+    /// Returns whether `author` may have stopped.
+    fn detect_stop(&mut self, author: ValidatorIndex, block_round: Round, round: Round) -> bool {
+        let activity = self.supporters.entry(author).or_default();
+        activity.active_round = activity.active_round.max(block_round);
+        let sample @ (active_round, lag_rounds) =
+            (activity.active_round, round.saturating_sub(activity.active_round));
+        let (last_round, last_lag_rounds) = std::mem::replace(&mut activity.last_sample, sample);
+        if active_round > last_round
             && (self.get_timeout_rounds()..STOPPED_LAG_ROUNDS).contains(&last_lag_rounds)
         {
             self.false_positive_lag_rounds = last_lag_rounds;
@@ -68,8 +84,8 @@ impl<Ticket> Sequencer<Ticket> {
                     .any(|entry| entry.vote.get_announced_version() > Some(config.version))
             });
         let (stale, live): (Vec<_>, Vec<_>) = supporting_blocks.partition(|block| {
-            let detector = self.core.stop_detectors.entry(block.author()).or_default();
-            block.author() != own_index && detector.detect_stop(block.round(), round)
+            block.author() != own_index
+                && self.core.stop_detector.detect_stop(block.author(), block.round(), round)
         });
         let live_authors = live.iter().map(|block| block.author());
         let live_stake =
@@ -87,14 +103,21 @@ impl<Ticket> Sequencer<Ticket> {
 mod tests {
     use super::*;
 
-    /// Returns the lag at which a final stop is detected, after pauses that reached each of `peak_lags`.
+    const FIRST: ValidatorIndex = ValidatorIndex(0);
+
+    /// Returns the lag at which a stop is detected, after pauses of another supporter that reached
+    /// each of `peak_lags`.
     fn measure_timeout(peak_lags: &[u64]) -> u64 {
         let (mut detector, mut block_round) = (StopDetector::default(), Round(10));
         for &peak_lag in peak_lags {
-            (1..=peak_lag).for_each(|lag| _ = detector.detect_stop(block_round, block_round + lag));
+            (1..=peak_lag)
+                .for_each(|lag| _ = detector.detect_stop(FIRST, block_round, block_round + lag));
             block_round += peak_lag;
         }
-        (1..).find(|&lag| detector.detect_stop(block_round, block_round + lag)).unwrap()
+        detector.detect_stop(FIRST, block_round, block_round + 1);
+        (1..)
+            .find(|&lag| detector.detect_stop(ValidatorIndex(1), block_round, block_round + lag))
+            .unwrap()
     }
 
     #[test]
@@ -104,6 +127,15 @@ mod tests {
         assert_eq!(measure_timeout(&[3, 5, 1]), 6);
         assert_eq!(measure_timeout(&[3, 6]), 12);
         assert_eq!(measure_timeout(&[3, 6, 12]), STOPPED_LAG_ROUNDS);
+    }
+
+    #[test]
+    fn supporter_that_sends_messages_has_not_stopped() {
+        let mut detector = StopDetector::default();
+        assert!(!detector.detect_stop(FIRST, Round(10), Round(11)));
+        detector.record_message(FIRST, Round(15));
+        assert!(!detector.detect_stop(FIRST, Round(10), Round(16)));
+        assert!(detector.detect_stop(FIRST, Round(10), Round(17)));
     }
 
     #[test]

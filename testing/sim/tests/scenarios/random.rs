@@ -102,7 +102,7 @@ fn seed_determines_the_trace() {
 /// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
 #[test]
 fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
-    for seed in [7_001_262, 7_002_831, 7_006_472] {
+    for seed in [7_001_262, 7_002_831, 7_006_472, 9_300_784] {
         run_checked(&generate_schedule(seed));
     }
 }
