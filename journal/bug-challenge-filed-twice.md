@@ -14,3 +14,5 @@
 **Not chosen.** Validators could answer `undecided` for every challenge that expired over 200 rounds ago. A client that sets a wrong `expiry_round` would then never get a final answer.
 
 **Cost.** A challenge that really expired unfiled after 20 s (at 100 ms rounds) is reported as unknown instead of being signed again.
+
+**Script.** One challenge is filed, and the command reports an unknown result. The control files one and prints it.

@@ -8,7 +8,7 @@ slashed in every period.
 **Fix.** `fetch_from_any` asks failed validators again for as long as a first attempt is open. Each attempt, with all its pages, gets three request timeouts plus a second per 4 KiB received.
 Retries start only beside a first attempt or an arriving answer, and a validator gets three broken answers, so every call ends.
 
-**Tests.** `endless_list_is_replaced_even_by_validators_that_failed_at_first`, and the seeded `arbitrary_answers_of_one_validator_cause_no_miss_and_no_endless_call`.
+**Tests.** `endless_list_is_replaced_even_by_validators_that_failed_at_first`, and the seeded `arbitrary_answers_of_one_validator_cause_no_miss_no_endless_call_and_bounded_memory`.
 
 **Script.** 0 of 500 missing in three periods. The control passes.
 

@@ -22,3 +22,6 @@ them, and the liar would return.
 **Cost.** One session answers at most 256 challenges per receipt latency before they are certified. Within two windows of a period's deadline, queued proofs go before streamed responses.
 
 **Remains.** A stream can name identifiers of other providers' challenges. A status cannot tell those from answered ones, so the source is not replaced, and only the first two bounds hold.
+
+**A flapping stream.** A reader suspected that a liar could keep its turn by ending each stream before a certificate refutes it. With 2,000 new invented challenges in streams of 0.2 s, or 300 in streams of 3 s, and no true ones,
+the daemon left it after at most 5 streams and missed 0 of 10.

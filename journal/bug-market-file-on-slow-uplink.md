@@ -15,3 +15,5 @@ Resuming and cancelling use the same path.
 **Tests.** `market_file_is_applied_over_a_slow_uplink` failed before the fix with the same error. `window_follows_the_link_and_not_the_time_until_a_commit` covers the rule.
 
 **Cost.** A file of over 2,048 rows waits for six more commits.
+
+**Script.** All 2,048 rows apply in 21 s, and a later deposit succeeds. The control passes.

@@ -35,3 +35,4 @@ starts only when 2/3 of the connected slots have asked that validator, instead o
 **Remains.** Providers with over 2/3 of the connected slots can still cause saturation, by an outage or on purpose. A failure of the only path to them, which spares the paths between validators, gives the validators
 exactly the same packets. One of the two must be judged wrongly, and a moved deadline costs less than an honest slash. `known_issue_providers_with_two_thirds_of_the_slots_can_claim_saturation` is the expected failure.
 For the same reason, a sole provider is not protected from a fault that spares every probe: that is its own link.
+A flood of connections that makes most APIs take over 500 ms also makes the probes late, so a provider that can afford one can claim saturation.

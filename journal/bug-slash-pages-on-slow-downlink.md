@@ -11,3 +11,5 @@
 **Test.** `pages_of_slashes_are_fetched_one_at_a_time`, which failed before the fix.
 
 **Cost.** One round trip for each 10,000 slashes of a checkpoint, instead of one for 80,000.
+
+**Script.** At 512 kbit/s each of the three commands succeeds after 134 s and 8.6 MB. The control takes 53 s.

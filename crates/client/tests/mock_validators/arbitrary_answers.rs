@@ -16,6 +16,9 @@ use crate::network::*;
 use crate::session::{answer_query, list_obligations};
 
 const SESSION_COUNT: u32 = 4;
+const CONCURRENT_RUN_COUNT: usize = 8;
+/// Each client's limit on its unfinished answers. It also has to cover the mock validators.
+const MAX_RESIDENT_MIB: u64 = 128 * CONCURRENT_RUN_COUNT as u64;
 /// Each is the start and the end of an outage of the honest validators.
 const OUTAGES_MS: [(u128, u128); 2] = [(0, 700), (1500, 2200)];
 
@@ -118,10 +121,26 @@ fn list_expected() -> BTreeSet<Obligation> {
     (0..SESSION_COUNT).flat_map(list_obligations).collect()
 }
 
-/// `ANSWER_SEED_COUNT` sets the number of runs.
+/// `ANSWER_SEED_COUNT` sets the number of runs. They take a process of their own, so that its peak
+/// memory includes no other test.
 #[tokio::test]
-async fn arbitrary_answers_of_one_validator_cause_no_miss_and_no_endless_call() {
+async fn arbitrary_answers_of_one_validator_cause_no_miss_no_endless_call_and_bounded_memory() {
+    const CHILD_VARIABLE: &str = "IS_ARBITRARY_ANSWERS_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_none() {
+        let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+        let output = command.arg("arbitrary_answers::").env(CHILD_VARIABLE, "1").output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && text.contains(" 1 passed"), "{text}");
+    }
     let seed_count = std::env::var("ANSWER_SEED_COUNT").map_or(8, |text| text.parse().unwrap());
-    let runs = futures::stream::iter(0..seed_count);
-    futures::StreamExt::for_each_concurrent(runs, 8, run_seed).await;
+    for first_seed in (0..seed_count).step_by(CONCURRENT_RUN_COUNT) {
+        let seeds = (first_seed..seed_count).take(CONCURRENT_RUN_COUNT);
+        futures::future::join_all(seeds.map(run_seed)).await;
+        // The mock validators of later runs would add their logs of requests.
+        if first_seed == 0 {
+            let status = procfs::process::Process::myself().unwrap().status().unwrap();
+            let peak_mib = status.vmhwm.unwrap() >> 10;
+            assert!(peak_mib <= MAX_RESIDENT_MIB, "the resident memory reached {peak_mib} MiB");
+        }
+    }
 }
