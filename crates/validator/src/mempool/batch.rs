@@ -75,6 +75,8 @@ pub struct Batch {
     pub(crate) deadline_round: Round,
     /// The deadline that every client knows. It is at most `deadline_round`.
     pub(crate) published_deadline_round: Round,
+    /// Replaces `deadline_round` in the order of its signer's queue.
+    pub(crate) queue_round: Option<Round>,
     /// The request must not get [`BatchOutcome::Certified`].
     pub(crate) waits_for_commit: bool,
     /// The client says that the evidence waited before it was sent.
@@ -104,6 +106,7 @@ impl Batch {
             },
             deadline_round: Round::MAX,
             published_deadline_round: Round::MAX,
+            queue_round: None,
             waits_for_commit: true,
             is_delayed: false,
             verification_wait: Duration::ZERO,

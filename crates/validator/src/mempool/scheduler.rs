@@ -5,13 +5,17 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::{Round, ValidatorIndex};
 
 use super::fair_queue::{FairQueue, QueuedSize};
 use super::{Batch, BatchId, Priority};
 
 /// While both classes wait, this many bytes of `Regular` leave for each byte of `Sheddable`.
 const REGULAR_BYTES_PER_SHEDDABLE_BYTE: i64 = 7;
+
+fn get_queue_key(id: BatchId, batch: &Batch) -> (Round, BatchId) {
+    (batch.queue_round.unwrap_or(batch.deadline_round), id)
+}
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -50,13 +54,13 @@ impl Scheduler {
     ) {
         let queue = self.queues.entry(batch.priority).or_insert_with(|| FairQueue::new(own_index));
         let size = QueuedSize { byte_count: batch.count_bytes(), cost };
-        queue.insert_batch(batch.signer, (batch.deadline_round, id), size);
+        queue.insert_batch(batch.signer, get_queue_key(id, batch), size);
     }
 
     /// Removes a queued batch. If `is_served`, it uses the turn of its class and of its signer.
     pub fn remove_batch(&mut self, id: BatchId, batch: &Batch, is_served: bool) {
         let queue = self.queues.get_mut(&batch.priority).expect("the batch is queued");
-        queue.remove_batch(batch.signer, (batch.deadline_round, id), is_served);
+        queue.remove_batch(batch.signer, get_queue_key(id, batch), is_served);
         self.deferred_id.take_if(|deferred_id| *deferred_id == id);
         let byte_count = batch.count_bytes() as i64;
         let (other_class, lead_bytes) = match batch.priority {

@@ -13,14 +13,27 @@ const STAGES: [(u64, u64); 3] = [(16, 2), (26, 8), (36, 32)];
 /// A promise is overdue once a leader this far above the fragment's `round` has been evaluated.
 pub(super) const OVERDUE_ROUNDS: u64 = STAGES[0].0;
 
+/// A forwarded batch is queued as if its promise were due up to this many rounds later.
+const MAX_QUEUE_JITTER_ROUNDS: u64 = 32;
+
+fn draw_integer(domain: &str, secret: &Digest, fragment: &Fragment, counter: u64) -> u64 {
+    let Digest(bytes) = Digest::hash_value(domain, &(secret, fragment.digest(), counter));
+    u64::from_le_bytes(*bytes.first_chunk().expect("a digest has 32 bytes"))
+}
+
+/// Returns the `queue_round` of the batch at `batch_index` of `fragment`. Witnesses that forwarded a
+/// backlog in the same order would each send all of it. In different orders they divide it.
+pub(super) fn draw_queue_round(secret: &Digest, fragment: &Fragment, batch_index: u64) -> Round {
+    let draw = draw_integer("proofledger/v4/forwarding-order", secret, fragment, batch_index);
+    fragment.due_round + draw % MAX_QUEUE_JITTER_ROUNDS
+}
+
 /// Returns the evaluated round from which this witness forwards `fragment`. `secret` keeps the
 /// author from predicting it.
 pub(super) fn draw_forwarding_round(epoch: &Epoch, secret: &Digest, fragment: &Fragment) -> Round {
     let last_round = fragment.due_round.saturating_sub(epoch.config().admission_margin_rounds);
     let is_drawn = |&(round_count, witness_count): &(u64, u64)| {
-        let input = (secret, fragment.digest(), round_count);
-        let Digest(bytes) = Digest::hash_value("proofledger/v3/forwarding", &input);
-        let draw = u64::from_le_bytes(*bytes.first_chunk().expect("a digest has 32 bytes"));
+        let draw = draw_integer("proofledger/v3/forwarding", secret, fragment, round_count);
         draw % (epoch.committee().size() as u64) < witness_count
     };
     let stage = STAGES.into_iter().find(is_drawn);

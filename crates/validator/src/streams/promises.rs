@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use proofledger_types::{Digest, Epoch, Fragment, Round, Signature, SigningKey};
 
-use super::forwarding::{CheckedPromises, OVERDUE_ROUNDS, draw_forwarding_round};
+use super::forwarding::{CheckedPromises, OVERDUE_ROUNDS, draw_forwarding_round, draw_queue_round};
 use super::receive_window::get_window_bytes;
 use super::{EvaluatedPayload, Progress};
 use crate::Batch;
@@ -200,12 +200,16 @@ impl Promises {
 
     pub fn handle_checked(&mut self, results: CheckedPromises) {
         self.is_checking = false;
-        for (digest, pending) in results {
+        for (digest, mut pending) in results {
             let Some(Promise { fragment, state, .. }) = self.open.get_mut(&digest) else {
                 continue;
             };
             let author = &mut self.authors[fragment.author.to_usize()];
             author.suspend(self.leader_round, pending.forged_bytes);
+            for (batch, index) in pending.batches.iter_mut().zip(0..) {
+                batch.queue_round =
+                    Some(draw_queue_round(&self.forwarding_secret, fragment, index));
+            }
             let round = draw_forwarding_round(&self.epoch, &self.forwarding_secret, fragment);
             *state =
                 PromiseState::Pending { batches: pending.batches, forwarding_round: Some(round) };

@@ -113,14 +113,47 @@ fn moved_deadline_passes_although_overdue_promises_fill_the_windows_in_the_lates
 /// causes that move, so the verdicts are still late.
 #[test]
 fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
-    let reports = run_with_filled_windows(8, LATEST_PROTOCOL_VERSION);
+    let reports = run_with_filled_windows(16, LATEST_PROTOCOL_VERSION);
     expect_failure("rounds late", || {
         reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
     });
 }
 
+/// Returns the most rounds by which a deadline would have passed late. Nothing is cleared in the
+/// first 20 blocks, so the first checkpoints are left out.
+fn find_max_closing_lag(reports: &[Report]) -> u64 {
+    let records = reports.iter().flat_map(|report| &report.records);
+    let checkpoints = records.map(|record| &record.checkpoint).filter(|each| each.round > 30);
+    checkpoints.map(|checkpoint| checkpoint.round - checkpoint.get_closed_round()).max().unwrap()
+}
+
+/// The Byzantine validators have valid proofs promised, never list them, and clear nothing. So the
+/// close needs every witness, and none can forward all of those proofs in time.
+#[test]
+fn witnesses_divide_the_forwarding_of_unlisted_evidence() {
+    let reports = run_variants(1, |schedule| {
+        use_long_deadlines(schedule, 45, 45);
+        (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 16], 32 << 20);
+        let limits = &mut schedule.limits;
+        (limits.submit_bytes, limits.submit_items) = (32 << 10, 800);
+        limits.receive_window_bytes = 16 * 400_000;
+        schedule.load = Load {
+            provider_count: 1,
+            slot_count: 56_000,
+            proofs_per_submission: 200,
+            target_count: Some(1),
+            ..schedule.load
+        };
+        schedule.faults = vec![build_stream_attack(0..5, build_idle_witness())];
+    });
+    assert!(sum_counter(&reports, Counter::HostilePromises) > 40_000);
+    let max_lag = find_max_closing_lag(&reports);
+    assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late");
+}
+
 /// The Byzantine validator has valid proofs promised, never lists them, and clears nothing. So the
-/// close needs every witness, and they must first forward those proofs over their limited links.
+/// close needs every witness, and they must first forward those proofs over their limited links. In
+/// half of the runs, only one witness has them.
 #[test]
 fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
     let reports = run_variants(4, |schedule| {
@@ -135,13 +168,11 @@ fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
         };
         let rate = [35_000, 40_000, 45_000, 50_000][schedule.seed as usize];
         let links = Fault::new(FaultKind::LimitedLinks(rate), 1..4, Round(10));
-        schedule.faults =
-            vec![build_stream_attack([0], build_idle_witness()), links.with_duration_ms(100_000)];
+        let audiences = vec![[Audience::Minority, Audience::Everyone][schedule.seed as usize % 2]];
+        let streams = StreamStrategy { audiences, ..build_idle_witness() };
+        schedule.faults = vec![build_stream_attack([0], streams), links.with_duration_ms(100_000)];
     });
-    let checkpoints =
-        reports.iter().flat_map(|report| &report.records).map(|record| &record.checkpoint);
-    let lags = checkpoints.map(|checkpoint| checkpoint.round - checkpoint.get_closed_round());
-    let max_lag = lags.max().unwrap();
+    let max_lag = find_max_closing_lag(&reports);
     expect_failure("rounds late", || {
         assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
     });
