@@ -49,4 +49,17 @@ requests, which are queued anyway.
 That it had this cause is inferred from the matching symptoms.
 
 `partition-hundred-local.toml` later ran the same partition with 100 validators on eight busy cores, with 200 ms rounds, 500 submissions a second and no limit on the links.
-Every validator was starved, at 0.06 cores and 1.6 rounds a second. The one run passed, and the slowest validator caught up in 2.8 s. Sweeps are still charged to no peer.
+Every validator was starved, at 0.06 cores and 1.6 rounds a second. The one run passed, and the slowest validator caught up in 2.8 s.
+
+## Charging the sweeps
+
+**A coalition could use up each sweep.** A sweep asks no further source after 200,000 lookups. With 33 sources that withheld the lowest blocks of a long history, five of them took those lookups, and an honest source
+was asked only after 1.8 s, when the others had all timed out. Now each source owes its lookups above an equal share, and debtors are ranked last. A sweep that reaches every source cancels the debts, so
+nothing changes below the limit. `sources_with_expensive_histories_do_not_keep_the_sweeps_from_an_honest_one` allows 1 s.
+
+The [budget of a peer](peer-budget.md) is not charged. That would stop reading from the honest source of a long backlog, and would not shorten a sweep over blocks that are already there.
+
+**The pause is now measured too.** The node reports when its call has ended, and the pause is at least as long as the sweep. So sweeps take at most half of the thread, on a host that is up to 100 times slower than the estimate.
+Consensus still reads no clock. `sweep_that_takes_400_ms_is_followed_by_as_long_a_pause` shows it.
+
+`hundred_validators_catch_up_after_a_partition` runs the partition in the simulator. It passes without these changes too, because virtual time stands still during a sweep.

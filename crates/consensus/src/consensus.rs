@@ -173,6 +173,12 @@ impl Consensus {
         }
     }
 
+    /// Reports that the last call of [`Self::advance`] had ended by `now`. Without it, the pause after
+    /// a sweep for missing parents follows an estimate, which a slow host can exceed.
+    pub fn record_advance_end(&mut self, now: Duration) {
+        self.intake.fetcher.record_sweep_end(now);
+    }
+
     /// The part of [`Self::advance`] that is cheap enough to follow each message. It omits the sweep
     /// for missing parents, which on a slow host takes longer than the interval between sweeps.
     pub fn accept_blocks(&mut self, now: Duration) {

@@ -23,6 +23,8 @@ const MAX_SWEEP_LOOKUPS: u32 = 200_000;
 /// About four times the CPU time of one lookup. During a stall in a large committee, a sweep
 /// would otherwise be due again as soon as it ends.
 const SWEEP_PAUSE_PER_LOOKUP: Duration = Duration::from_nanos(400);
+/// A measured call counts as sweep time up to this much per lookup. The rest is other work.
+const MAX_TIME_PER_LOOKUP: Duration = Duration::from_micros(10);
 /// The timeout of a query's first request. Each retry adds as much, up to `MAX_REQUEST_TIMEOUT`.
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -95,6 +97,11 @@ pub(crate) struct Fetcher {
     failure_times: Vec<Option<Duration>>,
     /// Whether each peer has delivered a requested block since the last sweep.
     has_delivered: Vec<bool>,
+    /// The lookups above an equal share of `MAX_SWEEP_LOOKUPS` that each peer has caused, since the
+    /// last sweep that reached every source.
+    lookup_debts: Vec<u64>,
+    /// The start and the lookups of the last sweep, until the host reports its duration.
+    unmeasured_sweep: Option<(Duration, u32)>,
     /// No sweep starts before this time.
     paused_until: Duration,
     next_sweep_at: Option<Duration>,
@@ -110,6 +117,8 @@ impl Fetcher {
             history: HistoryFetcher::new(validator_count),
             failure_times: vec![None; validator_count],
             has_delivered: vec![false; validator_count],
+            lookup_debts: vec![0; validator_count],
+            unmeasured_sweep: None,
             paused_until: Duration::ZERO,
             next_sweep_at: None,
         }
@@ -149,6 +158,7 @@ impl Fetcher {
     pub fn send_requests(&mut self, now: Duration, view: &mut View, waiting: &WaitingSet) {
         if waiting.is_empty() {
             self.requests.clear();
+            self.lookup_debts.fill(0);
             self.next_sweep_at = None;
         }
         if self.next_sweep_at.is_none_or(|time| now < time) {
@@ -166,12 +176,17 @@ impl Fetcher {
         }
         let sources = self.rank_sources(now, view, waiting);
         let mut visited = Visits::default();
+        let (mut debts, mut is_complete) = (self.lookup_debts.clone(), true);
         for &source in &sources {
-            // Sources that fail are ranked last, so later sweeps reach the others.
+            // Sources with a debt are ranked last, so later sweeps reach the others.
             if visited.lookup_count > MAX_SWEEP_LOOKUPS {
+                is_complete = false;
                 break;
             }
+            let free_count = visited.lookup_count + MAX_SWEEP_LOOKUPS / debts.len() as u32;
             let mut queries = self.collect_queries(now, view, waiting, source, &mut visited);
+            debts[source.peer.to_usize()] +=
+                u64::from(visited.lookup_count.saturating_sub(free_count));
             queries.retain(|query| {
                 self.open_request(now, view, source, *query, previous_requests.get(query))
             });
@@ -179,8 +194,11 @@ impl Fetcher {
                 self.tracker.send_request(now, view, source.peer, Message::FetchRequest(queries));
             }
         }
-        self.paused_until += SWEEP_PAUSE_PER_LOOKUP * visited.lookup_count;
-        self.next_sweep_at = self.next_sweep_at.max(Some(self.paused_until));
+        if is_complete {
+            debts.fill(0);
+        }
+        (self.lookup_debts, self.unmeasured_sweep) = (debts, Some((now, visited.lookup_count)));
+        self.pause_sweeps(self.paused_until + SWEEP_PAUSE_PER_LOOKUP * visited.lookup_count);
         self.has_delivered.fill(false);
         let near_limit = get_near_limit(view);
         let follows_gap = |block: &WaitingBlock| {
@@ -192,8 +210,21 @@ impl Fetcher {
         sources.iter().for_each(|source| self.tracker.probe_peer(now, view, source.peer));
     }
 
-    /// Returns the peers that have waiting blocks. The first is the best one to ask: it has not
-    /// equivocated or failed recently, and its block arrived first, which suggests that it is near.
+    fn pause_sweeps(&mut self, end: Duration) {
+        self.paused_until = self.paused_until.max(end);
+        self.next_sweep_at = self.next_sweep_at.map(|time| time.max(self.paused_until));
+    }
+
+    /// Makes the pause after a sweep that ended by `now` at least as long as that sweep.
+    pub fn record_sweep_end(&mut self, now: Duration) {
+        if let Some((started_at, lookup_count)) = self.unmeasured_sweep.take() {
+            let duration = now.saturating_sub(started_at).min(MAX_TIME_PER_LOOKUP * lookup_count);
+            self.pause_sweeps(started_at + 2 * duration);
+        }
+    }
+
+    /// Returns the peers that have waiting blocks. The first is the best one to ask: it has no debt,
+    /// has not equivocated or failed recently, and its block arrived first, which suggests that it is near.
     fn rank_sources(&self, now: Duration, view: &View, waiting: &WaitingSet) -> Vec<Source> {
         let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
         let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
@@ -205,7 +236,8 @@ impl Fetcher {
                 let failed_at = failed_at.filter(|&time| now < time + FAILURE_PENALTY);
                 // The time of its lowest block would demote a peer for each parent that it delivers.
                 let times = waiting.iter_source(peer).map(|block| block.received.received_at);
-                Some(((view.is_excluded(peer), failed_at), times.min()?, peer))
+                let debt = self.lookup_debts[peer.to_usize()];
+                Some(((debt, view.is_excluded(peer), failed_at), times.min()?, peer))
             })
             .collect();
         sources.sort_unstable();

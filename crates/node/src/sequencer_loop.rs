@@ -59,6 +59,7 @@ impl<E: Extension> SequencerLoop<E> {
             self.sequencer.set_api_saturated(self.handle.is_api_saturated.load(Relaxed));
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
+            self.sequencer.record_advance_end(started_at.elapsed());
             self.execute_effects()?;
             let is_shedding = self.sequencer.is_shedding_challenges(now);
             self.handle.is_shedding_challenges.store(is_shedding, Relaxed);

@@ -310,6 +310,11 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
+    /// Reports the time at which [`Self::advance`] has returned. A host with a virtual clock need not.
+    pub fn record_advance_end(&mut self, now: Duration) {
+        self.core.consensus.record_advance_end(now);
+    }
+
     pub fn poll_effect(&mut self) -> Option<Effect<Ticket>> {
         let outcome = self.mempool.poll_outcome();
         (outcome.map(|(ticket, outcome)| Effect::Resolve(ticket, outcome)))

@@ -1,5 +1,7 @@
 //! Fetches between two real validators, of histories that are built to be slow to fetch.
 
+use std::time::Duration;
+
 use proofledger_consensus::{BlockRef, MAX_PAYLOAD_BYTES, Message};
 use proofledger_types::{Digest, Round};
 
@@ -359,4 +361,52 @@ fn lost_requests_are_detected_while_new_ones_are_sent() {
         client.advance_ms(100);
     }
     assert!(client.sent.iter().any(is_probe));
+}
+
+/// Validators 67 to 99 withhold their blocks of round 1 and send all later ones. So a sweep looks up
+/// 41,000 parents for each of them that it asks. Returns the observer after 5 s without a commit.
+fn observe_expensive_histories(dag: &mut DagBuilder) -> Observer {
+    let (honest, faulty) = (Vec::from_iter(0..67), Vec::from_iter(67..100));
+    let mut observer = Observer::new(dag, 0);
+    observer.peer_floor = Round(0);
+    observer.restart();
+    for round in Round::iter(1..=40) {
+        let blocks = dag.add_blocks(round, &honest, |_, parent| parent < 67);
+        observer.receive_blocks(dag, &blocks);
+        let blocks = dag.add_blocks(round, &faulty, |_, _| true);
+        for reference in blocks.into_iter().filter(|_| round > 1) {
+            let message = Message::Block(dag.blocks[&reference].block.clone().into());
+            observer.consensus.handle_message(observer.now, reference.author, message);
+        }
+    }
+    observer.advance_ms(5000);
+    observer
+}
+
+#[test]
+fn sources_with_expensive_histories_do_not_keep_the_sweeps_from_an_honest_one() {
+    let mut dag = DagBuilder::with_rounds(100, 0);
+    let mut observer = observe_expensive_histories(&mut dag);
+    let parents = dag.add_blocks(Round(41), &Vec::from_iter(0..67), |_, parent| parent < 67);
+    let child = dag.add_block(1, Round(42), &parents);
+    observer.receive_message(1, Message::Block(dag.blocks[&child].block.clone().into()));
+    let start_time = observer.now;
+    while !observer.take_queries().iter().any(|&(peer, _)| peer == 1) {
+        let elapsed = observer.now - start_time;
+        assert!(elapsed.as_secs() < 1, "the honest source is not asked for {elapsed:?}");
+        observer.advance_ms(50);
+    }
+}
+
+/// The estimated pause is about 100 ms, so the next sweep would be due at once.
+#[test]
+fn sweep_that_takes_400_ms_is_followed_by_as_long_a_pause() {
+    let mut observer = observe_expensive_histories(&mut DagBuilder::with_rounds(100, 0));
+    assert!(!observer.take_queries().is_empty());
+    observer.now += Duration::from_millis(400);
+    observer.consensus.record_advance_end(observer.now);
+    observer.advance_ms(399);
+    assert!(observer.take_queries().is_empty(), "a sweep has run during the pause");
+    observer.advance_ms(1);
+    assert!(!observer.take_queries().is_empty());
 }

@@ -184,3 +184,15 @@ fn snapshot_that_the_commits_have_passed_does_not_block_the_next_one() {
     });
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 8);
 }
+
+/// A third of the validators is cut off for more than `gc_depth` rounds. The run ends only when each
+/// is ready again and has the whole history.
+#[test]
+fn hundred_validators_catch_up_after_a_partition() {
+    let mut schedule = Schedule::new(0, 100);
+    (schedule.parameters.period_rounds, schedule.load.period_count) = (20, 1);
+    let partition = FaultKind::Partition { direction: Direction::Both, is_detected: false };
+    schedule.faults = vec![Fault::new(partition, 0..33, Round(2)).with_duration_ms(2500)];
+    let report = run_checked(&schedule);
+    assert!(report.counters.get(Counter::Slashes) > 0);
+}
