@@ -22,6 +22,9 @@ pub(crate) struct LogBacklog {
     /// The writes since the last requested sync.
     open: SyncGroup,
     last_sync_at: Duration,
+    last_finished_at: Duration,
+    /// The time that a sync takes however little it writes.
+    sync_latency: Duration,
     finished_count: u64,
 }
 
@@ -95,8 +98,19 @@ impl LogBacklog {
         }
     }
 
-    pub fn finish_sync(&mut self) -> SyncGroup {
+    pub fn sync_latency(&self) -> Duration {
+        self.sync_latency
+    }
+
+    /// Only a sync of up to `max_small_bytes` raises `sync_latency`. A larger one can show a queue.
+    pub fn finish_sync(&mut self, now: Duration, max_small_bytes: usize) -> SyncGroup {
         self.finished_count += 1;
-        self.requested.pop_front().expect("the host reports each sync once")
+        let group = self.requested.pop_front().expect("the host reports each sync once");
+        let started_at = std::mem::replace(&mut self.last_finished_at, now).max(group.requested_at);
+        let duration = now.saturating_sub(started_at);
+        if group.byte_count <= max_small_bytes || duration < self.sync_latency {
+            self.sync_latency = duration;
+        }
+        group
     }
 }

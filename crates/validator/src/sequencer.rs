@@ -33,7 +33,7 @@ use crate::mempool::Mempool;
 use crate::peer_budget::cost;
 use crate::replication::PromisedPrefixes;
 use crate::startup::Replay;
-use crate::streams::EvaluatedPayload;
+use crate::streams::{EvaluatedPayload, get_small_sync_bytes};
 use crate::vote_outbox::VoteOutbox;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, BlockVote, CatchUpRequest, CommitSource,
@@ -250,7 +250,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
-        let group = self.log.finish_sync();
+        let group = self.log.finish_sync(now, get_small_sync_bytes(&self.core.epoch));
         self.core.consensus.handle_commits_synced(group.leader_round);
         if group.has_proposal {
             self.core.consensus.handle_proposal_synced(now);

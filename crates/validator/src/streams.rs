@@ -31,6 +31,7 @@ pub(crate) use receive_window::get_reopening_rate;
 pub use sender::CertifiedFragment;
 pub(crate) use sender::{Sender, Tick};
 pub(crate) use server::RecentPayloads;
+pub(crate) use window::{compute_pong_delay, get_small_sync_bytes};
 pub(crate) use witness::Witness;
 
 /// A witness holds no fragment whose `round` is more than this far above its DAG.

@@ -8,7 +8,7 @@ use proofledger_types::{Bitmap, FragmentRef, QueueDelay, Round, StreamHeader, Va
 
 use super::epoch_core::EpochCore;
 use super::{Effect, Sequencer};
-use crate::streams::{EvaluatedPayload, Progress, Tick};
+use crate::streams::{EvaluatedPayload, Progress, Tick, compute_pong_delay};
 use crate::{
     EvaluatorInput, LogCommand, PeerMessage, PromiseCheck, StreamMessage, decode_stream_header,
 };
@@ -103,6 +103,9 @@ impl<Ticket> Sequencer<Ticket> {
                 self.send_stream_message(now, peer, message);
             }
         }
+        for author in self.core.witness.take_due_pongs(now) {
+            self.send_stream_message(now, author, StreamMessage::Pong);
+        }
         for (author, acknowledgement) in
             self.core.witness.take_acknowledgements(self.log.finished_count())
         {
@@ -140,7 +143,10 @@ impl<Ticket> Sequencer<Ticket> {
                     self.effects.push_back(Effect::Log(command));
                 }
             }
-            StreamMessage::Ping => self.send_stream_message(now, from, StreamMessage::Pong),
+            StreamMessage::Ping => match compute_pong_delay(self.log.sync_latency()) {
+                Duration::ZERO => self.send_stream_message(now, from, StreamMessage::Pong),
+                delay => self.core.witness.schedule_pong(from, now + delay),
+            },
             StreamMessage::Pong => self.core.sender.handle_pong(now, from),
             StreamMessage::Acknowledgement(acknowledgement) => {
                 let mempool = &mut self.mempool;

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use proofledger_types::Epoch;
+
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
 /// A long path starts with a window for this many bytes per second. Otherwise the start of a
 /// stampede waits for a round trip in which the window grows.
@@ -22,6 +24,19 @@ const PING_INTERVAL: Duration = Duration::from_secs(1);
 const PING_TIMEOUT: Duration = Duration::from_secs(10);
 /// The round trip is the least of this many pings, so that it follows a change of the route.
 const PING_SAMPLE_COUNT: usize = 10;
+
+/// Returns the most bytes that a sync covers while every author's congestion window is almost closed.
+pub(crate) fn get_small_sync_bytes(epoch: &Epoch) -> usize {
+    epoch.committee().size() * 8 * WINDOW_INCREMENT_BYTES as usize
+}
+
+/// Returns for how long a witness whose syncs take `sync_latency` delays a pong.
+///
+/// An acknowledgement waits for the running sync and for its own. No smaller window shortens that, so
+/// it must be part of the round trip. Otherwise the window of a slow disk shrinks to its increment.
+pub(crate) fn compute_pong_delay(sync_latency: Duration) -> Duration {
+    (2 * sync_latency).saturating_sub(TARGET_QUEUE_DELAY / 2).min(PING_TIMEOUT / 2)
+}
 
 /// A fragment that the witness has not acknowledged.
 struct Transmission {

@@ -31,6 +31,8 @@ struct Connection {
     synced_offset: u64,
     /// The last `limit_offset` that was sent.
     granted_offset: u64,
+    /// When to answer the last ping.
+    pong_due_at: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -109,6 +111,21 @@ impl Witness {
         if let Some(connection) = &mut self.authors[author.to_usize()].connection {
             connection.granted_offset = 0;
         }
+    }
+
+    pub fn schedule_pong(&mut self, author: ValidatorIndex, due_at: Duration) {
+        if let Some(connection) = &mut self.authors[author.to_usize()].connection {
+            connection.pong_due_at = Some(due_at);
+        }
+    }
+
+    /// Returns the authors whose pongs are due.
+    pub fn take_due_pongs(&mut self, now: Duration) -> Vec<ValidatorIndex> {
+        let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
+        let due = authors.filter_map(|(index, author)| {
+            author.connection.as_mut()?.pong_due_at.take_if(|due_at| *due_at <= now).map(|_| index)
+        });
+        due.collect()
     }
 
     pub fn close_connection(&mut self, author: ValidatorIndex) {

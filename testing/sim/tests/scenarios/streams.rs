@@ -219,3 +219,25 @@ fn revealed_history_pauses_a_hundred_validators_for_less_than_two_seconds() {
     println!("commits paused for {pause:?}");
     assert!(pause.as_secs() < 2);
 }
+
+/// Every sync takes 350 ms however little it writes, so smaller windows would shorten no delay.
+#[test]
+fn latency_of_the_disks_does_not_close_the_congestion_windows() {
+    let reports = run_variants(1, |schedule| {
+        use_long_deadlines(schedule, 45, 44);
+        schedule.max_heap_bytes = 32 << 20;
+        schedule.load = Load {
+            provider_count: 40,
+            slot_count: 60_000,
+            proofs_per_submission: 100,
+            cheating_probability: 0.0,
+            ..schedule.load
+        };
+        let slow_disks = FaultKind::SlowDisk(Duration::from_millis(350));
+        schedule.faults = vec![Fault::new(slow_disks, 0..4, Round(1))];
+    });
+    let counted = reports[0].records.iter().zip(&reports[0].counted_proofs);
+    let mut complete = counted.filter(|(_, (_, count))| *count >= 59_900);
+    let round = complete.next().expect("the proofs count").0.checkpoint.round;
+    assert!(round <= Round(60), "the proofs of round 35 have counted by round {round}");
+}
