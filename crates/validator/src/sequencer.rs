@@ -86,6 +86,8 @@ pub struct Sequencer<Ticket> {
     outbox: VoteOutbox,
     pacing: Pacing,
     lag: lag::LagDetector,
+    /// The validator lags so far that its blocks arrive below the floor.
+    is_unordered: bool,
     evaluation: EvaluationBacklog,
     deadline_clock: DeadlineClock,
     log: LogBacklog,
@@ -173,6 +175,7 @@ impl<Ticket> Sequencer<Ticket> {
             outbox: replay.outbox,
             pacing: Pacing::new(config.leader_timeout),
             lag: Default::default(),
+            is_unordered: false,
             evaluation: EvaluationBacklog::new(leader_round),
             deadline_clock: DeadlineClock::new(&evaluator.ledger().read()),
             log: LogBacklog::default(),
@@ -235,13 +238,16 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
     ///
-    /// Without a connected quorum, evidence is kept, but its client is sent to other validators.
+    /// Without a connected quorum, or while no own block is ordered, evidence is kept, but its client
+    /// is sent to other validators.
     pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
         let is_ready = self.phase == NodePhase::Ready;
         let is_admitted = is_ready || batch.is_evidence && self.phase.admits_evidence();
         let mut ticket = Some(ticket);
         if is_admitted {
-            let waiting_ticket = ticket.take_if(|_| is_ready || self.core.has_connected_quorum());
+            let can_order = (is_ready || self.core.has_connected_quorum())
+                && !(self.is_unordered && batch.is_evidence);
+            let waiting_ticket = ticket.take_if(|_| can_order);
             self.mempool.add_batch(now, self.core.consensus.own_round(), batch, waiting_ticket);
         }
         let outcome = BatchOutcome::Refused(Rejection::NotReady);

@@ -2,6 +2,7 @@
 //! that changed nothing.
 
 use proofledger_ledger::Ledger;
+use proofledger_types::api::Rejection;
 
 use super::intake::Client;
 use super::{
@@ -78,6 +79,15 @@ impl<Ticket> Mempool<Ticket> {
     pub fn release_clients(&mut self) {
         let clients = self.entries.values_mut().flat_map(|entry| entry.clients.drain(..));
         self.outcomes.extend(clients.map(|client| (client.ticket, BatchOutcome::Uncertified)));
+    }
+
+    /// Sends the clients of evidence to other validators. The evidence stays. Any other submission
+    /// can still be ordered, which a refusal would deny.
+    pub fn refuse_evidence_clients(&mut self) {
+        let entries = self.entries.values_mut().filter(|entry| entry.batch.is_evidence);
+        let outcome = BatchOutcome::Refused(Rejection::NotReady);
+        let clients = entries.flat_map(|entry| entry.clients.drain(..));
+        self.outcomes.extend(clients.map(|client| (client.ticket, outcome.clone())));
     }
 
     /// Returns whether the entry was obsolete.

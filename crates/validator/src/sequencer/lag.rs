@@ -12,6 +12,7 @@ use proofledger_types::Round;
 const MAX_LAG_ROUNDS: u64 = 16;
 const MAX_LAG: Duration = Duration::from_secs(2);
 
+#[derive(Clone, Copy)]
 pub(super) struct LagSample {
     pub own_round: Round,
     /// The highest committed own block, or 0 if the epoch has none.
@@ -19,6 +20,13 @@ pub(super) struct LagSample {
     pub leader_round: Round,
     pub epoch_first_round: Round,
     pub round_duration: Duration,
+}
+
+impl LagSample {
+    /// Returns how far the last leader is above the highest committed own block.
+    pub fn count_lag_rounds(&self) -> u64 {
+        self.leader_round.saturating_sub(self.committed_round.max(self.epoch_first_round))
+    }
 }
 
 #[derive(Default)]
@@ -31,9 +39,8 @@ pub(super) struct LagDetector {
 impl LagDetector {
     /// Returns whether the validator lags. A gap between two calls counts as a pause of the process.
     pub fn observe_sample(&mut self, now: Duration, sample: LagSample) -> bool {
-        let LagSample { own_round, committed_round, leader_round, .. } = sample;
-        let round_count =
-            leader_round.saturating_sub(committed_round.max(sample.epoch_first_round));
+        let LagSample { own_round, committed_round, .. } = sample;
+        let round_count = sample.count_lag_rounds();
         let lag = sample.round_duration.saturating_mul(round_count.try_into().unwrap_or(u32::MAX));
         if self.sampled_at.replace(now).is_some_and(|sampled_at| now > sampled_at + MAX_LAG) {
             // The messages that waited during the pause look like progress.

@@ -93,10 +93,17 @@ impl<Ticket> Sequencer<Ticket> {
         let is_catching_up =
             self.catch_up_target.is_none_or(|index| !self.evaluation.is_evaluated(index));
         let was_lagging = self.lag.is_lagging();
-        let is_lagging = self.lag.observe_sample(now, self.build_lag_sample());
+        let sample = self.build_lag_sample();
+        let is_lagging = self.lag.observe_sample(now, sample);
         if is_lagging != was_lagging {
             info!(is_lagging, "the lag behind the peers changed");
         }
+        let is_unordered =
+            is_lagging && sample.count_lag_rounds() > self.core.epoch.parameters().gc_depth;
+        if is_unordered && !self.is_unordered {
+            self.mempool.refuse_evidence_clients();
+        }
+        self.is_unordered = is_unordered;
         let phase = match self.core.recovery.disk_state() {
             _ if is_catching_up || self.core.boundary.is_stopping() => NodePhase::CatchingUp,
             _ if self.core.recovery.is_disk_lost() => NodePhase::Recovering,

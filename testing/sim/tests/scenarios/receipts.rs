@@ -118,9 +118,9 @@ fn proofs_in_collected_blocks_are_proposed_again() {
 }
 
 /// The blocks of validator 1 always arrive below the floor, and its responses stay admissible for
-/// 2,000 rounds. Its clients get only timeouts meanwhile.
+/// 2,000 rounds. The simulator requires every request to be resolved.
 #[test]
-fn known_issue_validator_whose_blocks_are_never_ordered_resolves_no_request() {
+fn validator_whose_blocks_are_never_ordered_refuses_its_clients() {
     let mut schedule = Schedule::new(0, 4);
     (schedule.genesis_version, schedule.parameters.gc_depth) = (2, 3);
     (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (2000, 8 << 20);
@@ -128,9 +128,7 @@ fn known_issue_validator_whose_blocks_are_never_ordered_resolves_no_request() {
         Load { late_probability: 1.0, late_rounds: 2100, min_lead_rounds: 2100, ..schedule.load };
     let slow_links = FaultKind::SlowLinks(Duration::from_secs(2));
     schedule.faults = vec![Fault::new(slow_links, [1], Round(5))];
-    proofledger_expected_failure::expect_failure("an unresolved request", || {
-        _ = crate::run_checked(&schedule)
-    });
+    assert_eq!(crate::run_checked(&schedule).counters.get(Counter::TimedOutRequests), 0);
 }
 
 /// The response window is too short for certified receipts, so each refusal would cost the SDK the
