@@ -19,4 +19,16 @@
 **Tests.** `small_keys_that_refuse_late_delay_a_fetch_by_few_timeouts` and `certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close` (14 rounds before) both failed before the fix.
 In the original scenario the certificate now takes 8 to 9 rounds, and 1 in the control.
 
-**Cost.** Large validators serve more of the fetches. A late certificate can slow the chain by up to 2.5 s more. A signer that needs over 4 s still misses the ten rounds.
+**Cost.** Large validators serve more of the fetches. A late certificate can slow the chain by up to 2.5 s more.
+
+## A signer that is later than that
+
+With a signer that needed over 4 s, the certificate still missed the ten rounds: the longer rounds were a fixed sum. They are replaced by one wait. The ninth round after the close waits for the certificate
+while a connected validator has yet to propose the block with its vote.
+
+That gives a coalition no new power. Honest validators that have reached this round have voted. If they are no quorum, the round needs the coalition, which could cause the same wait by proposing nothing.
+The wait needs the own vote to have been sent, or validators that restart together could wait for each other. It ends after 64 s, the longest supported round trip, in case a vote was lost in some other way.
+
+**Test.** `certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close` now has delays of 3, 8 and 60 s. The one of 8 s was an expected failure.
+
+**Cost.** While a coalition withholds its votes and a needed signer is always late, the chain advances about twelve rounds per delay of that signer, instead of running on without certificates.

@@ -68,6 +68,8 @@ pub enum EvaluatorReport {
     Voted {
         vote: Vote,
         checkpoint_round: Round,
+        /// The highest round of the DAG when the checkpoint's commit was decided.
+        closed_round: Round,
     },
     Certified(Certificate),
     /// The certificate of this checkpoint has been ordered.
@@ -347,7 +349,8 @@ impl Evaluator {
         let vote =
             Vote::sign(&self.epoch, &self.bls_key, checkpoint.index, checkpoint.compute_digest());
         self.certifier.add_checkpoint(vote.index, vote.digest);
-        self.send_report(EvaluatorReport::Voted { vote, checkpoint_round: checkpoint.round });
+        let checkpoint_round = checkpoint.round;
+        self.send_report(EvaluatorReport::Voted { vote, checkpoint_round, closed_round });
         let checkpoint = checkpoint.clone();
         self.unsettled.push_back(Unsettled {
             checkpoint,

@@ -14,8 +14,8 @@ const CERTIFICATE_RESEND_ROUNDS: u64 = 12;
 pub(crate) struct VoteOutbox {
     /// Votes that no own block has carried.
     unsent: VecDeque<Vote>,
-    /// The own vote and the checkpoint round of each checkpoint that no certificate covers.
-    uncertified: VecDeque<(Vote, Round)>,
+    /// The own vote and the round of each checkpoint that no certificate covers, and the round of its close.
+    uncertified: VecDeque<(Vote, Round, Round)>,
     /// The newest certificate that is not ordered, and the round from which it is due.
     certificate: Option<(Certificate, Round)>,
     certified_index: CheckpointIndex,
@@ -31,11 +31,11 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
 impl VoteOutbox {
     pub fn handle_report(&mut self, report: EvaluatorReport, limits: &Limits) {
         match report {
-            EvaluatorReport::Voted { vote, checkpoint_round } => {
+            EvaluatorReport::Voted { vote, checkpoint_round, closed_round } => {
                 push_bounded(&mut self.unsent, vote, limits.block_votes);
                 push_bounded(
                     &mut self.uncertified,
-                    (vote, checkpoint_round),
+                    (vote, checkpoint_round, closed_round),
                     limits.pending_checkpoints,
                 );
             }
@@ -62,15 +62,23 @@ impl VoteOutbox {
 
     fn mark_certified(&mut self, index: CheckpointIndex) {
         self.certified_index = self.certified_index.max(index);
-        self.uncertified.retain(|(vote, _)| vote.index > index);
+        self.uncertified.retain(|(vote, ..)| vote.index > index);
     }
 
     pub fn get_oldest_uncertified_round(&self) -> Option<Round> {
-        self.uncertified.front().map(|&(_, round)| round)
+        self.uncertified.front().map(|&(_, round, _)| round)
+    }
+
+    /// Returns the round of the oldest uncertified checkpoint and that of its close, if an own block has
+    /// carried the vote for it.
+    pub fn find_oldest_sent_vote(&self) -> Option<(Round, Round)> {
+        let &(vote, checkpoint_round, closed_round) = self.uncertified.front()?;
+        let is_sent = self.unsent.front().is_none_or(|unsent| unsent.index > vote.index);
+        is_sent.then_some((checkpoint_round, closed_round))
     }
 
     pub fn get_newest_uncertified_vote(&self) -> Option<Vote> {
-        self.uncertified.back().map(|&(vote, _)| vote)
+        self.uncertified.back().map(|&(vote, ..)| vote)
     }
 
     /// Returns the header for the own block at `round`. The newest vote is repeated until it is

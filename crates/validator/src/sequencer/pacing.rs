@@ -13,9 +13,11 @@ use crate::backlog::MAX_UNEVALUATED_COMMITS;
 const VOTE_DUE_ROUNDS: u64 = 8;
 /// The least interval between rounds while a certificate is overdue, from protocol version 3.
 const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
-/// The multiples of that interval before the first overdue rounds, which are the last within ten of
-/// the close. A signer that waits for fragments or for its evaluator must finish in their sum.
-const UNCERTIFIED_INTERVAL_FACTORS: [u32; 5] = [1, 2, 4, 4, 4];
+/// The block this many rounds after a close waits for the certificate while a signer is late. A faulty
+/// validator can be one round ahead, which is still within the promise.
+const CERTIFICATE_DUE_ROUNDS: u64 = 9;
+/// The longest such wait. It covers the longest round trip that a connection survives.
+const LATE_SIGNER_TIMEOUT: Duration = Duration::from_secs(64);
 /// Rounds have stalled when none begins for this long, plus one interval.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
@@ -46,8 +48,6 @@ pub(super) struct Pacing {
     /// The highest accepted round, and when it was reached.
     progress: Option<(Round, Duration)>,
     last_slow_round: Round,
-    /// A certificate has missed the ten rounds, and certificates have been overdue ever since.
-    are_certificates_late: bool,
     /// The end of the slow round that delays the own block.
     delayed_until: Option<Duration>,
 }
@@ -62,7 +62,6 @@ impl Pacing {
             round_duration: leader_timeout,
             progress: None,
             last_slow_round: Round(0),
-            are_certificates_late: false,
             delayed_until: None,
         }
     }
@@ -80,19 +79,6 @@ impl Pacing {
         let doubling_count = (round_count / MAX_UNSETTLED_ROUNDS).saturating_sub(1);
         self.slow_interval = self.leader_timeout * (1 << doubling_count.min(MAX_SLOW_DOUBLINGS));
         round_count > MAX_UNSETTLED_ROUNDS
-    }
-
-    /// Returns the multiple of [`MIN_UNCERTIFIED_INTERVAL`] that may precede `round`, given the round
-    /// after which the oldest missing certificate is overdue. While signers are always late, waiting
-    /// longer would slow every checkpoint and keep no promise.
-    fn observe_uncertified_round(&mut self, round: Round, due_round: Option<Round>) -> u32 {
-        let Some(index) = due_round.and_then(|due_round| round.checked_sub(due_round + 1)) else {
-            self.are_certificates_late = false;
-            return 1;
-        };
-        let factor = UNCERTIFIED_INTERVAL_FACTORS.get(index as usize);
-        self.are_certificates_late |= factor.is_none();
-        *factor.filter(|_| !self.are_certificates_late).unwrap_or(&1)
     }
 
     pub fn observe_round(&mut self, now: Duration, round: Round, parameters: &Parameters) {
@@ -162,19 +148,29 @@ impl<Ticket> Sequencer<Ticket> {
         let is_overdue = due_round.is_some_and(|due_round| round > due_round);
         let is_slow_round =
             round <= self.pacing.last_slow_round || is_unsettled && !is_draining() || is_overdue;
-        let factor = self.pacing.observe_uncertified_round(round, due_round);
-        // A signer that has proposed the due round without its vote is not waiting for anything.
-        let is_signer_late =
-            || due_round.is_some_and(|due| self.core.has_connected_peer_below(due));
-        let factor = if factor > 1 && is_signer_late() { factor } else { 1 };
         let interval = match is_overdue && self.core.epoch.config().uses_streams {
-            true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL * factor),
+            true if self.awaits_late_signer(round) => LATE_SIGNER_TIMEOUT,
+            true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL),
             false => self.pacing.slow_interval,
         };
         // Once an honest validator has proposed the round, waiting would only make this one lag.
         self.pacing.delayed_until = Some(self.pacing.last_proposal_at + interval)
             .filter(|&due| is_slow_round && now < due && !self.core.has_network_reached(round));
         self.pacing.delayed_until.is_none().then_some(round)
+    }
+
+    /// Returns whether `round` is the last one for a missing certificate, and a connected validator has
+    /// yet to propose the block that carries its vote.
+    ///
+    /// Honest validators that have proposed so far have voted. So the others complete a quorum only with
+    /// faulty ones, which could cause the same wait by proposing nothing.
+    fn awaits_late_signer(&self, round: Round) -> bool {
+        self.outbox.find_oldest_sent_vote().is_some_and(|(checkpoint_round, closed_round)| {
+            let vote_round = (checkpoint_round + VOTE_DUE_ROUNDS).max(closed_round + 1);
+            round == closed_round + CERTIFICATE_DUE_ROUNDS
+                && !self.is_closed()
+                && self.core.has_connected_peer_below(vote_round)
+        })
     }
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.

@@ -52,8 +52,9 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
         let input =
             EvaluatorInput::Commit(commit, Vec::new(), CommitSource::from_closed_round(round));
         for effect in evaluator.handle_input(input).unwrap() {
-            if let EvaluatorEffect::Report(EvaluatorReport::Voted { vote, checkpoint_round }) =
-                effect
+            if let EvaluatorEffect::Report(EvaluatorReport::Voted {
+                vote, checkpoint_round, ..
+            }) = effect
             {
                 if checkpoint_round == certified_round {
                     votes.push(BlockVote { author, block_round: Round(400), vote });
