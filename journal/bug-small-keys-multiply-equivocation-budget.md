@@ -29,7 +29,8 @@ A tree of conflicting blocks is fetched in one round trip per 256 blocks. In ver
 | Growth in proportion to stake, without the doubling | A needed validator with 0.2% of stake takes over 40 s for 6 MB, and a smaller one arbitrarily long |
 | One growth for all keys together | The coalition's keys dilute it, so the stall is k times as long and admits the same bytes |
 
-A bound needs blocks that wait on disk, or a reliable broadcast of each validator's choice.
+A hard limit of 56 MiB on the growth was then tried. The expected failure's DAG stays below its bound, but the needed block is never accepted, and that test now asserts that it is.
+Its execution is also legal with an honest author, which cited each block of the chain for a quorum.
 
 Eviction with a refetch cannot give a bound either. The commit that orders a block contains its whole uncommitted history, conflicting blocks included, and a validator builds, logs and evaluates a commit in one piece.
 So the peak is at least the block's cost, however it waited. A bound needs another commit rule, or a reliable broadcast of each validator's choice.

@@ -321,7 +321,8 @@ fn waiting_blocks_of_one_author_share_the_growth_of_the_budget() {
     assert!((20..=100).contains(&mebibytes), "4 s of stall admit {mebibytes} MiB");
 }
 
-/// The stalled quorum needs validator 1, which cites a long chain of large conflicting blocks.
+/// The stalled quorum needs validator 1, which cites a long chain of large conflicting blocks. It can be
+/// honest, so its block must be accepted.
 #[test]
 fn known_issue_stall_raises_the_equivocation_budget_without_a_limit() {
     let mut dag = DagBuilder::with_rounds(4, 0);
@@ -338,7 +339,7 @@ fn known_issue_stall_raises_the_equivocation_budget_without_a_limit() {
     let root = dag.add_block(1, Round(51), &parents);
     let other = dag.add_block(2, Round(51), &parents[..3]);
     observer.receive_blocks(&dag, &[other]);
-    deliver_root(&mut observer, &dag, root, 30);
+    assert!(deliver_root(&mut observer, &dag, root, 30), "the stall does not end");
     conflicting_blocks.retain(|&reference| observer.consensus.find_block(reference).is_some());
     let byte_count = conflicting_blocks.len() * MAX_PAYLOAD_BYTES;
     expect_failure("MiB of conflicting blocks", || {
