@@ -62,6 +62,15 @@ fn execute_payload(payload: &[u8]) {
     );
 }
 
+/// Verifies the rest of `bytes` as openings, with or without a key proof, of the content at its start.
+fn verify_compact_evidence(mut bytes: &[u8]) -> Option<bool> {
+    let content = SlotContent::deserialize(&mut bytes).ok()?;
+    let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
+    let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Compact);
+    let parameters = Parameters { proof_sample_count: Some(1), ..Parameters::default() };
+    Some(statement.verify_evidence(&parameters, &Evidence::Compact(LeafOpenings(bytes.to_vec()))))
+}
+
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let ((format, bytes), chain) = (input, &GENESIS.0);
     match format {
@@ -94,6 +103,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
                 .map(|handover| chain.genesis_epoch().verify_handover(&handover))
         }
         18 => _ = decode_body::<LoadTable>(bytes),
+        19 => _ = verify_compact_evidence(bytes),
         _ => execute_payload(bytes),
     }
 });

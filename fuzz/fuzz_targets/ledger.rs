@@ -15,6 +15,10 @@ use proofledger_validator::{Admission, PayloadOrder};
 
 const SEED: TestnetSeed = TestnetSeed(0);
 
+/// The rounds since the last commit, its saturation, stream header, submissions and time, and the votes
+/// of its blocks, which announce versions and recoveries too.
+type CommitInput = (u8, u8, Option<StreamHeader>, [Option<SubmissionBody>; 2], u64, Vec<Vote>);
+
 static REGISTRY: LazyLock<Arc<Registry>> =
     LazyLock::new(|| Arc::new(SEED.build_registry(2, 2, [0, 1, 0].map(ProviderId))));
 static CHAINS: LazyLock<Vec<Chain>> = LazyLock::new(|| {
@@ -60,8 +64,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let admission = Admission::new(epoch.clone(), author, key.clone(), executor.ledger().clone());
     let (mut order, mut round) = (PayloadOrder::new(epoch), Round(0));
     for index in CommitIndex::iter(CommitIndex(1)..) {
-        let Ok((round_count, saturated_quarters, header, bodies)) =
-            <(u8, u8, Option<StreamHeader>, [Option<SubmissionBody>; 2])>::deserialize(&mut bytes)
+        let Ok((round_count, saturated_quarters, header, bodies, time_ms, votes)) =
+            CommitInput::deserialize(&mut bytes)
         else {
             return;
         };
@@ -80,7 +84,14 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let submissions = encodings.map(Into::into).collect();
         let fragment = Fragment::new(FragmentBody { submissions, ..FragmentBody::default() });
         admission.find_pending(&fragment);
+        let payload = encode(&PayloadHeader { votes, certificate: None });
         let commit = OrderedCommit {
+            time_ms,
+            blocks: epoch
+                .committee()
+                .iter_validators()
+                .map(|index| (index, &payload[..]))
+                .collect(),
             index,
             digest: chain.id(),
             leader_round: round,
@@ -90,6 +101,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
             fragments: &[Arc::new(fragment)],
             ..OrderedCommit::default()
         };
-        executor.execute_commit(&commit, None, Vec::new).unwrap();
+        if executor.execute_commit(&commit, None, Vec::new).unwrap().next_epoch.is_some() {
+            return;
+        }
     }
 });

@@ -124,6 +124,20 @@ pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
         ) => {
             assert!(bytes.unwrap_or_default().len() <= limits.blob_chunk_bytes);
         }
+        (
+            CatchUpRequest::Fragments(request),
+            PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)),
+        ) => {
+            let mut references = response.fragments.iter().map(|fragment| fragment.reference());
+            assert!(references.all(|reference| request.fragments.contains(&reference)));
+        }
+        (
+            CatchUpRequest::Customers(request),
+            PeerMessage::CatchUpResponse(CatchUpResponse::Customers(response)),
+        ) => {
+            let has_values = request.needs_values && response.digest.is_some();
+            assert_eq!(response.customers.len() as u32, if has_values { request.count } else { 0 });
+        }
         (_, answer) => panic!("{answer:?} does not answer {request:?}"),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofledger_consensus::{Block, BlockHeader, BlockQuery, Message};
+use proofledger_consensus::{Block, BlockHeader, BlockQuery, Cutoff, Message};
 use proofledger_types::*;
 use proofledger_validator::*;
 use proptest::collection::vec;
@@ -11,6 +11,7 @@ use proptest::prelude::*;
 
 use crate::cluster::*;
 use crate::corruption::*;
+use crate::durable_cluster;
 
 /// Generates plausible values, and values next to the limits of each integer width.
 fn generate_integer() -> impl Strategy<Value = u64> + Clone {
@@ -37,8 +38,25 @@ fn generate_blob() -> impl Strategy<Value = BlobId> {
     })
 }
 
+fn generate_customer_request() -> impl Strategy<Value = CustomerRequest> {
+    (generate_integer(), generate_integer(), any::<bool>()).prop_map(
+        |(first, count, needs_values)| CustomerRequest {
+            first: ChallengeId(first),
+            count: count as u32,
+            needs_values,
+        },
+    )
+}
+
 fn generate_catch_up_request() -> impl Strategy<Value = CatchUpRequest> {
+    let reference = generate_integer()
+        .prop_map(|size| FragmentRef { digest: Digest::default(), byte_count: size as u32 });
+    let fragments = (generate_integer(), generate_integer(), vec(reference, 0..4)).prop_map(
+        |(id, commit, fragments)| FragmentRequest { id, commit: CommitIndex(commit), fragments },
+    );
     prop_oneof![
+        fragments.prop_map(CatchUpRequest::Fragments),
+        generate_customer_request().prop_map(CatchUpRequest::Customers),
         generate_integer()
             .prop_map(|start| CatchUpRequest::Summaries { start: CommitIndex(start) }),
         (generate_blob(), generate_integer())
@@ -64,7 +82,67 @@ fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
     );
     let chunk = (generate_blob(), generate_integer(), any::<Option<Vec<u8>>>())
         .prop_map(|(blob, offset, bytes)| CatchUpResponse::Chunk { blob, offset, bytes });
-    prop_oneof![page.prop_map(CatchUpResponse::Summaries), chunk]
+    let customers = (generate_customer_request(), option::of(Just(Digest::default())), 0..3_usize)
+        .prop_map(|(request, digest, count)| CustomerResponse {
+            request,
+            digest,
+            customers: vec![CustomerId(u32::MAX); count],
+        });
+    let fragments = (generate_integer(), vec(generate_fragment(), 0..3))
+        .prop_map(|(request_id, fragments)| FragmentResponse { request_id, fragments });
+    prop_oneof![
+        page.prop_map(CatchUpResponse::Summaries),
+        chunk,
+        customers.prop_map(CatchUpResponse::Customers),
+        fragments.prop_map(CatchUpResponse::Fragments),
+    ]
+}
+
+fn generate_fragment() -> impl Strategy<Value = Arc<Fragment>> {
+    let author = prop_oneof![3 => Just(BYZANTINE), 1 => any::<u16>().prop_map(ValidatorIndex)];
+    let submissions = vec(any::<Vec<u8>>().prop_map_into(), 0..3);
+    (author, generate_integer(), generate_integer(), submissions).prop_map(
+        |(author, round, distance, submissions)| {
+            let (round, due_round) = (Round(round), Round(round.wrapping_add(distance)));
+            let body = FragmentBody { author, round, due_round, submissions, ..Default::default() };
+            Arc::new(Fragment::new(body))
+        },
+    )
+}
+
+fn generate_stream_message() -> impl Strategy<Value = StreamMessage> {
+    let offsets = (generate_integer(), generate_integer());
+    prop_oneof![
+        Just(StreamMessage::Ping),
+        Just(StreamMessage::Pong),
+        (generate_integer(), generate_fragment())
+            .prop_map(|(offset, fragment)| StreamMessage::Fragment { offset, fragment }),
+        offsets.prop_map(|(synced_offset, limit_offset)| {
+            let promises = Vec::new();
+            StreamMessage::Acknowledgement(StreamAcknowledgement {
+                synced_offset,
+                limit_offset,
+                promises,
+            })
+        }),
+    ]
+}
+
+fn generate_cutoff_report() -> impl Strategy<Value = CutoffReport> {
+    let rounds = || vec(generate_integer().prop_map(Round), 0..6);
+    let cutoff = || {
+        (generate_integer(), generate_integer(), rounds()).prop_map(
+            |(start_ms, epoch, last_rounds)| Cutoff {
+                start_ms,
+                epoch: EpochIndex(epoch as u32),
+                last_rounds,
+            },
+        )
+    };
+    (any::<[bool; 2]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
+        .prop_map(|([is_request, has_plan], adopted, proposal, held_rounds, commit_time_ms)| {
+            CutoffReport { is_request, has_plan, adopted, proposal, held_rounds, commit_time_ms }
+        })
 }
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
@@ -155,6 +233,8 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         1 => generate_catch_up_request().prop_map(PeerMessage::CatchUpRequest),
         2 => generate_catch_up_response().prop_map(PeerMessage::CatchUpResponse),
         3 => generate_replication().prop_map(PeerMessage::Replication),
+        3 => generate_stream_message().prop_map(PeerMessage::Stream),
+        2 => generate_cutoff_report().prop_map(|report| PeerMessage::Cutoffs(Box::new(report))),
     ]
 }
 
@@ -195,6 +275,38 @@ fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
             cluster.run_step();
         }
         assert_progress(&mut cluster);
+    });
+}
+
+/// Validator 3 survives, and the others run `recover` from its copy. Validator 0 adds the messages to its
+/// own, and is honest afterwards.
+#[test]
+fn extreme_messages_during_a_recovery_do_not_keep_the_chain_from_resuming() {
+    let network = Network::new(&[Stake(1); 4]);
+    let report = generate_cutoff_report().prop_map(|report| PeerMessage::Cutoffs(Box::new(report)));
+    let message = prop_oneof![report, generate_message(&network)];
+    proptest!(ProptestConfig::with_cases(8), |(messages in vec(message, 40))| {
+        let signatures = SignatureMode::Simulated;
+        let parameters = Parameters { signatures, ..Parameters::default() };
+        let mut cluster = durable_cluster::Cluster::start(parameters, &[Stake(1); 4], 4);
+        cluster.run_until_round(Round(20));
+        (0..4).for_each(|index| cluster.stop_validator(index));
+        let survivor = cluster.take_backup(3);
+        cluster.start_validator(3);
+        (0..3).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+        for message in messages {
+            cluster.packets.extend((1..4).map(|to| durable_cluster::Packet {
+                from: 0,
+                to,
+                epoch: EpochIndex(0),
+                message: message.clone(),
+            }));
+            cluster.run_step();
+        }
+        cluster.run_until(|cluster| {
+            (1..4).all(|index| cluster.get_consensus(index).commit_state().leader_round() > 40)
+        });
+        assert!(cluster.validators[1..].iter().flatten().all(|each| each.error.is_none()));
     });
 }
 
