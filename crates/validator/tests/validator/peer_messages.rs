@@ -131,18 +131,35 @@ fn generate_stream_message() -> impl Strategy<Value = StreamMessage> {
 fn generate_cutoff_report() -> impl Strategy<Value = CutoffReport> {
     let rounds = || vec(generate_integer().prop_map(Round), 0..6);
     let cutoff = || {
-        (generate_integer(), generate_integer(), rounds()).prop_map(
-            |(start_ms, epoch, last_rounds)| Cutoff {
+        (generate_integer(), generate_integer(), generate_integer(), rounds()).prop_map(
+            |(generation, start_ms, epoch, last_rounds)| Cutoff {
+                generation: generation as u16,
                 start_ms,
                 epoch: EpochIndex(epoch as u32),
                 last_rounds,
             },
         )
     };
-    (any::<[bool; 2]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
-        .prop_map(|([is_request, has_plan], adopted, proposal, held_rounds, commit_time_ms)| {
-            CutoffReport { is_request, has_plan, adopted, proposal, held_rounds, commit_time_ms }
-        })
+    (any::<[bool; 3]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
+        .prop_map(
+            |(
+                [is_request, has_plan, is_disk_lost],
+                adopted,
+                proposal,
+                held_rounds,
+                commit_time_ms,
+            )| {
+                CutoffReport {
+                    is_request,
+                    has_plan,
+                    is_disk_lost,
+                    adopted,
+                    proposal,
+                    held_rounds,
+                    commit_time_ms,
+                }
+            },
+        )
 }
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
