@@ -31,8 +31,6 @@ pub struct Connection {
     pub client: Client,
     /// Refuses the answers that validators mark as stale, unless `stale_reason` is set.
     pub current_client: Client,
-    /// What the chosen validator says about itself.
-    pub status: NodeStatus,
     /// Set unless answers include all that was committed or certified before the connection.
     pub stale_reason: Option<String>,
     /// It requires nothing if `stale_reason` is set.
@@ -123,7 +121,6 @@ impl Connection {
         Ok(Self {
             current_client: barrier.map_or(client.clone(), |_| client.refuse_stale_answers()),
             client,
-            status: status.clone(),
             stale_reason,
             barrier: barrier.unwrap_or_default(),
             validators,

@@ -1,6 +1,5 @@
 //! `proofledger provider`.
 
-mod account;
 mod index;
 mod offers;
 mod run;

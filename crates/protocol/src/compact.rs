@@ -13,7 +13,7 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use blake3::Hasher;
 
-pub use index::{IndexHeader, write_index};
+pub use index::{IndexHeader, index_file, write_index};
 use keyed::KeyProof;
 pub use summary::IndexSummary;
 pub(crate) use verifier::OpeningVerifier;

@@ -4,7 +4,7 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::compact::{self, FileKeys, IndexHeader, OpeningVerifier, write_index};
+use crate::compact::{self, FileKeys, IndexHeader, OpeningVerifier, index_file};
 use crate::{
     Digest, Obligation, Parameters, ProofScheme, ProtocolConfig, SlotContent, SlotId, encode,
 };
@@ -57,9 +57,7 @@ impl ProofScheme {
     ) -> io::Result<(SlotContent, Option<IndexHeader>)> {
         file.rewind()?;
         if self == Self::Compact {
-            let (keys, _) = FileKeys::derive(&mut file)?;
-            file.rewind()?;
-            let header = write_index(keys, file, io::empty())?;
+            let (_, header) = index_file(file, io::empty())?;
             return Ok((header.compute_keyed_content(), Some(header)));
         }
         let mut hasher = blake3::Hasher::new();

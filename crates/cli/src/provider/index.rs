@@ -2,7 +2,7 @@
 
 mod links;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -131,20 +131,22 @@ impl IndexArguments {
 
     /// Returns the scheme of new slots, and the commitments of the provider's slots, which may have
     /// other schemes. `remove_assigned_files` reports a network that does not answer.
-    async fn fetch_schemes(&self) -> (Option<ProofScheme>, Vec<Digest>) {
+    async fn fetch_schemes(&self) -> (Option<ProofScheme>, HashSet<Digest>) {
         let get_scheme = |client: &Client| client.chain().latest_epoch().parameters().proof_scheme;
         let (mut scheme, mut commitments) =
-            (self.network.create_client().as_ref().map(get_scheme).ok(), Vec::new());
+            (self.network.create_client().as_ref().map(get_scheme).ok(), HashSet::new());
         if !self.all
             && self.proof_scheme.is_none()
             && let Ok(connection) = self.network.connect().await
+            && let Ok(status) = connection.fetch_status().await
         {
-            let (client, slot_count) =
-                (connection.current_client, connection.status.ledger.slot_count);
-            let mut assigned = AssignedContents::new(&client, slot_count);
-            commitments = assigned.list_commitments(self.provider).await.unwrap_or_default();
+            let list_commitments = async |client| {
+                let mut assigned = AssignedContents::new(&client, status.ledger.slot_count);
+                Ok(HashSet::from_iter(assigned.list_commitments(self.provider).await?))
+            };
+            commitments = connection.fetch_confirmed(list_commitments).await.unwrap_or_default();
             // A new client knows only the genesis epoch, and certificates lag behind a new one.
-            scheme = connection.status.protocol.and_then(|status| status.proof_scheme).or(scheme);
+            scheme = status.protocol.and_then(|status| status.proof_scheme).or(scheme);
         }
         (self.proof_scheme.map(Into::into).or(scheme), commitments)
     }
@@ -164,21 +166,24 @@ impl IndexArguments {
         };
         let fetch = async {
             let connection = self.network.connect().await?;
-            let (client, slot_count) =
-                (connection.current_client, connection.status.ledger.slot_count);
-            let (mut assigned, mut matches) =
-                (AssignedContents::new(&client, slot_count), Vec::new());
-            for &(_, content) in files.iter() {
-                let mut is_assigned = false;
-                for content in [content].into_iter().chain(find_unkeyed(content)) {
-                    let record = SlotRecord { provider: self.provider, content };
-                    is_assigned = is_assigned || assigned.match_slot(&record).await?;
+            let status = connection.fetch_status().await?;
+            let slot_count = status.ledger.slot_count;
+            let match_files = async |client| {
+                let (mut assigned, mut matches) =
+                    (AssignedContents::new(&client, slot_count), Vec::new());
+                for &(_, content) in files.iter() {
+                    let mut is_assigned = false;
+                    for content in [content].into_iter().chain(find_unkeyed(content)) {
+                        let record = SlotRecord { provider: self.provider, content };
+                        is_assigned = is_assigned || assigned.match_slot(&record).await?;
+                    }
+                    matches.push(is_assigned);
                 }
-                matches.push(is_assigned);
-            }
-            let mut matches = matches.into_iter();
+                Ok(matches)
+            };
+            let mut matches = connection.fetch_confirmed(match_files).await?.into_iter();
             files.retain(|_| matches.next() == Some(false));
-            let version = connection.status.protocol.map_or(1, |status| status.version);
+            let version = status.protocol.map_or(1, |status| status.version);
             if version < KEYED_COMMITMENT_VERSION {
                 for (_, content) in files.iter_mut() {
                     *content = find_unkeyed(*content).unwrap_or(*content);

@@ -1,30 +1,33 @@
 //! `proofledger provider status`.
 
+use std::cell::Cell;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
     Funds, ProviderNeeds, SlashHistory, describe_collateral_risk, describe_unsupported_version,
     format_slots, is_challenge_at_risk,
 };
-use proofledger_types::api::ProviderAccount;
-use proofledger_types::{OpenChallenge, Parameters, ProviderId, Round, Slash};
+use proofledger_types::api::{CertifiedStatus, LedgerStatus, ProviderAccount};
+use proofledger_types::{
+    Checkpoint, CheckpointIndex, OpenChallenge, Parameters, ProviderId, ProviderStatus, Round,
+    Slash,
+};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
-use super::account::Account;
 use super::offers::{ExplainedOffer, check_checkpoint_index, fetch_offers, list_offer_fields};
-use crate::connection::Connection;
+use crate::connection::{Connection, compute_poll_delay};
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
 
-/// After this long without a certificate of the open period, the status is marked as stale.
+/// After this long plus four checkpoint intervals without a current certificate, the status is stale.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
-const CERTIFICATE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
@@ -43,6 +46,11 @@ pub struct StatusArguments {
     options: QueryOptions,
 }
 
+struct Account {
+    checkpoint: Checkpoint,
+    status: ProviderStatus,
+}
+
 struct StatusReport<'a> {
     parameters: &'a Parameters,
     account: Account,
@@ -59,24 +67,19 @@ struct StatusReport<'a> {
 impl StatusArguments {
     pub async fn run(self) -> Result<()> {
         let mut connection = self.options.network.connect().await?;
-        let (provider, latest_index) = (self.provider, connection.fetch_head().await?.index);
-        let min_index = if connection.stale_reason.is_some() { 0.into() } else { latest_index };
+        let (provider, min_index) = (self.provider, wait_for_certificate(&mut connection).await?);
         let fetch_account = async |client: Client| {
-            let account = Account::fetch(&client, provider).await?;
-            check_checkpoint_index(&account.checkpoint, min_index).map(|()| account)
+            let CertifiedStatus { certified, mut statuses } =
+                client.get_certified_status(&[provider]).await?;
+            check_checkpoint_index(&certified.checkpoint, min_index)?;
+            Ok((certified.checkpoint, statuses.pop()))
         };
-        // `provider slots` shows the open period, whose first certificate comes a little later.
-        let (open_period, started_at) =
-            (connection.fetch_status().await?.ledger.period, Instant::now());
-        let mut account = connection.fetch_verified(fetch_account).await?;
-        while account.checkpoint.period < open_period && connection.stale_reason.is_none() {
-            if started_at.elapsed() > CERTIFICATE_TIMEOUT {
-                connection.stale_reason =
-                    Some(format!("period {open_period} is open, but has no certificate yet"));
-            }
-            tokio::time::sleep(CERTIFICATE_POLL_INTERVAL).await;
-            account = connection.fetch_verified(fetch_account).await?;
-        }
+        let (checkpoint, proof) = connection.fetch_verified(fetch_account).await?;
+        let proof = proof.with_context(|| {
+            let count = checkpoint.provider_count;
+            format!("provider {provider} is not registered; the network has {count} providers")
+        })?;
+        let account = Account { checkpoint, status: proof.status };
         connection.require_checkpoint(account.checkpoint.index);
         let is_equal = |first: &ProviderAccount, second: &ProviderAccount| {
             (first.pending_deposit, first.debt, first.collateral, first.period)
@@ -126,6 +129,36 @@ impl StatusArguments {
             print_fields(&report.list_fields())
         }
     }
+}
+
+/// Returns the index of a certified checkpoint that includes all that is committed now. Without one, it
+/// marks `connection` as stale and returns 0.
+async fn wait_for_certificate(connection: &mut Connection) -> Result<CheckpointIndex> {
+    if connection.stale_reason.is_some() {
+        return Ok(CheckpointIndex(0));
+    }
+    let LedgerStatus { period, commit_round, .. } = connection.fetch_status().await?.ledger;
+    let parameters = connection.client.chain().latest_epoch().parameters();
+    let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
+    let (started_at, min_index) = (Instant::now(), Cell::new(CheckpointIndex(u64::MAX)));
+    let wait_for_validator = async |client: Client| loop {
+        let result = client.get_latest_certificate().await.map(|certified| certified.checkpoint);
+        match result {
+            Ok(head) if head.period >= period && head.commit_round >= commit_round => {
+                min_index.set(min_index.get().min(head.index));
+                return Ok(true);
+            }
+            Err(error) if !error.is_not_found() => return Err(error.into()),
+            _ if started_at.elapsed() > CERTIFICATE_TIMEOUT + 4 * interval => return Ok(false),
+            _ => tokio::time::sleep(compute_poll_delay(&client, started_at)).await,
+        }
+    };
+    if connection.fetch_confirmed(wait_for_validator).await? {
+        return Ok(min_index.get());
+    }
+    connection.stale_reason =
+        Some(format!("round {commit_round} of period {period} has no certificate yet"));
+    Ok(CheckpointIndex(0))
 }
 
 async fn fetch_history(

@@ -238,3 +238,28 @@ fn export_during_a_halt_has_what_the_honest_validators_hold() {
     let (count, seconds) = (*request_count.lock().unwrap(), started_at.elapsed().as_secs());
     assert!(count <= 20 + 2 * seconds, "{count} requests in {seconds} s");
 }
+
+/// The liar also overstates its progress, so that each command chooses it.
+#[test]
+fn index_prints_the_commitments_of_the_true_scheme_and_version() {
+    let network = Network::start(ProofScheme::Compact);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0]));
+    directory.write_file("slots-0/new", "a file without a slot");
+    let command = "provider index slots-0 --provider 0";
+    let expected = directory.run_command(command);
+    assert_eq!(expected.lines().count(), 2, "{expected}");
+    for (field, value) in [("version", json!(3)), ("proof_scheme", json!("merkle"))] {
+        proxy.set_rewrite(move |request| {
+            if request.path != "/v1/status" {
+                return omit_items(request);
+            }
+            let mut status: Value = serde_json::from_slice(&request.forward().1).unwrap();
+            status["protocol"][field] = value.clone();
+            status["ledger"]["commit_round"] = json!(u32::MAX);
+            (200, status.to_string().into())
+        });
+        let actual =
+            directory.run_command(&format!("{command} --validator 0 --genesis proxied.json"));
+        assert_eq!(actual, expected, "{field}");
+    }
+}

@@ -8,7 +8,7 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{FileKeys, NODE_BYTES, Node, NodeRange, compute_depth, count_nodes};
-use crate::SlotContent;
+use crate::{Digest, SlotContent};
 
 /// The distance between two stored levels.
 pub(super) const LEVEL_STRIDE: u32 = 9;
@@ -99,6 +99,35 @@ impl IndexHeader {
     }
 }
 
+struct DigestReader<R> {
+    reader: R,
+    hasher: blake3::Hasher,
+}
+
+impl<R: Read> Read for DigestReader<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.reader
+            .read(buffer)
+            .inspect(|&byte_count| _ = self.hasher.update(&buffer[..byte_count]))
+    }
+}
+
+/// Derives the keys of `file`, which must be at its start, and then calls [`write_index`]. Returns the
+/// file's digest too. It fails if the two reads differ, because the commitment would be that of no file.
+pub fn index_file(
+    mut file: impl Read + Seek,
+    index: impl Write + Seek,
+) -> io::Result<(Digest, IndexHeader)> {
+    let (keys, digest) = FileKeys::derive(&mut file)?;
+    file.rewind()?;
+    let mut reader = DigestReader { reader: file, hasher: blake3::Hasher::new() };
+    let header = write_index(keys, &mut reader, index)?;
+    match Digest::from(reader.hasher.finalize()) == digest {
+        true => Ok((digest, header)),
+        false => Err(io::Error::other("two reads of the file returned different bytes")),
+    }
+}
+
 /// Reads `file`, from which `keys` were derived, and writes its index to `index`. Beside 1 MiB of
 /// buffers, it holds 16 bytes for each 8 MiB of the file.
 pub fn write_index(
@@ -137,4 +166,23 @@ pub fn write_index(
     index.write_all(&crate::encode(&(FORMAT_TAG, header)))?;
     index.flush()?;
     Ok(header)
+}
+
+#[test]
+fn file_that_changes_between_its_two_reads_gets_no_commitment() {
+    struct ChangingFile(io::Cursor<Vec<u8>>);
+    impl Read for ChangingFile {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.0.read(buffer)
+        }
+    }
+    impl Seek for ChangingFile {
+        fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+            self.0.get_mut()[0] += 1;
+            self.0.seek(position)
+        }
+    }
+    let file = ChangingFile(io::Cursor::new(vec![0; 100]));
+    let error = crate::ProofScheme::Compact.compute_content(file).unwrap_err();
+    assert_eq!(error.to_string(), "two reads of the file returned different bytes");
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
+use proofledger_types::compact::{FileKeys, index_file};
 use proofledger_types::{Digest, ProofScheme, SlotContent};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
@@ -24,7 +24,6 @@ use crate::trees::{
 };
 
 const MODIFIED_MESSAGE: &str = "the file changed while it was read";
-const UNSTABLE_MESSAGE: &str = "two reads of the file returned different bytes";
 /// A sample may wait behind one read of each hash on its disk. Readahead keeps the throughput.
 const MAX_READ_BYTES: usize = 64 << 10;
 
@@ -40,20 +39,6 @@ impl VersionReader {
         open_file(path).map(|(file, version)| Self { file: ProgressReader(file), version })
     }
 
-    /// Returns the digest of the file and its `compact` header, which takes two passes. It fails if
-    /// they differ, because the commitment would then be that of no file.
-    fn write_compact_index(
-        &mut self,
-        index: impl Write + Seek,
-    ) -> io::Result<(Digest, IndexHeader)> {
-        let (keys, digest) = FileKeys::derive(&mut *self)?;
-        self.file.rewind()?;
-        let mut reader = DigestReader { reader: self, hasher: blake3::Hasher::new() };
-        let header = write_index(keys, &mut reader, index)?;
-        let is_stable = Digest::from(reader.hasher.finalize()) == digest;
-        is_stable.then_some((digest, header)).ok_or_else(|| io::Error::other(UNSTABLE_MESSAGE))
-    }
-
     /// Returns the digest of the file, and its summary under `scheme`. The Bao tree of a large file
     /// goes to `outboard`.
     fn summarize_file(
@@ -63,7 +48,7 @@ impl VersionReader {
     ) -> io::Result<(Digest, Summary)> {
         let (size_bytes, mut tree) = (self.version.size_bytes, Cursor::new(Vec::new()));
         let (digest, commitment, nodes) = if scheme == ProofScheme::Compact {
-            let (digest, header) = self.write_compact_index(&mut tree)?;
+            let (digest, header) = index_file(&mut *self, &mut tree)?;
             (digest, header.get_content().commitment, SummaryNodes::Tree(tree.into_inner()))
         } else if size_bytes <= MAX_SMALL_FILE_BYTES {
             let digest = write_outboard(&mut *self, size_bytes, &mut tree, |_, _| {})?;
@@ -95,16 +80,9 @@ impl Read for VersionReader {
     }
 }
 
-struct DigestReader<R> {
-    reader: R,
-    hasher: blake3::Hasher,
-}
-
-impl<R: Read> Read for DigestReader<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        self.reader
-            .read(buffer)
-            .inspect(|&byte_count| _ = self.hasher.update(&buffer[..byte_count]))
+impl Seek for VersionReader {
+    fn seek(&mut self, position: io::SeekFrom) -> io::Result<u64> {
+        self.file.seek(position)
     }
 }
 
@@ -262,7 +240,7 @@ impl Job for IndexFile {
         {
             return Ok(indexed);
         }
-        let mut reader = VersionReader::open(&self.file)?;
+        let reader = VersionReader::open(&self.file)?;
         if self.bypasses_cache {
             // Not every file system takes the advice.
             let _ = fadvise(&reader.file.0, 0, None, Advice::DontNeed);
@@ -272,7 +250,7 @@ impl Job for IndexFile {
         }
         let size_bytes = reader.version.size_bytes;
         let (digest, commitment, keys) = if self.scheme == ProofScheme::Compact {
-            let (digest, header) = reader.write_compact_index(io::empty())?;
+            let (digest, header) = index_file(reader, io::empty())?;
             (digest, header.get_content().commitment, Some(header.keys()))
         } else {
             let digest = blake3::Hasher::new().update_reader(reader)?.finalize().into();

@@ -11,7 +11,7 @@ use proofledger_types::*;
 use serde_json::json;
 
 use super::{CHALLENGE_COMMAND, fetch_metric};
-use crate::harness::wait_until;
+use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::RewritingProxy;
 
@@ -90,7 +90,21 @@ fn status_of_a_period_that_has_closed_is_stale() {
         (code, serde_json::to_vec(&status).unwrap())
     });
     let status = network.directory.query_json(&format!("{STATUS_COMMAND} --genesis proxied.json"));
-    assert_eq!(status["stale_reason"], "period 1 is open, but has no certificate yet");
+    assert_contains(status["stale_reason"].as_str().unwrap(), "of period 1 has no certificate yet");
+}
+
+#[test]
+fn status_includes_the_operation_just_before_it() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.checkpoint_interval_rounds = 40;
+        (config.parameters.period_rounds, config.parameters.response_window_rounds) = (36_000, 600);
+    });
+    let directory = &network.directory;
+    for slot in 0..3 {
+        directory.run_command(&format!("market move --slot {slot} --provider 1"));
+        let status = directory.query_json("provider status --provider 1");
+        assert_eq!(status["offers"].as_array().unwrap().len(), slot + 1);
+    }
 }
 
 #[test]
