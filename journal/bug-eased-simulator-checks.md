@@ -11,6 +11,6 @@
 | 87ed4a9 | `backlog_bytes` is at least 32 KiB | Only in a trial | No failure in 2,800 schedules. The old one was 1 in 97,000, with 97 bytes, at which each sync drops the blocks that arrive meanwhile. No node can have that value, so the minimum stays |
 | f5ac2cd | The SDK proved only one overloaded period | Yes | Passes |
 | b1df7e5 | Two million proofs were spread over 110 rounds | As a second scenario | The burst postpones the deadline, as version 3 specifies. The certificate follows the close within ten rounds |
-| e80f886 | Proofs in an overloaded network started 100 rounds before the deadline, instead of 20 | As an expected failure | 152 of 19,369 are missed. That model never postpones a deadline |
+| e80f886 | Proofs in an overloaded network started 100 rounds before the deadline, instead of 20 | Yes | Passes from version 3 on, once the model moves the deadline as the ledger does. Version 2 moves none, and keeps the expected failure |
 
 **Cost.** A batch of 100,000 schedules will again report a few with an unresolved request: seed 44850 was one.

@@ -49,7 +49,7 @@ Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that ar
 
 | Commit | Check | Strictness | Judgment |
 | --- | --- | --- | --- |
-| 1216c10 | Audit mutation `reject_acceptance_that_counts_after_a_deposit` | Looser | It no longer requires an earlier refusal, so it does not test the case in its name |
+| 1216c10 | Audit mutation `reject_acceptance_that_counts_after_a_deposit` | Looser | It no longer required an earlier refusal, so it did not test the case in its name. Since restored: it needs a refusal, and then a new owner |
 | 1216c10 | Expiry of a deposit's reference | Two cases lost | No test checks it after a snapshot, or at the exact boundary after a duplicate |
 | 1216c10 | Bound on `customer_times` | Trivial | It is the number of customers, and does not replace the bound of 512 |
 | bf214ad | `only_the_request_after_a_timeout_reports_it` | Looser | It misses a header that reappears |

@@ -618,9 +618,17 @@ def reject_counted_acceptance(record):
             acceptance.result = "too_late"
 
 
-@register_mutation("acceptances")
+@register_mutation("acceptances", "local-upgrade")
 def reject_acceptance_that_counts_after_a_deposit(record):
-    find_effective_acceptance(record).result = "insufficient_collateral"
+    acceptance = next(
+        entry
+        for entry in record.acceptances
+        if entry.refusal_count
+        and entry.result == "applied"
+        and record.owners.get(entry.period + 1, {}).get(entry.offer.slot)
+        == entry.offer.provider
+    )
+    acceptance.result = "insufficient_collateral"
 
 
 @register_mutation("acceptances")

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::ProofScheme;
+use proofledger_types::{Limits, ProofScheme};
 
 use crate::{run_checked, sum_counter};
 
@@ -113,4 +114,14 @@ fn backfill_without_attested_customers_ends_in_time() {
     for seed in [7_001_711, 7_003_280, 7_014_453] {
         run_checked(&generate_schedule(seed));
     }
+}
+
+/// Blocks hold one item each, and 8 of 11 validators are down, so the load exceeds the capacity.
+#[test]
+fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
+    let schedule = generate_schedule(5_001_470);
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
+    run_checked(&Schedule { limits, ..schedule.clone() });
+    run_checked(&Schedule { genesis_version: 4, ..schedule });
 }
