@@ -26,3 +26,7 @@ saturated, and the late response gets `too_late`. In its control, no round is sa
 **Not solved.** The bursts themselves still saturate validators, and Byzantine validators can still admit challenges during a saturation. A burst is real, owed evidence that really
 waits, so it has the same inputs as an honest stampede, which must move deadlines. Each obligation can be spent once, and [every customer keeps an allowance](bug-colluding-customers-exclude-others.md) meanwhile.
 `known_issue_bursts_of_one_provider_keep_moving_challenge_deadlines` shows it.
+
+**Failed attempt for the bursts.** A saturated commit moved challenge deadlines only if a delayed response had counted in the last 10 rounds. In the script, 0 of 667 rounds then moved deadlines, instead of 209.
+But when the validators' uplinks dropped every answer for 80 s, honest daemons missed 8 of 8 challenges, because no response can count then. Exempting a quorum's report would not help: the script saturates three of four validators.
+The rule would also be cheap to evade, with one delayed response a second to a friendly customer, and it left the refusals of challenges as they were. It was reverted.

@@ -15,14 +15,15 @@ rules that one Byzantine validator, or a provider alone, could use in full.
 
 **Fix.** In version 4, the postponement is proportional to the stake that reports saturation: the fraction `s` gives up to `32 * s` windows. A coalition of nearly 1/3 could already get 32 windows by
 flooding one honest validator, and a small validator gets almost nothing. It applies only while delayed responses count that have at most half a window left. So a slow validator, whose clients turn to others,
-moves nothing. It limits no customer. A provider that cannot answer is still slashed, only later. The [rule](../docs/protocol.md#overload) uses the existing counter, so clients need no change.
+moves nothing. Validators shed no challenges for it. A provider that cannot answer is still slashed, only later. The [rule](../docs/protocol.md#overload) uses the existing counter, so clients need no change.
 
 **Tests.** `response_backlog_at_a_minority_of_stake_moves_deadlines` replaces the expected failure, whose input lacked the minority's report, and shows that version 3 still fails. The simulator's
 `response_backlog_at_a_quarter_of_stake_causes_no_miss` does the same with real validator code. `minority_postpones_challenges_in_proportion_to_its_stake` has the limits.
 
 **Scripts.** The scenario above now ends with 0 slashes after 11,762 challenges. Its backlog took 1,700 rounds, and deadlines moved by 1,240.
+The scenario with the censor has no slash before or after the fix, also with a window of 60 rounds and slower links, which kept it saturated throughout. `intermittent_saturation_causes_no_miss_in_a_backlog_of_ten_windows` covers the longer backlog.
 
-**Cost.** Byzantine validators that collude with a provider and a customer can delay every challenge's verdict in proportion to their stake. Snapshot format 4 grows by 26 bytes.
+**Cost.** Byzantine validators that collude with a provider and a customer can delay every challenge's verdict in proportion to their stake. Openings then count against each provider's limit for longer, which lowers the rate that customers can demand. Snapshot format 4 grows by 26 bytes.
 
 **What remains.** A backlog may take `1 + 16 * s` windows, and a longer one is missed (`known_issue_long_response_backlog_at_little_stake_causes_misses`). By the constraint above, any limit that did not shrink with the stake
 would hand it to the smallest Byzantine validator. Nothing moves either while no response is ordered. In the simulator, a link that carried little more than the blocks ordered none for 70 rounds, and a window of 60 then had misses.

@@ -2,7 +2,7 @@
 //! protocol version 4 on.
 //!
 //! All those validators can be Byzantine. So the postponement is proportional to their stake, lasts
-//! only while responses count close to their deadlines, and limits no customer.
+//! only while responses count close to their deadlines, and saturates no commit.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{MAX_POSTPONED_WINDOWS, Round, Stake};

@@ -381,7 +381,7 @@ fn minority_postpones_nothing_without_urgent_delayed_responses() {
 }
 
 #[test]
-fn report_of_a_minority_counts_for_32_rounds_and_limits_no_customer() {
+fn report_of_a_minority_counts_for_32_rounds_and_saturates_no_commit() {
     let mut harness = start_with_backlog(4);
     harness.streams.saturated_stake = Stake(3);
     drain_backlog(&mut harness, 13..61, 1);
