@@ -1,6 +1,7 @@
 //! Where the content of a slot may be. Every entry is a hint, which a proof verifies.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -23,6 +24,27 @@ pub struct FileIndex {
     /// The last digest and the first path of each version without its ctime.
     files_by_version: HashMap<FileVersion, (Digest, Arc<Path>)>,
     paths_by_name: HashMap<SlotId, Vec<Arc<Path>>>,
+    /// The digest for each result of `hash_suffixes`, or `None` if files of several contents have it.
+    digests_by_suffix: HashMap<u64, Option<Digest>>,
+    /// The unread files that have the inode or the name of a cataloged file of the content.
+    moved_paths: HashMap<ContentKey, Vec<Arc<Path>>>,
+}
+
+/// Identifies a file of `size_bytes` by the last component of `path`, and by the last two and three.
+fn hash_suffixes(path: &Path, size_bytes: u64) -> impl Iterator<Item = u64> {
+    let mut hasher = DefaultHasher::new();
+    size_bytes.hash(&mut hasher);
+    path.iter().rev().take(3).map(move |name| {
+        name.hash(&mut hasher);
+        hasher.finish()
+    })
+}
+
+/// Makes `path` the first of `paths`. Returns whether it is new and has displaced no other.
+fn insert_hint(paths: &mut Vec<Arc<Path>>, path: &Arc<Path>) -> bool {
+    let is_new = !paths.contains(path) && paths.len() < MAX_PATH_COUNT;
+    move_to_front(paths, path);
+    is_new
 }
 
 fn move_to_front(paths: &mut Vec<Arc<Path>>, path: &Arc<Path>) {
@@ -44,6 +66,10 @@ impl Extend<FileRecord> for FileIndex {
             let entry = self.files_by_version.entry(record.version.without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
             *last_commitment = commitment;
+            for suffix in hash_suffixes(&path, record.version.size_bytes) {
+                let digest = self.digests_by_suffix.entry(suffix).or_insert(Some(commitment));
+                digest.take_if(|digest| *digest != commitment);
+            }
             // An earlier release cannot have copied the commitment unless another file had the inode.
             record.is_hashed |= *first_path == path;
             self.latest_records.insert(path, record);
@@ -61,15 +87,33 @@ impl FileIndex {
     pub fn insert_verified_path(&mut self, key: ContentKey, path: &Arc<Path>) {
         self.insert_path(key, path);
         self.verified_paths.insert(key, path.clone());
+        self.moved_paths.remove(&key);
     }
 
     /// Records that `path`, or a link to it, is named by the identifier of `slot`. Returns whether
     /// that is new.
     pub fn insert_name(&mut self, slot: SlotId, path: &Arc<Path>) -> bool {
-        let paths = self.paths_by_name.entry(slot).or_default();
-        let is_new = !paths.contains(path) && paths.len() < MAX_PATH_COUNT;
-        move_to_front(paths, path);
-        is_new
+        insert_hint(self.paths_by_name.entry(slot).or_default(), path)
+    }
+
+    /// Makes a file without a record a last candidate for the contents that its inode and its name
+    /// suggest, so that no request waits until every file of its size is read. Returns the new ones.
+    pub fn insert_moved_path(&mut self, path: &Arc<Path>, version: FileVersion) -> Vec<ContentKey> {
+        if self.get_record(path).is_some_and(|record| record.version == version) {
+            return Vec::new();
+        }
+        let size_bytes = version.size_bytes;
+        let digest =
+            hash_suffixes(path, size_bytes).find_map(|it| *self.digests_by_suffix.get(&it)?);
+        let named = digest
+            .map(|commitment| ContentKey::list_for_file(SlotContent { commitment, size_bytes }));
+        let mut keys =
+            Vec::from_iter(self.list_renamed_keys(version).chain(named.into_iter().flatten()));
+        keys.retain(|&key| {
+            !self.get_paths(key).contains(path)
+                && insert_hint(self.moved_paths.entry(key).or_default(), path)
+        });
+        keys
     }
 
     pub fn get_record(&self, path: &Path) -> Option<&FileRecord> {
@@ -100,7 +144,8 @@ impl FileIndex {
     pub fn list_candidates(&self, slot: SlotId, key: ContentKey) -> Vec<Arc<Path>> {
         let mut paths = self.get_paths(key).to_vec();
         let named = self.paths_by_name.get(&slot).into_iter().flatten();
-        for path in self.verified_paths.get(&key).into_iter().chain(named) {
+        let moved = self.moved_paths.get(&key).into_iter().flatten();
+        for path in self.verified_paths.get(&key).into_iter().chain(named).chain(moved) {
             if !paths.contains(path) {
                 paths.push(path.clone());
             }
@@ -114,6 +159,8 @@ impl FileIndex {
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
         self.verified_paths.retain(|key, _| is_kept(key.0));
+        self.moved_paths.retain(|key, _| is_kept(key.0));
+        self.digests_by_suffix.retain(|_, digest| digest.is_some_and(is_kept));
         self.files_by_version.retain(|_, (commitment, _)| is_kept(*commitment));
     }
 }

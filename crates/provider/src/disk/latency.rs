@@ -1,5 +1,6 @@
 //! The timeout of one mount, which follows its latency. So a disk that is only slow loses no work.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -14,6 +15,9 @@ const MIN_SLOW_CALLS: u32 = 8;
 const MAX_SLOW_CALLS: u32 = 4 * MIN_SLOW_CALLS;
 /// The slow calls are forgotten once there has been none for this long.
 const SLOW_CALL_MEMORY: Duration = Duration::from_secs(10);
+/// A faster call shows no queue. The start of a call is also known only to within about this.
+const MIN_QUEUED_LATENCY: Duration = Duration::from_millis(20);
+const MAX_QUEUED_CALLS: usize = 128;
 
 /// Returns how often `MIN_TIMEOUT` can be doubled within `timeout`.
 const fn compute_level(timeout: Duration) -> usize {
@@ -43,6 +47,8 @@ struct Estimate {
     average: Duration,
     /// By level. The fast branch of a union file system keeps the slow one out of `average`.
     slow_calls: [SlowCalls; LEVEL_COUNT],
+    /// The start and the end of the last calls that took `MIN_QUEUED_LATENCY`, newest first.
+    queued_calls: VecDeque<(Instant, Instant)>,
 }
 
 impl Estimate {
@@ -69,6 +75,10 @@ impl MountLatency {
     pub fn record_latency(&self, latency: Duration) {
         let (mut estimate, now) = (self.estimate.lock(), Instant::now());
         let timeout = estimate.compute_timeout(now);
+        if latency >= MIN_QUEUED_LATENCY {
+            estimate.queued_calls.truncate(MAX_QUEUED_CALLS - 1);
+            estimate.queued_calls.push_front((now - latency, now));
+        }
         // One call that returns after a long hang must not hide the next hang.
         let latency = latency.min(2 * timeout);
         estimate.average = (estimate.average * 15 + latency * 4) / 16;
@@ -81,6 +91,14 @@ impl MountLatency {
         for level in compute_level(timeout)..compute_level(estimate.compute_timeout(now)) {
             self.level_reached[level + 1].notify_waiters();
         }
+    }
+
+    /// Returns when a call last returned that may have been ahead of the one from `started_at` in the
+    /// queue of the disk. Such calls are finitely many, so they cannot hide a hang for good.
+    pub fn find_queue_progress(&self, started_at: Instant) -> Option<Instant> {
+        let estimate = self.estimate.lock();
+        let mut calls = estimate.queued_calls.iter();
+        calls.find(|&&(start, _)| start < started_at + MIN_QUEUED_LATENCY).map(|&(_, end)| end)
     }
 
     /// Records that a call has not returned within `limit`. So many hung files get a short timeout,

@@ -523,7 +523,7 @@ impl Lease {
             self.scheduler.state.lock().last_frame_at = Some(Instant::now());
         };
         let limit = take(&mut self.min_timeout).max(mount.get_timeout() * self.timeout_factor);
-        let result = worker.run_job(path, job, limit, record_latency).await;
+        let result = worker.run_job(path, job, limit, &mount, record_latency).await;
         let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
         if is_hung {
             mount.record_timeout(limit);
@@ -590,9 +590,16 @@ impl Drop for Lease {
                 state.idle_workers.push(worker);
                 return release(state);
             };
+            let mount = state.find_latency(&path);
             let receiver = state.slow_paths.entry(path).or_default().killed_workers.subscribe();
             tokio::spawn(async move {
+                let killed_at = Instant::now();
                 drop((worker.kill().await, receiver));
+                // A late exit shows a call that was only slow. Without this, a disk whose queue has
+                // outgrown the timeout would never report a latency again.
+                if killed_at.elapsed() > MIN_TIMEOUT {
+                    mount.record_latency(killed_at.elapsed());
+                }
                 scheduler.state.lock().worker_count -= 1;
                 scheduler.update_state(release);
             });

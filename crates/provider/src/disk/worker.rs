@@ -25,6 +25,8 @@ use rustix::process::{self, Pid, Signal, WaitOptions};
 use sendfd::{RecvWithFd, SendWithFd};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
+use super::latency::MountLatency;
+
 /// The least time between two reports of progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -145,12 +147,13 @@ impl Worker {
     }
 
     /// Fails with `BrokenPipe` if the worker has died, and with `TimedOut` if it is silent for `limit`,
-    /// and not merely waiting for a CPU.
+    /// and not merely waiting for a CPU or behind other calls on `mount`.
     pub async fn run_job<J: Job>(
         &mut self,
         path: &Arc<Path>,
         job: &J,
         limit: Duration,
+        mount: &MountLatency,
         record_latency: impl Fn(Duration),
     ) -> Result<J::Output> {
         self.call_path = Some(path.clone());
@@ -159,13 +162,21 @@ impl Worker {
         self.socket.write_all(&encode(&request)).await.map_err(describe_exit)?;
         let mut frame = Vec::new();
         while frame.is_empty() {
-            let started_at = Instant::now();
-            while tokio::time::timeout(limit, self.socket.fill_buf()).await.is_err() {
+            let started_at = tokio::time::Instant::now();
+            let mut deadline = started_at + limit;
+            while tokio::time::timeout_at(deadline, self.socket.fill_buf()).await.is_err() {
+                // A kill would leave the read in the queue, and add that of the next worker.
+                let progress = mount.find_queue_progress(started_at);
+                if let Some(time) = progress.filter(|time| time.elapsed() < limit) {
+                    deadline = time + limit;
+                    continue;
+                }
                 let stat = Process::new(self.pid.as_raw_pid()).and_then(|it| it.stat());
                 let is_runnable = stat.is_ok_and(|stat| stat.state == 'R');
                 if !is_runnable && rustix::io::ioctl_fionread(self.socket.get_ref())? == 0 {
                     return Err(Error::new(ErrorKind::TimedOut, "a read hangs"));
                 }
+                deadline = tokio::time::Instant::now() + limit;
             }
             let length = self.socket.read_u32_le().await;
             frame = vec![0; length.map_err(describe_exit)? as usize];

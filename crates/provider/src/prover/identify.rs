@@ -27,6 +27,8 @@ use crate::trees::MAX_SMALL_FILE_BYTES;
 const MAX_MATCHES_PER_FILE: usize = 4;
 /// The rank of the files that are new or have a missing size: after proofs, and before other files.
 const LIKELY_FILE_ROUND: Round = Round(u64::MAX - 1);
+/// Their metadata goes before their contents, because it can make those reads unnecessary.
+const METADATA_ROUND: Round = Round(u64::MAX - 2);
 
 pub(super) struct ExaminedFile {
     pub version: FileVersion,
@@ -138,6 +140,20 @@ impl SearchState {
         }
     }
 
+    /// Also covers content that is not missing yet, because its challenge may come before the next scan.
+    fn suggest_moved_file(
+        &mut self,
+        index: &mut FileIndex,
+        path: &Arc<Path>,
+        version: FileVersion,
+    ) {
+        for key in index.insert_moved_path(path, version) {
+            if self.is_missing(key) {
+                self.announce_content(key, None);
+            }
+        }
+    }
+
     /// Makes the file a candidate of the missing content that its hints suggest, once per version.
     /// Returns whether there is such content.
     fn match_hints(&mut self, index: &mut FileIndex, path: &Arc<Path>) -> bool {
@@ -176,7 +192,7 @@ impl Prover {
     ) -> io::Result<()> {
         let path = &listed.path;
         let is_likely = !self.search.lock().unlikely_paths.contains(path);
-        let demand = Demand::new_short(if is_likely { LIKELY_FILE_ROUND } else { Round::MAX });
+        let demand = Demand::new_short(if is_likely { METADATA_ROUND } else { Round::MAX });
         let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
             PathKind::File(version) => version,
             PathKind::Directory(..) => {
@@ -185,6 +201,7 @@ impl Prover {
             }
             PathKind::Other => return Ok(()),
         };
+        self.search.lock().suggest_moved_file(&mut self.index.lock(), path, version);
         let Some(has_fingerprint) = self.search.lock().record_version(listed, version) else {
             return Ok(());
         };

@@ -304,6 +304,34 @@ async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     }
 }
 
+/// A slot of another size has started the scan, which therefore reads no part of the moved file.
+#[tokio::test]
+async fn moved_file_is_tried_before_any_file_of_its_size_is_read() {
+    for is_copied in [false, true] {
+        let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+        let [old, new] = ["slots/data", "slots/archive/data"].map(|name| fixture.get_path(name));
+        fs::rename(fixture.get_path("slots/7"), &old).unwrap();
+        fixture.prove_period(0).await.unwrap();
+        fs::create_dir(new.parent().unwrap()).unwrap();
+        let new = if is_copied { new } else { new.with_extension("renamed") };
+        let moved =
+            if is_copied { fs::copy(&old, &new).map(drop) } else { fs::hard_link(&old, &new) };
+        moved.and_then(|()| fs::remove_file(&old)).unwrap();
+
+        let content = SlotContent { commitment: Digest([1; 32]), size_bytes: 1 };
+        let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
+        let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Merkle);
+        let (key, deadline_round) = (ContentKey(content.commitment), Round(1));
+        let request =
+            Request { slot: SlotId(0), statement, key, deadline_round, is_acceptance: false };
+        fixture.prover.record_missing(&request, false);
+        let list_candidates =
+            || fixture.prover.index.lock().list_candidates(SLOT, fixture.get_key());
+        wait_until(|| list_candidates().contains(&new.as_path().into())).await;
+        assert_eq!(fixture.prove_period(1).await, Ok(()));
+    }
+}
+
 /// The other files have the fingerprint of the slot's file, as disk images can.
 #[tokio::test]
 async fn files_with_an_equal_fingerprint_do_not_displace_the_proved_one() {

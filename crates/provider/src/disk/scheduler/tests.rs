@@ -293,6 +293,29 @@ async fn retry_becomes_a_first_attempt_once_its_own_mount_is_slow() {
     assert_eq!(scheduler.state.lock().find_latency(&fast).get_timeout(), MIN_TIMEOUT);
 }
 
+#[tokio::test]
+async fn late_exits_of_killed_workers_lengthen_the_timeout() {
+    let (scheduler, mut remotes) = (Arc::new(Scheduler::default()), Vec::new());
+    let paths = Vec::from_iter(list_paths(0..8).map(Arc::<Path>::from));
+    for _ in 0..32 {
+        let (worker, remote) = Worker::create_mock();
+        remotes.push(remote);
+        scheduler.update_state(|state| {
+            state.idle_workers.push(worker);
+            state.worker_count += 1;
+        });
+    }
+    let call = async |path: &Arc<Path>| {
+        scheduler.acquire_worker(path, SHORT).await.call(path, &UseProcessor(0)).await.unwrap_err()
+    };
+    join_all(paths.iter().map(call)).await;
+    tokio::task::yield_now().await;
+    tokio::time::sleep(3 * MIN_TIMEOUT).await;
+    drop(remotes);
+    wait_until(|| !paths.iter().any(|path| scheduler.has_killed_workers(path))).await;
+    assert!(scheduler.state.lock().find_latency(&paths[0]).get_timeout() > 3 * MIN_TIMEOUT);
+}
+
 #[test]
 fn new_mount_ends_the_hangs_of_its_paths_only() {
     let build_table = |mounts: &[(&str, i32)]| {
