@@ -8,15 +8,17 @@
 **Cause.** Linux keeps the pages of a failed writeback in its cache, and marks them clean. The start read the failed batch from the cache, synced nothing, and durably recorded
 the batch as synced. A torn tail had become damage to synced data.
 
-**Fix.** Opening a directory syncs its files and drops their cache. If the log is unreadable after
-its recorded synced end, that tail is discarded.
+**Fix.** Opening a directory syncs its files and drops their cache. A writer whose sync fails truncates its file to the last durable record.
 
-**Test.** `every_file_is_read_from_the_disk_after_a_restart` failed first. `only_an_unreadable_tail_after_a_known_synced_end_is_discarded` injects the read error, and was written
-after the fix. A real failed sync needs a loop device and root, so only the finder's script has one. It passes with four victims and with its control. A variant in which the history's sync fails passes too:
+**Test.** `every_file_is_read_from_the_disk_after_a_restart` failed first. So did `failed_sync_truncates_the_file_to_its_durable_records`.
+A real failed sync needs a loop device and root, so only the finder's script has one. It passes with four victims and with its control. A variant in which the history's sync fails passes too:
 its commits have two phases, so the header stays old, and the start copies the intact records to a new file.
 
 **Cost.** One sync per file at each start, and a cold cache.
 
 **Failed attempt.** Dropping the cache alone prevented the corruption, but the node still could not start. We expected zeros in the failed range. On Linux 7.3, ext4 answers `EIO` there until the next mount, also with `O_DIRECT`.
 
-**Rejected.** Always truncating to the synced end would lose what an earlier release has appended after a rollback, because it does not update that file. Writing the cached tail again works, but only while the kernel has not evicted it.
+**Second failed attempt.** The start then discarded an unreadable tail after the recorded synced end. We knew that release 0.3.0 does not update that record, and judged a rollback plus a read error too rare.
+Another model showed it within ten minutes: one transient `EIO` silently deleted all that 0.3.0 had synced. Only the writer that fails knows what was never acknowledged, so it truncates, and a start deletes nothing because of a read error.
+
+**Rejected.** Writing the cached tail again works, but only while the kernel has not evicted it.

@@ -93,6 +93,8 @@ pub struct RecordWriter {
     buffer: Vec<u8>,
     /// The file offset of the start of `buffer`.
     buffer_offset: u64,
+    /// The end of the records that are durable.
+    synced_offset: u64,
     /// Each write is padded with zeros to a multiple of this.
     write_alignment: u64,
 }
@@ -107,7 +109,13 @@ impl RecordWriter {
             file.set_len(offset).map(|()| file)
         })?;
         let file = RecordFile { path, file, seed };
-        Ok(Self { file, buffer: Vec::new(), buffer_offset: offset, write_alignment: 1 })
+        Ok(Self {
+            file,
+            buffer: Vec::new(),
+            buffer_offset: offset,
+            synced_offset: offset,
+            write_alignment: 1,
+        })
     }
 
     /// Moves the file at `old_path` to `path`, and overwrites it from its start. Its old records
@@ -119,7 +127,13 @@ impl RecordWriter {
             File::options().write(true).open(&path)
         })?;
         let file = RecordFile { path, file, seed };
-        Ok(Self { file, buffer: Vec::new(), buffer_offset: 0, write_alignment: SECTOR_BYTES })
+        Ok(Self {
+            file,
+            buffer: Vec::new(),
+            buffer_offset: 0,
+            synced_offset: 0,
+            write_alignment: SECTOR_BYTES,
+        })
     }
 
     /// Returns the offset of the next record.
@@ -148,9 +162,15 @@ impl RecordWriter {
         Ok(())
     }
 
+    /// After a failure it discards the records since the last sync. Until the next mount, ext4 reports
+    /// an I/O error for their blocks.
     pub fn sync_records(&mut self) -> Result<()> {
-        self.flush_buffer()?;
-        self.file.access_file(File::sync_data)
+        let result = self.flush_buffer().and_then(|()| self.file.access_file(File::sync_data));
+        match result {
+            Ok(()) => self.synced_offset = self.buffer_offset,
+            Err(_) => drop(self.file.file.set_len(self.synced_offset)),
+        }
+        result
     }
 
     /// Makes the next record overwrite the first. The buffer must have been flushed.
@@ -164,5 +184,23 @@ impl RecordWriter {
     pub fn align_offset(&mut self) {
         assert!(self.buffer.is_empty(), "buffered records have fixed offsets");
         self.buffer_offset = self.buffer_offset.next_multiple_of(SECTOR_BYTES);
+    }
+}
+
+#[test]
+fn failed_sync_truncates_the_file_to_its_durable_records() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let path = directory.path().join("records");
+    std::fs::write(&path, [1; 100]).unwrap();
+    for (synced_count, expected) in [(0, 100), (2, 100 + 2 * (HEADER_BYTES as u64 + 1))] {
+        let mut writer = RecordWriter::open(path.clone(), 0, 100).unwrap();
+        for _ in 0..synced_count {
+            writer.append_record(&1u8).and_then(|()| writer.sync_records()).unwrap();
+        }
+        writer.append_record(&2u8).and_then(|()| writer.flush_buffer()).unwrap();
+        // No file has this offset, so the write within the sync fails.
+        writer.buffer_offset = i64::MAX as u64;
+        writer.append_record(&3u8).and_then(|()| writer.sync_records()).unwrap_err();
+        assert_eq!(path.metadata().unwrap().len(), expected);
     }
 }

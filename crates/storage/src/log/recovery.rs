@@ -2,7 +2,7 @@
 
 use super::Catalog;
 use super::format::{Record, SegmentContents, scan_segment};
-use super::synced_end::{check_synced_end, discard_unreadable_tail};
+use super::synced_end::check_synced_end;
 use crate::directory::{Directory, SEGMENT_EXTENSION};
 use crate::error::{Result, report_corruption};
 
@@ -14,7 +14,6 @@ pub(super) fn read_catalog(directory: &Directory) -> Result<Catalog> {
         return Err(report_corruption(directory.path(), cause));
     }
     let Some(&last) = numbers.last() else { return Ok(Catalog::default()) };
-    discard_unreadable_tail(directory, last)?;
     let active = match scan_contents(directory, last)? {
         Some(contents) => {
             check_synced_end(directory, &contents.state)?;
