@@ -68,6 +68,20 @@ impl OrderedPayload {
     }
 }
 
+/// Returns one bitmap of the committee's size for each round of `votes`. A faulty block can repeat a
+/// round, or set 40,000 bits.
+fn merge_votes<'a>(
+    votes: impl Iterator<Item = &'a (Round, Bitmap)>,
+    committee: &Committee,
+) -> BTreeMap<Round, Bitmap> {
+    let mut merged = BTreeMap::new();
+    for (round, Bitmap(bytes)) in votes {
+        let Bitmap(union) = merged.entry(*round).or_insert_with(|| Bitmap::new(committee.size()));
+        union.iter_mut().zip(bytes).for_each(|(union_byte, byte)| *union_byte |= byte);
+    }
+    merged
+}
+
 /// A pure function of the commits of an epoch. Before protocol version 3 it orders nothing, and
 /// every round is settled.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -180,6 +194,9 @@ impl PayloadOrder {
         }
         for (block, header) in commit.blocks.iter().zip(headers) {
             let (voter, stake) = (block.author(), epoch.committee().get_stake(block.author()));
+            let held_committed = header.held_committed.iter();
+            let open_votes = held_committed.filter(|(round, _)| rows.contains_key(round));
+            let committed_votes = merge_votes(open_votes, epoch.committee());
             let mut add_vote = |round, author_index: usize, is_for_ancestor: bool| {
                 let slot = rows.get_mut(&round).and_then(|row| row.get_mut(author_index));
                 let Some(Some(entry)) = slot else { return };
@@ -197,8 +214,8 @@ impl PayloadOrder {
                     add_vote(round.saturating_sub(1), author.to_usize(), true);
                 }
             }
-            for (round, authors) in &header.held_committed {
-                authors.iter_ones().for_each(|author_index| add_vote(*round, author_index, false));
+            for (round, authors) in committed_votes {
+                authors.iter_ones().for_each(|author_index| add_vote(round, author_index, false));
             }
         }
     }

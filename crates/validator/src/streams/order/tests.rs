@@ -276,3 +276,12 @@ fn saturated_stake_is_that_of_the_recent_blocks_that_report_a_queue() {
         assert_eq!(payload.saturated_stake, Stake(expected), "{position:?}");
     }
 }
+
+#[test]
+fn repeated_and_oversized_votes_are_merged_into_one_bitmap_for_each_round() {
+    let oversized = Bitmap([vec![0b100], vec![255; 5000]].concat());
+    let votes = [(1, build_bitmap([0])), (2, Bitmap(Vec::new())), (1, oversized)]
+        .map(|(round, authors)| (Round(round), authors));
+    let merged = merge_votes(votes.iter(), build_epoch(&[1; 4]).committee());
+    assert_eq!(merged, [(Round(1), Bitmap(vec![0b101])), (Round(2), Bitmap(vec![0]))].into());
+}
