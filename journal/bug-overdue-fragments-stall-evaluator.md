@@ -16,7 +16,7 @@ Waiting is safe, because an open promise holds its deadline back.
 - Small checks on the evaluator's thread. One fragment still takes about 100 ms, or a round.
 - Dropping copies by obligation. A response's fate depends on the challenge that it names, and the limit on pending submissions already bounds the memory.
 
-**Tests.** `overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author` and `copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit`. They use the new report, so they do not compile against the old code.
+**Tests.** `overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author` and `copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit`. They use the new report, so they do not compile against the old code. Each fails with its limit removed, as a mutant in `validator_limits.toml`.
 In the original scenario the certificate now takes 1 round, as in its control, and the longest commit pause is 0.2 s.
 
 **Cost.** One thread. The verification still takes its 10 s of one core, once per key, witness and restart, and a deadline within the promises' range waits for it.

@@ -10,5 +10,6 @@ Deadlines moved, but only within their limits, so a longer backlog would have ca
 **Fix.** A witness delays its pongs by twice the latency of its disk, less 75 ms. Only small syncs raise that latency, so a disk that lacks bandwidth still slows its authors. No message changes, and authors of release 0.3.0 gain too.
 
 **Test.** `latency_of_the_disks_does_not_close_the_congestion_windows`. Without the fix, proofs of round 35 had counted by round 150.
+In the original scenario with 1,200 `merkle` challenges, all responses now count within 67 s. Before, 364 had counted after 103 s.
 
-**Cost.** The round trip is the least of ten pings, so windows reopen about 16 s after a disk has become slow. On such a disk, the queue of a link can exceed its target by about one sync.
+**Cost.** The round trip is the least of ten pings, so in that scenario the windows reopened about 40 s after the disks had become slow. On such a disk, the queue of a link can exceed its target by about one sync.

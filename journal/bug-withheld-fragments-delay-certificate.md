@@ -30,5 +30,6 @@ That gives a coalition no new power. Honest validators that have reached this ro
 The wait needs the own vote to have been sent, or validators that restart together could wait for each other. It ends after 64 s, the longest supported round trip, in case a vote was lost in some other way.
 
 **Test.** `certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close` now has delays of 3, 8 and 60 s. The one of 8 s was an expected failure.
+The original scenario takes 7 to 9 rounds, and 1 in the control.
 
 **Cost.** While a coalition withholds its votes and a needed signer is always late, the chain advances about twelve rounds per delay of that signer, instead of running on without certificates.
