@@ -189,10 +189,11 @@ impl Storage {
     }
 }
 
-fn write_plan(directory: &Directory, plan: &RecoveryPlan) -> Result<()> {
+pub(crate) fn write_plan(directory: &Directory, plan: &RecoveryPlan) -> Result<()> {
     directory.create_file(&directory.path().join(PLAN_FILE), |path| {
         let mut writer = RecordWriter::open(path, 0, 0)?;
         writer.append_record(plan)?;
+        plan.checked_round.iter().try_for_each(|round| writer.append_record(round))?;
         writer.sync_records()
     })
 }
@@ -201,7 +202,12 @@ pub(crate) fn read_plan(directory: &Directory) -> Result<Option<RecoveryPlan>> {
     if !directory.contains_file(PLAN_FILE)? {
         return Ok(None);
     }
-    Ok(Some(RecordFile::open(directory.path().join(PLAN_FILE), 0)?.read_record(0)?.0))
+    let file = RecordFile::open(directory.path().join(PLAN_FILE), 0)?;
+    let (mut plan, offset) = file.read_record::<RecoveryPlan>(0)?;
+    if offset < file.access_file(std::fs::File::metadata)?.len() {
+        plan.checked_round = Some(file.read_record(offset)?.0);
+    }
+    Ok(Some(plan))
 }
 
 pub(crate) fn remove_plan(directory: &Directory) -> Result<()> {

@@ -21,7 +21,7 @@ use crate::cutoffs::{read_cutoffs, save_cutoffs};
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
-use crate::import::{read_plan, remove_plan};
+use crate::import::{read_plan, remove_plan, write_plan};
 use crate::log::{Appender, Log};
 use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
@@ -254,6 +254,10 @@ impl LogWriter {
                 }
                 LogCommand::SaveCutoffs(cutoffs) => {
                     save_cutoffs(&self.storage.directory, &cutoffs)?
+                }
+                LogCommand::SavePlan(plan) => {
+                    appender.sync_records()?;
+                    write_plan(&self.storage.directory, &plan)?;
                 }
                 LogCommand::StartEpoch(epoch) => appender.start_epoch(epoch)?,
                 LogCommand::Sync => appender.sync_records()?,

@@ -32,6 +32,10 @@ const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 pub struct RecoveryPlan {
     /// The validators whose state is given up. Every other validator must answer.
     pub excluded_validators: BTreeSet<ValidatorId>,
+    /// The highest own round, once the validator is known to hold every surviving block and only awaits
+    /// the cutoff. Its disk is then as good as an intact one. Earlier releases do not store this.
+    #[borsh(skip)]
+    pub checked_round: Option<(EpochIndex, Round)>,
 }
 
 /// Why rounds may never resume from a surviving state.
@@ -52,6 +56,10 @@ pub(crate) struct Recovery {
     plan: Option<RecoveryPlan>,
     /// This process has ended a recovery under a plan, which gave up all other own blocks.
     has_completed_plan: bool,
+    /// A running quorum has ended a plan with a `checked_round`, which is stored until the recovery ends.
+    has_dropped_plan: bool,
+    /// The plan has changed since [`Self::take_changed_plan`].
+    is_plan_changed: bool,
     /// The highest round that the disk or a peer shows to be signed, or the signing floor.
     /// It leaves out `proposals`.
     known_round: Round,
@@ -82,6 +90,8 @@ impl Recovery {
             disk_state: DiskState::Unconfirmed,
             plan: None,
             has_completed_plan: false,
+            has_dropped_plan: false,
+            is_plan_changed: false,
             known_round: epoch.descriptor().first_round - 1,
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
@@ -98,6 +108,7 @@ impl Recovery {
     /// Continues the recovery of an earlier epoch, whose rounds and answers mean nothing in this one.
     pub fn inherit_disk_state(&mut self, previous: Self) {
         (self.disk_state, self.plan) = (previous.disk_state, previous.plan);
+        self.has_dropped_plan = previous.has_dropped_plan;
     }
 
     /// `signing_floor` is the stored one.
@@ -216,6 +227,9 @@ impl Recovery {
             );
             self.disk_state = DiskState::Lost;
         }
+        if let Some(plan) = &mut self.plan {
+            plan.checked_round.take_if(|&mut (_, checked_round)| round > checked_round);
+        }
         self.known_round = self.known_round.max(round);
         is_first_evidence
     }
@@ -238,6 +252,10 @@ impl Recovery {
             let peers = self.epoch.committee().iter_validators();
             let participants: Vec<_> = peers.filter(|&peer| self.needs_answer(peer)).collect();
             outcome = poll_cutoff(&participants).and(outcome);
+            if let Some(plan) = self.plan.as_mut().filter(|plan| plan.checked_round.is_none()) {
+                plan.checked_round = Some((self.epoch.index(), self.known_round));
+                self.is_plan_changed = true;
+            }
         }
         self.wait = outcome.err();
         match outcome {
@@ -245,6 +263,7 @@ impl Recovery {
                 info!(signing_floor = signing_floor.0, "recovery is complete");
                 self.has_completed_plan = self.plan.is_some();
                 (self.disk_state, self.plan) = (DiskState::Confirmed, None);
+                self.has_dropped_plan = false;
                 self.known_round = signing_floor;
             }
             Err(_) => self.log_wait(now, consensus),
@@ -283,6 +302,16 @@ impl Recovery {
         self.plan.is_some() && self.epoch.config().has_recovery_cutoffs
     }
 
+    /// Returns the plan if it must be stored again.
+    pub fn take_changed_plan(&mut self) -> Option<RecoveryPlan> {
+        std::mem::take(&mut self.is_plan_changed).then(|| self.plan.clone())?
+    }
+
+    /// Returns whether the stored signing floor is missing, or is that of a copied directory.
+    pub fn needs_stored_floor(&self) -> bool {
+        self.is_disk_lost() || self.has_dropped_plan
+    }
+
     /// Forgets the round of an own block that a new cutoff abandons. The answers bound all others.
     pub fn forget_abandoned_rounds(&mut self, consensus: &Consensus) {
         if self.disk_state == DiskState::Lost {
@@ -304,10 +333,17 @@ impl Recovery {
         is_connected: &[bool],
     ) -> Result<Round, RecoveryWait> {
         if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
-            && self.plan.take().is_some()
+            && let Some(plan) = self.plan.take()
         {
-            info!("a quorum is running, so the recovery plan is not needed");
-            self.disk_state = DiskState::Lost;
+            self.has_dropped_plan = plan.checked_round.is_some_and(|(epoch, round)| {
+                epoch == self.epoch.index() && consensus.own_round() <= round
+            });
+            if self.has_dropped_plan {
+                info!("a quorum has resumed, so the imported data counts as an intact disk");
+            } else {
+                info!("a quorum is running, so the recovery plan is not needed");
+                self.disk_state = DiskState::Lost;
+            }
         }
         let signed_round = self.bound_signed_round()?;
         let quorum_at = *self.quorum_at.get_or_insert(now);

@@ -84,6 +84,8 @@ pub enum LogCommand {
     SaveHandover(Arc<Handover>),
     /// Replaces the value of [`Store::read_cutoffs`]. It must be durable before any later command is.
     SaveCutoffs(Vec<Cutoff>),
+    /// Replaces the value of [`Store::read_recovery_plan`], after every earlier command is durable.
+    SavePlan(RecoveryPlan),
     /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
     /// floor and a signing floor other than `None` become 0.
     StartEpoch(EpochIndex),

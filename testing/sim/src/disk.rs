@@ -174,6 +174,7 @@ impl Disk {
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
                 LogCommand::SaveCutoffs(cutoffs) => self.cutoffs = cutoffs,
+                LogCommand::SavePlan(_) => unreachable!("no simulated disk has a recovery plan"),
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
                     (self.log_epoch, self.promise_floor) = (epoch, Round(0));

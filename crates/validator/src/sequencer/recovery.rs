@@ -10,8 +10,9 @@ use tracing::info;
 use super::{Effect, EpochCore, Sequencer};
 use crate::catch_up::draw_by_stake;
 use crate::{
-    CatchUpRequest, CutoffReport, Evaluator, FatalError, FragmentRequest, FragmentResponse,
-    LogCommand, PayloadOrder, PeerMessage, RecoveryAnswer, RecoveryObstacle, Store,
+    CatchUpRequest, CutoffReport, DiskState, Evaluator, FatalError, FragmentRequest,
+    FragmentResponse, LogCommand, PayloadOrder, PeerMessage, RecoveryAnswer, RecoveryObstacle,
+    Store,
 };
 
 /// The assembler counts its requests from 0.
@@ -235,8 +236,10 @@ impl<Ticket> Sequencer<Ticket> {
         if !self.core.recovery.is_active() {
             return false;
         }
-        let needs_stored_floor = self.core.recovery.is_disk_lost();
-        let Some(floor) = self.core.recovery.poll_signing_floor(
+        let needs_stored_floor = self.core.recovery.needs_stored_floor();
+        let has_imported_data =
+            needs_stored_floor && self.core.recovery.disk_state() != DiskState::Lost;
+        let floor = self.core.recovery.poll_signing_floor(
             now,
             &self.core.consensus,
             self.core.witness.promises.settled_round(),
@@ -245,12 +248,16 @@ impl<Ticket> Sequencer<Ticket> {
             |participants| {
                 self.core.cutoffs.poll_agreement(unix_time_ms, &self.core.consensus, participants)
             },
-        ) else {
-            return false;
-        };
+        );
+        if let Some(plan) = self.core.recovery.take_changed_plan() {
+            self.effects.push_back(Effect::Log(LogCommand::SavePlan(plan)));
+        }
+        let Some(floor) = floor else { return false };
         self.core.consensus.set_signing_floor(floor);
         if self.core.recovery.has_completed_plan() {
             self.core.consensus.abandon_unknown_blocks();
+        }
+        if has_imported_data {
             self.promise_surviving_fragments();
         }
         if needs_stored_floor {

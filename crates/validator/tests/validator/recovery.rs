@@ -238,7 +238,11 @@ impl Cluster {
         let own = Storage::open_unshared(disk.path(), &self.chain, to_id(index)).unwrap();
         let source = own.stage_source(source.path(), &self.chain).unwrap().0;
         let excluded_validators = excluded.iter().copied().map(to_id).collect();
-        own.prepare_recovery(Some(source), &RecoveryPlan { excluded_validators }).unwrap();
+        own.prepare_recovery(
+            Some(source),
+            &RecoveryPlan { excluded_validators, checked_round: None },
+        )
+        .unwrap();
         self.restart_with_disk(index, disk);
     }
 }
@@ -684,6 +688,60 @@ fn nodes_that_run_on_empty_disks_and_recover_in_turn_agree_on_a_cutoff() {
     for validator in cluster.validators.iter().flatten() {
         assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
     }
+}
+
+/// Validators 2 and 3 recover, and the others resume before validator 3 knows that validator 0 has
+/// adopted the cutoff. Returns with the reports of validator 0 to it still being lost.
+fn resume_before_last_participant(cluster: &mut Cluster) {
+    (2..4).for_each(|index| cluster.stop_validator(index));
+    cluster.run_with_timeout(1, |_| false);
+    let source = cluster.take_backup(1);
+    (2..4).for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.run_until(|cluster| {
+        drop_adoption_reports(cluster);
+        cluster.get_wait(2).is_none() && cluster.get_consensus(2).own_round() > 25
+    });
+    assert_eq!(cluster.get_wait(3), Some(RecoveryWait::Answer { validator: to_validator(0) }));
+}
+
+fn drop_adoption_reports(cluster: &mut Cluster) {
+    cluster.packets.retain(|Packet { from, to, message, .. }| match message {
+        PeerMessage::Cutoffs(report) => (*from, *to) != (0, 3) || report.adopted.is_empty(),
+        _ => true,
+    });
+}
+
+#[test]
+fn participant_that_the_quorum_overtakes_is_available_after_the_next_crash() {
+    for has_restart in [false, true] {
+        let mut cluster = start_cluster(4);
+        resume_before_last_participant(&mut cluster);
+        if has_restart {
+            cluster.stop_validator(3);
+            cluster.start_validator(3);
+        }
+        cluster.run_with_timeout(1, |cluster| {
+            drop_adoption_reports(cluster);
+            false
+        });
+        cluster.stop_validator(1);
+        assert!(cluster.get_consensus(0).own_round() < 80);
+        cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 100);
+        assert_eq!(cluster.get_validator(3).storage.read_recovery_plan().unwrap(), None);
+        cluster.assert_no_equivocation();
+    }
+}
+
+#[test]
+fn backup_of_a_participant_that_awaited_the_cutoff_is_found_stale() {
+    let mut cluster = start_cluster(4);
+    resume_before_last_participant(&mut cluster);
+    let backup = cluster.take_backup(3);
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 50);
+    cluster.restart_with_disk(3, backup);
+    cluster.run_until_ready(3);
+    assert!(cluster.get_consensus(0).own_round() > 110);
+    cluster.assert_no_equivocation();
 }
 
 #[test]
