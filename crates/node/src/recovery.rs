@@ -178,7 +178,7 @@ fn build_plan(
         committee.is_quorum(stake),
         "--exclude leaves {stake} of {total_stake} stake, but rounds need more than 2/3"
     );
-    Ok(RecoveryPlan { excluded_validators: excluded.into_iter().collect(), checked_round: None })
+    Ok(RecoveryPlan { excluded_validators: excluded.into_iter().collect(), check: None })
 }
 
 /// What the replay of a data directory reaches.

@@ -193,7 +193,7 @@ pub(crate) fn write_plan(directory: &Directory, plan: &RecoveryPlan) -> Result<(
     directory.create_file(&directory.path().join(PLAN_FILE), |path| {
         let mut writer = RecordWriter::open(path, 0, 0)?;
         writer.append_record(plan)?;
-        plan.checked_round.iter().try_for_each(|round| writer.append_record(round))?;
+        plan.check.iter().try_for_each(|check| writer.append_record(check))?;
         writer.sync_records()
     })
 }
@@ -205,7 +205,7 @@ pub(crate) fn read_plan(directory: &Directory) -> Result<Option<RecoveryPlan>> {
     let file = RecordFile::open(directory.path().join(PLAN_FILE), 0)?;
     let (mut plan, offset) = file.read_record::<RecoveryPlan>(0)?;
     if offset < file.access_file(std::fs::File::metadata)?.len() {
-        plan.checked_round = Some(file.read_record(offset)?.0);
+        plan.check = Some(file.read_record(offset)?.0);
     }
     Ok(Some(plan))
 }

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use proofledger_consensus::{Consensus, Cutoff};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{Checkpoint, Digest, Epoch, MAX_VALIDATORS, Stake, ValidatorIndex};
+use proofledger_types::{
+    Checkpoint, CommitIndex, Digest, Epoch, MAX_VALIDATORS, Round, Stake, ValidatorIndex,
+};
 
 use crate::recovery::Recovery;
 use crate::{CutoffReport, FatalError};
@@ -33,6 +35,8 @@ pub(crate) struct Cutoffs {
     offered_digests: BTreeMap<ValidatorIndex, Digest>,
     /// This validator holds data that a cutoff of more than 1/3 of stake abandons.
     has_conflict: bool,
+    /// The time of such a cutoff, if that much stake but no quorum has continued from it.
+    suspected_start_ms: Option<u64>,
     next_request_at: Duration,
 }
 
@@ -46,6 +50,7 @@ impl Cutoffs {
             has_contact: vec![false; epoch.committee().size()],
             offered_digests: BTreeMap::new(),
             has_conflict: false,
+            suspected_start_ms: None,
             next_request_at: Duration::ZERO,
             epoch,
         }
@@ -88,6 +93,8 @@ impl Cutoffs {
             is_request: false,
             has_plan: recovery.needs_cutoff(),
             is_disk_lost: recovery.is_disk_lost(),
+            is_plan_checked: recovery.is_plan_checked(),
+            has_completed_plan: recovery.has_completed_plan(),
             adopted: self.adopted.clone(),
             proposal: self.proposal.clone().filter(|_| recovery.is_disk_lost()),
             held_rounds: consensus.list_held_rounds(),
@@ -134,7 +141,7 @@ impl Cutoffs {
     }
 
     /// Adopts each newer cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
-    /// own data. Returns whether there was one, and fails if the chain has continued from such a cutoff.
+    /// own data. Returns whether there was one, and fails if a quorum has continued from such a cutoff.
     /// `closing_checkpoint` is that of the latest known handover.
     pub fn adopt_supported(
         &mut self,
@@ -153,7 +160,7 @@ impl Cutoffs {
                 }
             }
         }
-        self.has_conflict = false;
+        (self.has_conflict, self.suspected_start_ms) = (false, None);
         for (cutoff, mut supporters) in supporters {
             if !self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator)) {
                 continue;
@@ -161,16 +168,19 @@ impl Cutoffs {
             let is_proposed =
                 supporters.iter().any(|(_, report)| report.proposal.as_ref() == Some(cutoff));
             supporters.retain(|(_, report)| report.commit_time_ms >= cutoff.start_ms);
-            let is_in_use =
-                self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator));
+            let user_stake = self.sum_stake(supporters.iter().map(|&(validator, _)| validator));
+            let is_in_use = self.epoch.committee().exceeds_one_third(user_stake);
             if consensus.holds_abandoned_data(cutoff)
                 || closing_checkpoint
                     .is_some_and(|checkpoint| cutoff.abandons_checkpoint(checkpoint))
             {
-                if is_in_use {
+                // Lost disks can support a false cutoff, but no quorum continues from one.
+                if self.epoch.committee().is_quorum(user_stake) {
                     return Err(FatalError::AbandonedHistory { start_ms: cutoff.start_ms });
                 }
                 self.has_conflict = true;
+                self.suspected_start_ms =
+                    is_in_use.then_some(cutoff.start_ms).or(self.suspected_start_ms);
                 continue;
             }
             // An earlier proposal, from which no commit has followed, can abandon a surviving block.
@@ -189,13 +199,20 @@ impl Cutoffs {
     }
 
     /// Raises the own proposal to what `participants` hold and propose, and fails until all have adopted
-    /// it. They are the peers that the plan does not exclude. `consensus` must hold their newest state.
+    /// it. They are the peers that the plan does not exclude. `consensus` must hold their newest state,
+    /// whose commit time is `surviving_time_ms`.
     pub fn poll_agreement(
         &mut self,
         unix_time_ms: u64,
+        surviving_time_ms: u64,
         consensus: &Consensus,
         participants: &[ValidatorIndex],
     ) -> Result<(), RecoveryWait> {
+        let commit_time_ms = consensus.commit_state().time_ms();
+        let used_times = surviving_time_ms.saturating_add(1)..=commit_time_ms;
+        if self.adopted.last().is_some_and(|cutoff| used_times.contains(&cutoff.start_ms)) {
+            return Ok(());
+        }
         let find_report = |&validator| match self.reports.get(&validator) {
             Some(report) => Ok((validator, report)),
             None => Err(RecoveryWait::Answer { validator }),
@@ -207,7 +224,6 @@ impl Cutoffs {
         if self.proposal.is_none()
             && !self.exceeds_one_third(supporters.map(|&(peer, _)| peer).chain([self.own_index]))
         {
-            let commit_time_ms = consensus.commit_state().time_ms();
             let dissenter = reports.iter().find(|(_, report)| {
                 let [own, other] = [&self.adopted, &report.adopted]
                     .map(|cutoffs| cutoffs.last().filter(|last| last.start_ms > commit_time_ms));
@@ -216,35 +232,12 @@ impl Cutoffs {
             return dissenter
                 .map_or(Ok(()), |&(validator, _)| Err(RecoveryWait::Answer { validator }));
         }
-        let max_start_ms = self.compute_max_start_ms(unix_time_ms, consensus);
-        let held_rounds = consensus.list_held_rounds();
-        // A proposal after `max_start_ms` is from before a correction of the clock.
-        let earlier = self.proposal.clone().filter(|cutoff| cutoff.start_ms <= max_start_ms);
-        let mut proposal = earlier.unwrap_or_else(|| Cutoff {
-            start_ms: max_start_ms,
-            generation: self.adopted.last().map_or(0, |last| last.generation).saturating_add(1),
-            epoch: self.epoch.index(),
-            last_rounds: held_rounds.clone(),
-        });
-        let mut round_lists = Vec::new();
-        // A validator that has adopted the proposal may already hold blocks of the new history.
-        round_lists.extend((self.adopted.last() != Some(&proposal)).then_some(&held_rounds));
-        for (_, report) in &reports {
-            let is_adopted = report.adopted.last() == Some(&proposal);
-            round_lists.extend((!is_adopted).then_some(&report.held_rounds));
+        if let Some(&(validator, _)) =
+            reports.iter().find(|(_, report)| report.has_plan && !report.is_plan_checked)
+        {
+            return Err(RecoveryWait::Answer { validator });
         }
-        let peer_proposals = reports.iter().filter_map(|(_, report)| report.proposal.as_ref());
-        for cutoff in peer_proposals.filter(|cutoff| cutoff.start_ms <= max_start_ms) {
-            proposal.start_ms = proposal.start_ms.max(cutoff.start_ms);
-            proposal.generation = proposal.generation.max(cutoff.generation);
-            round_lists.push(&cutoff.last_rounds);
-        }
-        let max_round = consensus.highest_round() + 1;
-        for rounds in round_lists {
-            for (last_round, &round) in proposal.last_rounds.iter_mut().zip(rounds) {
-                *last_round = round.min(max_round).max(*last_round);
-            }
-        }
+        let proposal = self.build_proposal(unix_time_ms, consensus, &reports);
         let pending = reports.iter().find(|(_, report)| {
             report.adopted.last() != Some(&proposal)
                 || (report.has_plan && report.proposal.as_ref() != Some(&proposal))
@@ -255,6 +248,93 @@ impl Cutoffs {
             (self.proposal, self.next_request_at) = (Some(proposal), Duration::ZERO);
         }
         pending.map_or(Ok(()), |validator| Err(RecoveryWait::Answer { validator }))
+    }
+
+    /// Returns the error for the attested commit `index`, which does not continue the own commits.
+    pub fn explain_fork(&self, index: CommitIndex) -> FatalError {
+        match self.suspected_start_ms {
+            Some(start_ms) => FatalError::AbandonedHistory { start_ms },
+            None => FatalError::ForkedCommit(index),
+        }
+    }
+
+    /// Returns the round through which the latest cutoff, if it is of this epoch, keeps own blocks valid.
+    pub fn get_own_last_round(&self) -> Option<Round> {
+        let cutoff = self.adopted.last().filter(|cutoff| cutoff.epoch == self.epoch.index())?;
+        cutoff.last_rounds.get(self.own_index.to_usize()).copied()
+    }
+
+    /// A peer may already sign under an adopted cutoff of this recovery. One with a later time would
+    /// abandon those blocks, so only the rounds can still rise, and nothing once a peer has resumed.
+    fn build_proposal(
+        &self,
+        unix_time_ms: u64,
+        consensus: &Consensus,
+        reports: &[(ValidatorIndex, &CutoffReport)],
+    ) -> Cutoff {
+        let max_start_ms = self.compute_max_start_ms(unix_time_ms, consensus);
+        let held_rounds = consensus.list_held_rounds();
+        let peer_proposals = reports.iter().filter_map(|(_, report)| report.proposal.as_ref());
+        let is_completed = |cutoff| {
+            let mut resumed = reports.iter().filter(|(_, report)| report.has_completed_plan);
+            resumed.any(|(_, report)| report.adopted.last() == Some(cutoff))
+        };
+        // An unused cutoff that no participant vouches for can be of an earlier recovery.
+        let current = self.adopted.last().filter(|&cutoff| {
+            let mut proposals = peer_proposals.clone().chain(&self.proposal);
+            cutoff.epoch == self.epoch.index()
+                && cutoff.start_ms > consensus.commit_state().time_ms()
+                && (is_completed(cutoff)
+                    || proposals.any(|other| other.start_ms == cutoff.start_ms))
+        });
+        if let Some(cutoff) = current.filter(|&cutoff| is_completed(cutoff)) {
+            return cutoff.clone();
+        }
+        // A proposal after `max_start_ms` is from before a correction of the clock.
+        let is_mergeable = |cutoff: &&Cutoff| match current {
+            Some(current) => {
+                (cutoff.start_ms, cutoff.generation) == (current.start_ms, current.generation)
+            }
+            None => cutoff.start_ms <= max_start_ms,
+        };
+        let last_generation = self.adopted.last().map_or(0, |last| last.generation);
+        let earlier = self.proposal.as_ref().filter(is_mergeable);
+        let mut proposal = earlier.max(current).cloned().unwrap_or_else(|| Cutoff {
+            start_ms: max_start_ms,
+            generation: last_generation.saturating_add(1),
+            epoch: self.epoch.index(),
+            last_rounds: held_rounds.clone(),
+        });
+        let mut round_lists = Vec::new();
+        // A validator that has adopted the proposal may already hold blocks of the new history.
+        round_lists.extend((self.adopted.last() != Some(&proposal)).then_some(&held_rounds));
+        for (_, report) in reports {
+            let is_adopted = report.adopted.last() == Some(&proposal);
+            round_lists.extend((!is_adopted).then_some(&report.held_rounds));
+        }
+        for cutoff in peer_proposals.filter(is_mergeable) {
+            proposal.start_ms = proposal.start_ms.max(cutoff.start_ms);
+            // A peer can know more cutoffs, but a faulty one must not use up the generations.
+            let max_generation = last_generation.saturating_add(MAX_CUTOFF_COUNT as u16);
+            proposal.generation = cutoff.generation.min(max_generation).max(proposal.generation);
+            round_lists.push(&cutoff.last_rounds);
+        }
+        // A validator may sign any round above its own last block, where no abandoned one may stay
+        // valid. Only a lost disk without a plan, or an excluded one, skips the claimed rounds.
+        let mut max_rounds = vec![consensus.highest_round() + 1; held_rounds.len()];
+        let signers = reports.iter().filter(|(_, report)| report.has_plan || !report.is_disk_lost);
+        let signer_rounds = signers.map(|(signer, report)| (signer, &report.held_rounds));
+        for (signer, rounds) in signer_rounds.chain([(&self.own_index, &held_rounds)]) {
+            let max_round = &mut max_rounds[signer.to_usize()];
+            *max_round = rounds.get(signer.to_usize()).copied().unwrap_or_default().min(*max_round);
+        }
+        for rounds in round_lists {
+            let entries = proposal.last_rounds.iter_mut().zip(rounds).zip(&max_rounds);
+            for ((last_round, &round), &max_round) in entries {
+                *last_round = round.min(max_round).max(*last_round);
+            }
+        }
+        proposal
     }
 
     /// Notes that `peer` offers `checkpoint` as a snapshot or handover, and returns whether to use it.
@@ -269,7 +349,10 @@ impl Cutoffs {
         consensus: &Consensus,
         is_disk_lost: bool,
     ) -> bool {
-        if self.adopted.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint)) {
+        // A snapshot would join the continued chain to own records that are about to be moved aside.
+        if self.suspected_start_ms.is_some()
+            || self.adopted.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint))
+        {
             return false;
         }
         let is_confirmed = |cutoffs: &[Cutoff]| {
@@ -289,9 +372,11 @@ impl Cutoffs {
             || self.exceeds_one_third(senders.map(|(&sender, _)| sender))
     }
 
+    fn sum_stake(&self, validators: impl Iterator<Item = ValidatorIndex>) -> Stake {
+        validators.map(|validator| self.epoch.committee().get_stake(validator)).sum()
+    }
+
     fn exceeds_one_third(&self, validators: impl Iterator<Item = ValidatorIndex>) -> bool {
-        let committee = self.epoch.committee();
-        let stake: Stake = validators.map(|validator| committee.get_stake(validator)).sum();
-        committee.exceeds_one_third(stake)
+        self.epoch.committee().exceeds_one_third(self.sum_stake(validators))
     }
 }

@@ -45,7 +45,7 @@ pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
 pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
-pub use recovery::{RecoveryObstacle, RecoveryPlan};
+pub use recovery::{PlanCheck, RecoveryObstacle, RecoveryPlan};
 pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 pub use sequence_state::SequenceState;
 pub use sequencer::{Effect, Sequencer, extract_votes};

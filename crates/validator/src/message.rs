@@ -144,6 +144,10 @@ pub struct CutoffReport {
     pub has_plan: bool,
     /// The sender has lost its disk, with or without a plan, and so supports a plan's proposal.
     pub is_disk_lost: bool,
+    /// The sender has a plan, and holds every surviving own block.
+    pub is_plan_checked: bool,
+    /// The sender's process has completed a plan, so every participant has adopted its cutoff.
+    pub has_completed_plan: bool,
     /// In ascending order.
     pub adopted: Vec<Cutoff>,
     pub proposal: Option<Cutoff>,

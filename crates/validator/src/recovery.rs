@@ -32,10 +32,18 @@ const WAIT_LOG_INTERVAL: Duration = Duration::from_secs(5);
 pub struct RecoveryPlan {
     /// The validators whose state is given up. Every other validator must answer.
     pub excluded_validators: BTreeSet<ValidatorId>,
-    /// The highest own round, once the validator is known to hold every surviving block and only awaits
-    /// the cutoff. Its disk is then as good as an intact one. Earlier releases do not store this.
+    /// Earlier releases do not store it, so it is encoded apart.
     #[borsh(skip)]
-    pub checked_round: Option<(EpochIndex, Round)>,
+    pub check: Option<PlanCheck>,
+}
+
+/// The state in which a validator with a plan was found to hold every surviving block. It then only
+/// awaits the cutoff, and its disk is as good as an intact one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PlanCheck {
+    epoch: EpochIndex,
+    own_round: Round,
+    commit_time_ms: u64,
 }
 
 /// Why rounds may never resume from a surviving state.
@@ -56,7 +64,7 @@ pub(crate) struct Recovery {
     plan: Option<RecoveryPlan>,
     /// This process has ended a recovery under a plan, which gave up all other own blocks.
     has_completed_plan: bool,
-    /// A running quorum has ended a plan with a `checked_round`, which is stored until the recovery ends.
+    /// A running quorum has ended a plan with a `check`, which is stored until the recovery ends.
     has_dropped_plan: bool,
     /// The plan has changed since [`Self::take_changed_plan`].
     is_plan_changed: bool,
@@ -228,7 +236,7 @@ impl Recovery {
             self.disk_state = DiskState::Lost;
         }
         if let Some(plan) = &mut self.plan {
-            plan.checked_round.take_if(|&mut (_, checked_round)| round > checked_round);
+            plan.check.take_if(|check| round > check.own_round);
         }
         self.known_round = self.known_round.max(round);
         is_first_evidence
@@ -236,7 +244,8 @@ impl Recovery {
 
     /// Ends an active recovery if that is safe, and returns the round above which to sign.
     /// `settled_round` is that of the last evaluated commit, and `incomplete_index` the first commit
-    /// that waits for fragments. `poll_cutoff` fails until the given peers have agreed on a cutoff.
+    /// that waits for fragments. `poll_cutoff` fails until the given peers have agreed on a cutoff
+    /// after the given commit time.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
@@ -244,18 +253,21 @@ impl Recovery {
         settled_round: Round,
         incomplete_index: Option<CommitIndex>,
         is_connected: &[bool],
-        poll_cutoff: impl FnOnce(&[ValidatorIndex]) -> Result<(), RecoveryWait>,
+        poll_cutoff: impl FnOnce(&[ValidatorIndex], u64) -> Result<(), RecoveryWait>,
     ) -> Option<Round> {
         let mut outcome =
             self.find_signing_floor(now, consensus, settled_round, incomplete_index, is_connected);
         if outcome.is_ok() && self.needs_cutoff() {
             let peers = self.epoch.committee().iter_validators();
             let participants: Vec<_> = peers.filter(|&peer| self.needs_answer(peer)).collect();
-            outcome = poll_cutoff(&participants).and(outcome);
-            if let Some(plan) = self.plan.as_mut().filter(|plan| plan.checked_round.is_none()) {
-                plan.checked_round = Some((self.epoch.index(), self.known_round));
-                self.is_plan_changed = true;
-            }
+            let plan = self.plan.as_mut().expect("needs_cutoff implies a plan");
+            self.is_plan_changed |= plan.check.is_none();
+            let check = plan.check.get_or_insert(PlanCheck {
+                epoch: self.epoch.index(),
+                own_round: self.known_round,
+                commit_time_ms: consensus.commit_state().time_ms(),
+            });
+            outcome = poll_cutoff(&participants, check.commit_time_ms).and(outcome);
         }
         self.wait = outcome.err();
         match outcome {
@@ -302,6 +314,10 @@ impl Recovery {
         self.plan.is_some() && self.epoch.config().has_recovery_cutoffs
     }
 
+    pub fn is_plan_checked(&self) -> bool {
+        self.plan.as_ref().is_some_and(|plan| plan.check.is_some())
+    }
+
     /// Returns the plan if it must be stored again.
     pub fn take_changed_plan(&mut self) -> Option<RecoveryPlan> {
         std::mem::take(&mut self.is_plan_changed).then(|| self.plan.clone())?
@@ -335,8 +351,8 @@ impl Recovery {
         if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
             && let Some(plan) = self.plan.take()
         {
-            self.has_dropped_plan = plan.checked_round.is_some_and(|(epoch, round)| {
-                epoch == self.epoch.index() && consensus.own_round() <= round
+            self.has_dropped_plan = plan.check.is_some_and(|check| {
+                check.epoch == self.epoch.index() && consensus.own_round() <= check.own_round
             });
             if self.has_dropped_plan {
                 info!("a quorum has resumed, so the imported data counts as an intact disk");

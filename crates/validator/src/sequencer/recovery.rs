@@ -192,6 +192,7 @@ impl<Ticket> Sequencer<Ticket> {
                 recovery.forget_abandoned_rounds(consensus);
                 self.effects
                     .push_back(Effect::Log(LogCommand::SaveCutoffs(cutoffs.adopted().to_vec())));
+                self.log.request_sync();
                 self.broadcast_message(self.build_cutoff_message(false));
                 self.promise_surviving_fragments();
             }
@@ -245,14 +246,24 @@ impl<Ticket> Sequencer<Ticket> {
             self.core.witness.promises.settled_round(),
             self.core.assembler.get_first_index(),
             &self.core.is_connected,
-            |participants| {
-                self.core.cutoffs.poll_agreement(unix_time_ms, &self.core.consensus, participants)
+            |participants, surviving_time_ms| {
+                self.core.cutoffs.poll_agreement(
+                    unix_time_ms,
+                    surviving_time_ms,
+                    &self.core.consensus,
+                    participants,
+                )
             },
         );
         if let Some(plan) = self.core.recovery.take_changed_plan() {
             self.effects.push_back(Effect::Log(LogCommand::SavePlan(plan)));
+            self.start_sync(now, false);
         }
-        let Some(floor) = floor else { return false };
+        let Some(mut floor) = floor else { return false };
+        if has_imported_data {
+            // A cutoff that was agreed without this plan can keep own blocks valid that the copy lacks.
+            floor = floor.max(self.core.cutoffs.get_own_last_round().unwrap_or_default());
+        }
         self.core.consensus.set_signing_floor(floor);
         if self.core.recovery.has_completed_plan() {
             self.core.consensus.abandon_unknown_blocks();

@@ -140,10 +140,10 @@ fn generate_cutoff_report() -> impl Strategy<Value = CutoffReport> {
             },
         )
     };
-    (any::<[bool; 3]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
+    (any::<[bool; 5]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
         .prop_map(
             |(
-                [is_request, has_plan, is_disk_lost],
+                [is_request, has_plan, is_disk_lost, is_plan_checked, has_completed_plan],
                 adopted,
                 proposal,
                 held_rounds,
@@ -153,6 +153,8 @@ fn generate_cutoff_report() -> impl Strategy<Value = CutoffReport> {
                     is_request,
                     has_plan,
                     is_disk_lost,
+                    is_plan_checked,
+                    has_completed_plan,
                     adopted,
                     proposal,
                     held_rounds,

@@ -6,8 +6,8 @@ use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
 use proofledger_validator::{
-    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, FatalError, PeerMessage, RecoveryPlan,
-    Store, serve_request,
+    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, DiskState, FatalError, PeerMessage,
+    RecoveryPlan, Store, serve_request,
 };
 use tempfile::TempDir;
 
@@ -238,11 +238,8 @@ impl Cluster {
         let own = Storage::open_unshared(disk.path(), &self.chain, to_id(index)).unwrap();
         let source = own.stage_source(source.path(), &self.chain).unwrap().0;
         let excluded_validators = excluded.iter().copied().map(to_id).collect();
-        own.prepare_recovery(
-            Some(source),
-            &RecoveryPlan { excluded_validators, checked_round: None },
-        )
-        .unwrap();
+        own.prepare_recovery(Some(source), &RecoveryPlan { excluded_validators, check: None })
+            .unwrap();
         self.restart_with_disk(index, disk);
     }
 }
@@ -691,7 +688,7 @@ fn nodes_that_run_on_empty_disks_and_recover_in_turn_agree_on_a_cutoff() {
 }
 
 /// Validators 2 and 3 recover, and the others resume before validator 3 knows that validator 0 has
-/// adopted the cutoff. Returns with the reports of validator 0 to it still being lost.
+/// adopted the cutoff. It receives nothing from then on.
 fn resume_before_last_participant(cluster: &mut Cluster) {
     (2..4).for_each(|index| cluster.stop_validator(index));
     cluster.run_with_timeout(1, |_| false);
@@ -699,7 +696,9 @@ fn resume_before_last_participant(cluster: &mut Cluster) {
     (2..4).for_each(|index| cluster.recover_from(index, &source, &[]));
     cluster.run_until(|cluster| {
         drop_adoption_reports(cluster);
-        cluster.get_wait(2).is_none() && cluster.get_consensus(2).own_round() > 25
+        let has_resumed = cluster.is_ready(2);
+        cluster.packets.retain(|packet| !has_resumed || packet.to != 3);
+        cluster.get_consensus(2).own_round() > 25
     });
     assert_eq!(cluster.get_wait(3), Some(RecoveryWait::Answer { validator: to_validator(0) }));
 }
@@ -744,17 +743,160 @@ fn backup_of_a_participant_that_awaited_the_cutoff_is_found_stale() {
     cluster.assert_no_equivocation();
 }
 
+/// Runs for 3 s, in which validator 3 withholds its blocks and claims one more round of every validator.
+/// If it `deceives` validator 0, it denies its adoption to that one, and claims only once the others sign.
+fn inflate_held_rounds(cluster: &mut Cluster, deceives: bool) {
+    cluster.run_with_timeout(3, |cluster| {
+        let is_inflating = !deceives || cluster.get_consensus(1).own_round() > 20;
+        cluster.packets.retain_mut(|Packet { from, to, message, .. }| {
+            match message {
+                _ if *from != 3 => {}
+                PeerMessage::Consensus(_) => return false,
+                PeerMessage::RecoveryAnswer(answer) => answer.disk_state = DiskState::Unconfirmed,
+                PeerMessage::Cutoffs(report) => {
+                    report
+                        .held_rounds
+                        .iter_mut()
+                        .for_each(|round| *round += u64::from(is_inflating));
+                    report.adopted.retain(|_| !deceives || *to != 0);
+                }
+                _ => {}
+            }
+            true
+        });
+        false
+    });
+}
+
+#[test]
+fn faulty_participant_cannot_keep_abandoned_blocks_valid_by_claiming_them() {
+    // In the later runs, validator 0 waits while the others resume. In the last it also restarts.
+    for (deceives, has_restart) in [(false, false), (true, false), (true, true)] {
+        let mut cluster = start_cluster(4);
+        cluster.stop_validator(3);
+        cluster.run_until_round(Round(40));
+        let abandoned = cluster.get_validator(0).storage.read_blocks(Round(0)).unwrap();
+        (0..3).for_each(|index| cluster.stop_validator(index));
+        let source = cluster.take_backup(3);
+        cluster.start_validator(3);
+        let surviving_rounds = cluster.get_consensus(3).list_held_rounds();
+        (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+        inflate_held_rounds(&mut cluster, deceives);
+        assert_eq!([0, 1].map(|index| cluster.get_wait(index).is_some()), [deceives, false]);
+        if has_restart {
+            cluster.stop_validator(0);
+            cluster.start_validator(0);
+            inflate_held_rounds(&mut cluster, deceives);
+        }
+        for block in abandoned.iter().map(|envelope| &envelope.block) {
+            let is_lost = block.round() > surviving_rounds[block.author().to_usize()];
+            for index in (0..3).filter(|_| is_lost) {
+                assert!(
+                    cluster.get_consensus(index).is_abandoned(block),
+                    "{:?}",
+                    block.reference()
+                );
+            }
+        }
+        cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 50);
+        cluster.assert_no_equivocation();
+    }
+}
+
+/// Validators 2 and 3 recover. Validator 0 denies its adoption to validator 3, and once validator 2 has
+/// resumed, proposes a later time to it and supports the result. Validator 3 gets no block if it `is_cut`.
+#[test]
+fn faulty_participant_cannot_add_a_cutoff_against_the_continued_chain() {
+    for is_cut in [false, true] {
+        let mut cluster = start_cluster(4);
+        (2..4).for_each(|index| cluster.stop_validator(index));
+        cluster.run_with_timeout(1, |_| false);
+        let source = cluster.take_backup(1);
+        (2..4).for_each(|index| cluster.recover_from(index, &source, &[]));
+        let (mut echoed, mut resumed_ms) = (None, None);
+        cluster.run_with_timeout(8, |cluster| {
+            let has_resumed = cluster.get_consensus(2).own_round() > 30;
+            resumed_ms = resumed_ms.or(has_resumed.then_some(cluster.now.as_millis() as u64));
+            let is_cut = is_cut && cluster.get_wait(2).is_none();
+            cluster.packets.retain_mut(|Packet { from, to, message, .. }| {
+                match (*from, *to, message) {
+                    (3, 0, PeerMessage::Cutoffs(report)) => echoed.clone_from(&report.proposal),
+                    (0, 3, PeerMessage::Cutoffs(report)) => {
+                        let proposal = resumed_ms.zip(echoed.clone());
+                        **report = CutoffReport {
+                            has_plan: true,
+                            is_disk_lost: true,
+                            is_plan_checked: true,
+                            proposal: proposal.map(|(start_ms, last)| Cutoff { start_ms, ..last }),
+                            held_rounds: report.held_rounds.clone(),
+                            ..CutoffReport::default()
+                        };
+                    }
+                    (0, 3, PeerMessage::RecoveryAnswer(answer)) => {
+                        answer.disk_state = DiskState::Unconfirmed
+                    }
+                    (_, 3, _) => return !is_cut,
+                    _ => {}
+                }
+                true
+            });
+            false
+        });
+        assert!(resumed_ms.is_some());
+        cluster.run_until_ready(3);
+        for validator in cluster.validators.iter().flatten() {
+            assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
+        }
+        let cutoffs =
+            [2, 3].map(|index| cluster.get_validator(index).storage.read_cutoffs().unwrap());
+        assert_eq!(cutoffs[0], cutoffs[1]);
+    }
+}
+
+#[test]
+fn abandoned_backup_is_marked_if_a_commit_contradicts_it_before_a_quorum_has_connected() {
+    let mut cluster = start_cluster(4);
+    let backup = cluster.abandon_history_through(Round(40)).0;
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 70);
+    cluster.restart_with_disk(0, backup);
+    cluster.run_until(|cluster| {
+        cluster.packets.retain(|packet| (packet.from, packet.to) != (3, 0));
+        cluster.get_validator(0).error.is_some()
+    });
+    let error = &cluster.get_validator(0).error;
+    assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+}
+
+#[test]
+fn only_a_quorum_makes_a_validator_discard_its_data() {
+    let mut cluster = start_cluster(4);
+    let (start_ms, last_rounds) = (cluster.now.as_millis() as u64, vec![Round(10); 4]);
+    let adopted = vec![Cutoff { start_ms, generation: 1, epoch: EpochIndex(0), last_rounds }];
+    let report = CutoffReport { adopted, commit_time_ms: start_ms, ..CutoffReport::default() };
+    for (sender_count, expected) in [(2, false), (3, true)] {
+        let message = PeerMessage::Cutoffs(Box::new(report.clone()));
+        let build_packet =
+            |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
+        cluster.packets.extend((1..=sender_count).map(build_packet));
+        cluster.run_step();
+        assert_eq!(cluster.get_validator(0).error.is_some(), expected, "{sender_count} senders");
+    }
+}
+
+/// Two correct clocks exceed 1/3 of stake, so with three plans the wrong one causes no wait.
 #[test]
 fn recovery_ends_once_a_clock_that_was_ahead_is_corrected() {
-    let mut cluster = start_cluster(4);
-    (0..3).for_each(|index| cluster.stop_validator(index));
-    let survivor = cluster.take_backup(3);
-    (0..3).for_each(|index| cluster.recover_from(index, &survivor, &[]));
-    cluster.get_validator(0).clock_offset_ms = 3_600_000;
-    let is_resumed = |cluster: &mut Cluster| cluster.get_consensus(3).own_round() > 30;
-    assert!(!cluster.run_with_timeout(3, is_resumed));
-    cluster.get_validator(0).clock_offset_ms = 0;
-    assert!(cluster.run_with_timeout(10, is_resumed));
+    for plan_count in [2, 3] {
+        let mut cluster = start_cluster(4);
+        (0..plan_count).for_each(|index| cluster.stop_validator(index));
+        let survivor = cluster.take_backup(3);
+        (0..plan_count).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+        cluster.get_validator(0).clock_offset_ms = 3_600_000;
+        let is_resumed = |cluster: &mut Cluster| cluster.get_consensus(3).own_round() > 30;
+        assert_eq!(cluster.run_with_timeout(3, is_resumed), plan_count == 3);
+        cluster.get_validator(0).clock_offset_ms = 0;
+        assert!(cluster.run_with_timeout(10, is_resumed));
+    }
 }
 
 /// Validators 1 to 3 lose their disks after round 60. Validator 2 restores a backup of round 25, from
@@ -891,7 +1033,7 @@ fn split_agreement(cluster: &mut Cluster, planner: usize) {
         delayed.extend(cluster.packets.extract_if(.., |Packet { from, to, epoch, message }| {
             let PeerMessage::Cutoffs(report) = message else { return false };
             if (*from, *to) == (3, 1) && is_claiming {
-                (report.has_plan, report.is_disk_lost) = (true, true);
+                (report.has_plan, report.is_disk_lost, report.is_plan_checked) = (true, true, true);
             }
             let is_delayed = !report.adopted.is_empty();
             if (*from, *to) == (1, 0) {
