@@ -21,4 +21,7 @@ its commits have two phases, so the header stays old, and the start copies the i
 **Second failed attempt.** The start then discarded an unreadable tail after the recorded synced end. We knew that release 0.3.0 does not update that record, and judged a rollback plus a read error too rare.
 Another model showed it within ten minutes: one transient `EIO` silently deleted all that 0.3.0 had synced. Only the writer that fails knows what was never acknowledged, so it truncates, and a start deletes nothing because of a read error.
 
-**Rejected.** Writing the cached tail again works, but only while the kernel has not evicted it.
+**A regression.** The same model restarted the node while the pool was still full, as a service manager does. That start truncated and rewrote the file with the synced end, its sync failed, and the next one evicted the page and got `EIO`.
+That file now keeps its block (`start_that_fails_before_its_sync_keeps_the_synced_end`). A start whose own first sync fails writes the file's cached pages again, so that the next one really syncs them.
+
+**Limit.** If the kernel evicts the pages of a failed writeback before any process has seen the error, starts fail with `EIO` until the volume is mounted again. Nothing acknowledged is lost.

@@ -6,13 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
-use rustix::fs::{Advice, fadvise};
 
 use crate::StorageError;
 use crate::abandoned::{PENDING_DIRECTORY, move_abandoned_data};
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
 use crate::pacing::Pacing;
+use crate::page_cache::sync_and_evict;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The highest format version that this release reads. The releases of protocol versions 1 and 2
@@ -153,18 +153,11 @@ impl Directory {
         Ok((directory, is_new))
     }
 
-    /// Makes the files durable, as a copy may not be yet, and makes reads show what is on the disk. Linux
-    /// keeps the pages of a failed sync in its cache, so a later sync succeeds without writing them.
+    /// The files of a recent copy, or of a process whose sync has failed, may not be durable.
     fn discard_cached_pages(&self) -> Result<()> {
         let mut paths = self.list_data_paths()?;
         paths.push(self.path.join(IDENTITY_FILE));
-        paths.iter().try_for_each(|path| {
-            access_path(path, || {
-                let file = File::open(path)?;
-                file.sync_data()?;
-                Ok(fadvise(&file, 0, None, Advice::DontNeed)?)
-            })
-        })
+        paths.iter().try_for_each(|path| access_path(path, || sync_and_evict(path)))
     }
 
     /// Copies the data files of the directory at `source` into a temporary subdirectory. Returns it,

@@ -13,6 +13,7 @@ mod history;
 mod import;
 mod log;
 mod pacing;
+mod page_cache;
 mod progress;
 mod record_file;
 mod snapshots;

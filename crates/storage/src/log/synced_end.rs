@@ -6,9 +6,11 @@ use crate::directory::{Directory, SEGMENT_EXTENSION, SYNCED_END_EXTENSION};
 use crate::error::{Result, report_corruption};
 use crate::record_file::RecordWriter;
 
+/// Keeps the file's block, because a full disk may have no other.
 pub(super) fn open_writer(directory: &Directory) -> Result<RecordWriter> {
     let path = directory.get_file_path(0, SYNCED_END_EXTENSION);
-    RecordWriter::open(path, directory.get_file_seed(0), 0)
+    let byte_count = path.metadata().map_or(0, |metadata| metadata.len());
+    RecordWriter::open(path, directory.get_file_seed(0), byte_count)
 }
 
 /// Durably records that the log is synced through `state`.
@@ -37,4 +39,19 @@ pub(super) fn check_synced_end(directory: &Directory, state: &LogState) -> Resul
          to offset {end_offset}"
     );
     Err(report_corruption(&directory.get_file_path(segment.into(), SEGMENT_EXTENSION), cause))
+}
+
+#[test]
+fn start_that_fails_before_its_sync_keeps_the_synced_end() {
+    let root = tempfile::TempDir::new().unwrap();
+    let (chain_id, validator) = Default::default();
+    let directory = Directory::open(root.path(), chain_id, validator).unwrap().0;
+    for end_offset in [40, 80] {
+        let state = LogState { segment: 1, end_offset, ..Default::default() };
+        write_synced_end(&mut open_writer(&directory).unwrap(), &state).unwrap();
+        drop(open_writer(&directory).unwrap());
+        check_synced_end(&directory, &state).unwrap();
+        check_synced_end(&directory, &LogState { end_offset: end_offset - 1, ..state })
+            .unwrap_err();
+    }
 }
