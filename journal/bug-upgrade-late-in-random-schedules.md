@@ -8,15 +8,18 @@
 A coalition with nearly 1/3 of stake stays active for the whole run, so rounds advance without one honest validator, whose newest block is then 3 to 7 rounds old. Whenever the coalition
 announced no version, the other honest validators took that one for a needed supporter that had stopped. This recurred at each deadline. A validator with an old binary and a slow supporter give the same inputs.
 
-**Fix.** Any message of a supporter now shows that it runs, and the timeout is adaptive. If one was taken for stopped and is active again before its lag reaches 14 rounds, the timeout becomes twice that lag, until the epoch ends.
+**Fix.** The timeout is now adaptive. If a supporter was taken for stopped and signs again before its lag reaches 14 rounds, the timeout becomes twice that lag, until the epoch ends.
 After at most three false positives, a validator applies only the ledger's slower guard. A longer absence is a real stop, and changes nothing.
 
-**The first fix was not enough.** It kept one timeout per supporter, and counted only blocks. In seed 9300784, each of three supporters then lagged once, at three deadlines in a row.
+**The first fix was not enough.** It kept one timeout per supporter. In seed 9300784, each of three supporters then lagged once, at three deadlines in a row.
+
+**The second fix caused a halt,** which a model that wrote none of it found on real processes. Besides sharing the timeout, it counted any message as a sign of life, because a lagging supporter fetches blocks.
+But so does one that restarts on an empty disk, and signs nothing for 70 rounds. Only blocks count again (`upgrade_waits_for_a_supporter_that_has_just_lost_its_disk`).
 
 **Rejected.** Using the fast guard only at the first due deadline needs no state. But it would not protect a rolling upgrade whose quorum is completed later.
 
 **Tests.** `lagging_supporter_does_not_delay_an_upgrade_repeatedly` was the expected failure, and `timeout_doubles_only_after_a_false_positive` has the rule. All 12 seeds pass.
 With the faults of seed 7002391 and 20 other timings, 12 runs failed before the fix and none after it.
 
-**Cost.** Once a supporter has lagged shortly before a due deadline, a real stop is noticed later: after up to 14 rounds, as in release 0.3.0. So is a validator that sends messages but signs no block.
+**Cost.** Once a supporter has lagged shortly before a due deadline, a real stop is noticed later: after up to 14 rounds, as in release 0.3.0.
 A first false positive can still delay an upgrade by a period, because until the supporter returns it equals a stop.

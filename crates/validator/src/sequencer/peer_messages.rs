@@ -15,7 +15,6 @@ impl<Ticket> Sequencer<Ticket> {
     /// Handles a message from the authenticated validator `from`. A request, and any message of a
     /// throttled peer, is queued for [`Self::advance`].
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
-        self.core.stop_detector.record_message(from, self.core.consensus.highest_round());
         if let Some(envelope) = self.core.budgets.admit_message(from, envelope) {
             self.route_message(now, from, envelope);
         }

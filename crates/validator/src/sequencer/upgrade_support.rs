@@ -20,37 +20,20 @@ const STOPPED_LAG_ROUNDS: u64 = 14;
 /// would delay the upgrade at every deadline.
 #[derive(Default)]
 pub(super) struct StopDetector {
-    supporters: BTreeMap<ValidatorIndex, SupporterActivity>,
-    /// The greatest lag at which a supporter was taken for stopped, but then was active again.
+    /// The round of each supporter's newest block at the last own proposal, and its lag at that time.
+    last_samples: BTreeMap<ValidatorIndex, (Round, u64)>,
+    /// The greatest lag at which a supporter was taken for stopped, but then signed another block.
     false_positive_lag_rounds: u64,
 }
 
-#[derive(Default)]
-struct SupporterActivity {
-    /// The round of its newest block or message.
-    active_round: Round,
-    /// `active_round` at the last own proposal, and its lag at that time.
-    last_sample: (Round, u64),
-}
-
 impl StopDetector {
-    /// A supporter whose blocks lag has not stopped while it sends other messages, such as fetches.
-    /// One that arrives counts like a block of the round below the DAG's `highest_round`.
-    pub fn record_message(&mut self, peer: ValidatorIndex, highest_round: Round) {
-        if let Some(activity) = self.supporters.get_mut(&peer) {
-            activity.active_round = activity.active_round.max(highest_round.saturating_sub(1));
-        }
-    }
-
     /// Records that the newest block of `author` has `block_round` at the own proposal of `round`.
     /// Returns whether `author` may have stopped.
     fn detect_stop(&mut self, author: ValidatorIndex, block_round: Round, round: Round) -> bool {
-        let activity = self.supporters.entry(author).or_default();
-        activity.active_round = activity.active_round.max(block_round);
-        let sample @ (active_round, lag_rounds) =
-            (activity.active_round, round.saturating_sub(activity.active_round));
-        let (last_round, last_lag_rounds) = std::mem::replace(&mut activity.last_sample, sample);
-        if active_round > last_round
+        let lag_rounds = round.saturating_sub(block_round);
+        if let Some((last_round, last_lag_rounds)) =
+            self.last_samples.insert(author, (block_round, lag_rounds))
+            && block_round > last_round
             && (self.get_timeout_rounds()..STOPPED_LAG_ROUNDS).contains(&last_lag_rounds)
         {
             self.false_positive_lag_rounds = last_lag_rounds;
@@ -127,15 +110,6 @@ mod tests {
         assert_eq!(measure_timeout(&[3, 5, 1]), 6);
         assert_eq!(measure_timeout(&[3, 6]), 12);
         assert_eq!(measure_timeout(&[3, 6, 12]), STOPPED_LAG_ROUNDS);
-    }
-
-    #[test]
-    fn supporter_that_sends_messages_has_not_stopped() {
-        let mut detector = StopDetector::default();
-        assert!(!detector.detect_stop(FIRST, Round(10), Round(11)));
-        detector.record_message(FIRST, Round(15));
-        assert!(!detector.detect_stop(FIRST, Round(10), Round(16)));
-        assert!(detector.detect_stop(FIRST, Round(10), Round(17)));
     }
 
     #[test]

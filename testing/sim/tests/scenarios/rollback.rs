@@ -32,3 +32,22 @@ fn upgrade_waits_for_a_supporter_that_stopped_shortly_before_it() {
         );
     }
 }
+
+/// Validator 2 is needed as above. It restarts at once without its disk, so it sends messages but
+/// signs no block.
+#[test]
+fn upgrade_waits_for_a_supporter_that_has_just_lost_its_disk() {
+    let reports = run_variants(3, |schedule| {
+        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        let stop_round = CLOSE - [6, 8, 10][schedule.seed as usize];
+        schedule.faults = vec![
+            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(FaultKind::Crash(DiskFault::Wipe), [2], stop_round).with_duration_ms(10),
+        ];
+    });
+    for report in &reports {
+        let mut checkpoints = report.records.iter().map(|record| &record.checkpoint);
+        let close = checkpoints.find(|checkpoint| checkpoint.get_next_epoch_digest().is_some());
+        assert!(close.unwrap().round > CLOSE, "the version started without its supporter");
+    }
+}
