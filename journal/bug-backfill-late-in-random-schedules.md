@@ -8,7 +8,9 @@
 
 **Fix.** The checkpoints of a failed group are requested concurrently, so the group costs one more round trip. Each waits for an absent peer by itself. That replaces the list of silent peers, which outlasted a peer's return and so could drop customers that it held.
 
-**Test.** `backfill_without_attested_customers_ends_in_time` runs the three seeds, which failed before. No script showed it on a real node.
+**Second fix.** Seed 8045851, with batches of 7 checkpoints, was still late, because the next batch waited for the customers of the last. Both are now fetched concurrently, within the same 8 MiB. That seed takes half of its limit.
+
+**Test.** `backfill_without_attested_customers_ends_in_time` runs the four seeds, which failed before. No script showed it on a real node.
 
 **Cost.** Up to 32 small requests to each peer at once. A group is split as soon as a quorum has answered without an agreement, even if a later answer would have completed it.
 

@@ -50,6 +50,7 @@ struct UnsyncedGroup {
 /// Records that are archived together with the customers of their challenges.
 struct PendingGroup {
     record_count: u64,
+    byte_count: usize,
     commands: Vec<ArchiveCommand>,
     customers: CustomerFetch,
 }
@@ -58,7 +59,8 @@ pub(super) struct Backfill {
     limits: Limits,
     /// The peers' protocol version serves the customers of challenges.
     pub needs_customers: bool,
-    pending_group: Option<PendingGroup>,
+    /// The customers of the first are fetched, concurrently with the next records.
+    pending_groups: VecDeque<PendingGroup>,
     /// The first gap is being filled, from its end. There is one per snapshot install.
     gaps: Vec<HistoryGap>,
     /// The last checkpoints of the first gap, in ascending order.
@@ -85,7 +87,7 @@ impl Backfill {
         Self {
             limits,
             needs_customers: false,
-            pending_group: None,
+            pending_groups: VecDeque::new(),
             gaps: Vec::new(),
             headers: Vec::new(),
             certified_index: None,
@@ -119,7 +121,7 @@ impl Backfill {
     /// Returns the number of records that are not yet durable.
     pub fn count_missing_records(&self) -> u64 {
         let unfetched = self.gaps.iter().map(|gap| gap.last_index + 1 - gap.first_index);
-        let pending = self.pending_group.iter().map(|group| group.record_count);
+        let pending = self.pending_groups.iter().map(|group| group.record_count);
         unfetched
             .chain(pending)
             .chain(self.unsynced_groups.iter().map(|group| group.record_count))
@@ -144,12 +146,11 @@ impl Backfill {
     }
 
     pub fn plan_blob(&self) -> Option<BlobRequest> {
-        let unsynced_bytes: usize = self.unsynced_groups.iter().map(|group| group.byte_count).sum();
+        let pending_sizes = self.pending_groups.iter().map(|group| group.byte_count);
+        let unsynced_sizes = self.unsynced_groups.iter().map(|group| group.byte_count);
+        let unsynced_bytes: usize = pending_sizes.chain(unsynced_sizes).sum();
         let max_bytes = MAX_UNSYNCED_CHUNKS * self.limits.blob_chunk_bytes;
-        let gap = self
-            .gaps
-            .first()
-            .filter(|_| unsynced_bytes < max_bytes && self.pending_group.is_none())?;
+        let gap = self.gaps.first().filter(|_| unsynced_bytes < max_bytes)?;
         if let Some(start) = self.probe.get_index() {
             return Some((BlobId::Checkpoints { start, count: 1 }, MAX_CHECKPOINT_BYTES as u64));
         }
@@ -383,16 +384,16 @@ impl Backfill {
     }
 
     pub fn get_customer_fetch(&mut self) -> Option<&mut CustomerFetch> {
-        self.pending_group.as_mut().map(|group| &mut group.customers)
+        self.pending_groups.front_mut().map(|group| &mut group.customers)
     }
 
-    /// Archives the pending records if the fetch of their customers has ended, and returns whether it has.
+    /// Archives the first pending records if the fetch of their customers has ended, and returns whether it has.
     pub fn release_records(&mut self) -> bool {
         let Some(mut commands) = self.get_customer_fetch().and_then(CustomerFetch::take_commands)
         else {
             return false;
         };
-        let group = self.pending_group.take().expect("the fetch belongs to the group");
+        let group = self.pending_groups.pop_front().expect("the fetch belongs to the group");
         commands.extend(group.commands);
         let byte_count = commands.iter().map(ArchiveCommand::count_history_bytes).sum();
         self.unsynced_groups
@@ -421,7 +422,13 @@ impl Backfill {
                 |certificate| ArchiveCommand::AddCertificate { certificate, timing: None };
             commands.extend(header.certificate.map(add_certificate));
         }
-        self.pending_group = Some(PendingGroup { record_count, commands, customers });
+        let byte_count = commands.iter().map(ArchiveCommand::count_history_bytes).sum();
+        self.pending_groups.push_back(PendingGroup {
+            record_count,
+            byte_count,
+            commands,
+            customers,
+        });
         self.release_records();
         self.batch_size = (2 * self.batch_size).clamp(1, self.limits.backfill_checkpoints as u64);
         if self.gaps[0].last_index < self.gaps[0].first_index {

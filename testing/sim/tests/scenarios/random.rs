@@ -111,7 +111,7 @@ fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
 /// Too few peers hold the customers of hundreds of checkpoints.
 #[test]
 fn backfill_without_attested_customers_ends_in_time() {
-    for seed in [7_001_711, 7_003_280, 7_014_453] {
+    for seed in [7_001_711, 7_003_280, 7_014_453, 8_045_851] {
         run_checked(&generate_schedule(seed));
     }
 }
