@@ -140,7 +140,7 @@ impl Cutoffs {
         is_due
     }
 
-    /// Adopts each newer cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
+    /// Adopts each cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
     /// own data. Returns whether there was one, and fails if a quorum has continued from such a cutoff.
     /// `closing_checkpoint` is that of the latest known handover.
     pub fn adopt_supported(
@@ -155,7 +155,7 @@ impl Cutoffs {
             let proposal =
                 report.proposal.iter().filter(|&cutoff| Some(cutoff) > report.adopted.last());
             for cutoff in report.adopted.iter().chain(proposal) {
-                if Some(cutoff) > self.adopted.last() {
+                if !self.adopted.contains(cutoff) {
                     supporters.entry(cutoff).or_default().push((validator, report));
                 }
             }
@@ -170,6 +170,10 @@ impl Cutoffs {
             supporters.retain(|(_, report)| report.commit_time_ms >= cutoff.start_ms);
             let user_stake = self.sum_stake(supporters.iter().map(|&(validator, _)| validator));
             let is_in_use = self.epoch.committee().exceeds_one_third(user_stake);
+            // An unused cutoff before the latest has been replaced.
+            if Some(cutoff) < self.adopted.last() && !is_in_use {
+                continue;
+            }
             if consensus.holds_abandoned_data(cutoff)
                 || closing_checkpoint
                     .is_some_and(|checkpoint| cutoff.abandons_checkpoint(checkpoint))
@@ -184,15 +188,17 @@ impl Cutoffs {
                 continue;
             }
             // An earlier proposal, from which no commit has followed, can abandon a surviving block.
+            // If only this validator lacks that commit, the peers' reports restore the cutoff.
             if is_proposed && !is_in_use {
                 self.adopted.pop_if(|earlier| earlier.start_ms > own_report.commit_time_ms);
             }
             self.adopted.push(cutoff.clone());
+            self.adopted.sort();
         }
+        self.adopted.drain(..self.adopted.len().saturating_sub(MAX_CUTOFF_COUNT));
         if self.adopted == own_report.adopted {
             return Ok(false);
         }
-        self.adopted.drain(..self.adopted.len().saturating_sub(MAX_CUTOFF_COUNT));
         consensus.set_cutoffs(self.adopted.clone());
         self.next_request_at = Duration::ZERO;
         Ok(true)

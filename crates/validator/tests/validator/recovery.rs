@@ -611,6 +611,29 @@ fn replaced_disk_learns_the_cutoff_from_its_peers() {
 }
 
 #[test]
+fn empty_disk_in_a_second_recovery_keeps_the_first_cutoff() {
+    let mut cluster = start_cluster(4);
+    recover_and_list_abandoned_blocks(&mut cluster, Round(40));
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 60);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    (0..2).for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.restart_with_empty_disk(2);
+    cluster.run_until(|cluster| {
+        let is_commit = |packet: &Packet| matches!(packet.message, PeerMessage::CatchUpResponse(_));
+        cluster.packets.retain(|packet| {
+            !is_commit(packet)
+                && (packet.to != 2 || !matches!(packet.message, PeerMessage::Consensus(_)))
+        });
+        cluster.get_consensus(3).own_round() >= 80
+    });
+    cluster.run_until_ready(2);
+    for validator in cluster.validators.iter().flatten() {
+        assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 2);
+    }
+}
+
+#[test]
 fn one_validator_cannot_impose_a_cutoff() {
     let mut cluster = start_cluster(4);
     let cutoff = Cutoff {
