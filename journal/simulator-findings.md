@@ -128,3 +128,8 @@ Thirty other timings of each of seven such schedules passed too, with at most 60
 One of 1,500 fresh schedules failed `Punctuality`. It runs version 2 with `block_items = 1`, and 8 of 11 validators are down from round 35. Three items a round then carry a load of about five.
 The missed proof had been sent to all three running validators by about round 76 of 133. That matches the known overload of that version. The generator gives SDK schedules default byte limits, but leaves `block_items`.
 `known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there` confirms it: the same schedule passes with the default `block_items`, and also in version 4.
+
+## Seed 8044191: restarts between two checks
+
+A period was still open 60 s after it was due. Validators that the quorum needed had restarted seven times, at most 16 rounds apart, and each start holds deadlines back for 20 blocks, as documented.
+The check is meant to restart its clock at every temporary fault. But it sampled them every 200 ms, and all seven fell between two samples. It now also notices a fault that has ended since the last sample. Its timeout is unchanged.

@@ -1,5 +1,6 @@
 //! Decides what the active faults allow the checkers to expect, and when a run is over.
 
+use std::mem::replace;
 use std::time::Duration;
 
 use proofledger_consensus::get_securing_distance;
@@ -46,6 +47,8 @@ pub struct Progress {
     period_start: (Period, Round),
     /// When the last leader was still within `period_rounds` of that round.
     period_due_at: Duration,
+    /// The number of faults that had ended at the last check.
+    ended_fault_count: usize,
     pub is_finished: bool,
 }
 
@@ -87,7 +90,12 @@ impl Simulation<'_> {
             "no commit followed leader round {leader_round} for {timeout:?}; the round is {round}"
         );
         self.check_upgrade_progress(has_temporary_fault)?;
-        self.check_period_progress(has_temporary_fault)?;
+        // A fault can start and end between two checks.
+        let ended_count =
+            self.fault_states.iter().filter(|state| matches!(state, FaultState::Ended)).count();
+        let has_fault_ended =
+            replace(&mut self.progress.ended_fault_count, ended_count) < ended_count;
+        self.check_period_progress(has_temporary_fault || has_fault_ended)?;
         let has_started =
             |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
         if !has_temporary_fault
