@@ -8,6 +8,8 @@
 
 **Why no complete fix is possible.** Take two runs in which that author is unreachable. In one the validator crashes before the fragment arrives. In the other it promises, and its machine is then restored to the same moment. Its disk and all reachable peers can be identical in both. The first run must resume, because any number of validators may crash, so the second does too.
 
+A second model checked this argument. It skips one option: resuming need not mean clearing. A restarted validator could clear nothing until the others have settled every round that it may have promised. But with four validators and the author down, no round settles without it, so one crash and one ordinary restart would stop all deadlines. The first run must therefore clear too, and the argument holds. Publishing each promise in a block first would reveal the backup, but a receipt would no longer take one round trip.
+
 **Attempts and wrong guesses.** None was built.
 
 - A counter beside the key, or the inode of a file, reveals a copied directory but no restored machine. It would also turn a move of all directories into a halt that needs `recover`.

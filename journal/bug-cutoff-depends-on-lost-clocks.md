@@ -10,6 +10,6 @@
 
 **Tests.** `abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain` was an expected failure. `abandoned_snapshot_from_clocks_that_were_ahead_is_refused` is new. No script showed it on real nodes.
 
-**Cost.** None without a recovery, where the bits are 0. Two recoveries from the same state have the same generation, and still rely on the time.
+**Cost.** None without a recovery, where the bits are 0. Two recoveries from the same state have the same generation, and still rely on the time (`second_recovery_from_the_same_copy_refuses_blocks_from_clocks_that_were_ahead`, an expected failure). No participant then holds any trace of the first, so no order can separate them.
 
 **Not chosen.** Refusing timestamps that are ahead of the own clock would exclude an honest validator with a wrong clock, and the abandoned blocks would become valid an hour later.

@@ -8,6 +8,6 @@
 
 **Fix.** A validator also adopts an older cutoff, if more than 1/3 of stake has continued from it.
 
-**Test.** `empty_disk_in_a_second_recovery_keeps_the_first_cutoff`.
+**Test.** `empty_disk_in_a_second_recovery_keeps_the_first_cutoff` fails without the fix. The original scenario passes, with and without its control.
 
 **Cost.** None.

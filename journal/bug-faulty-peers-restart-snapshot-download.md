@@ -18,3 +18,5 @@ The storage test of pins expected the old count of files, and now expects one pe
 A faulty peer can also slow a backfill. While honest peers lack certificates or the slots of challenges, every responsive peer is asked for each batch in turn, and one that answers
 just in time costs up to 10 s (`known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill`). Skipping slow peers was rejected on paper: a distant honest one
 can be the only holder, so a delay would become a loss. Asking all of them at once would fix it, but the downloader has one download per blob.
+
+A second model reviewed both, and built no fix. A server cannot tell 33 faulty pins from 33 honest slow downloads, so keeping every one needs 34 snapshots of disk space, and any lower limit must evict an honest one at times. The delay of the backfill can be fixed, by concurrent downloads of one blob.

@@ -14,4 +14,4 @@
 
 **Failed attempt.** With the quorum alone, a backup that had connected to only two of four peers exited as forked, without the mark that replaces its data. A random scenario on real nodes found that (`abandoned_backup_is_marked_if_a_commit_contradicts_it_before_a_quorum_has_connected`).
 
-**What remains.** If every trace of the first agreement is lost, because the validator that resumed has restarted and the waiting one has run `recover` again before any commit, a second cutoff replaces the first.
+**What remains.** If every trace of the first agreement is lost, because the validator that resumed has restarted and the waiting one has run `recover` again before any commit, a second cutoff replaces the first, and readmits the abandoned blocks of the round that the first has signed (`repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed`, an expected failure). Letting every validator that has signed under the cutoff vouch for it was rejected on paper: after a real second loss, a survivor can be in that same state, and the recovery would then get no new cutoff.

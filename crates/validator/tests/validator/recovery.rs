@@ -826,6 +826,56 @@ fn faulty_participant_cannot_keep_abandoned_blocks_valid_by_claiming_them() {
     }
 }
 
+/// Validators 1 and 2 resume and restart. Before any commit, validator 0 runs `recover` again, and the
+/// faulty validator 3 tells it of a lost disk.
+#[test]
+fn repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed() {
+    let mut cluster = start_cluster(4);
+    cluster.stop_validator(3);
+    cluster.run_until_round(Round(21));
+    let abandoned = cluster.get_consensus(1).get_latest_block(to_validator(1)).unwrap().clone();
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    cluster.start_validator(3);
+    (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+    inflate_held_rounds(&mut cluster, true);
+    assert!(cluster.get_consensus(2).is_abandoned(&abandoned));
+    for index in 1..3 {
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+    }
+    cluster.recover_from(0, &source, &[]);
+    let mut proposal = None;
+    cluster.run_with_timeout(5, |cluster| {
+        cluster.packets.retain_mut(|Packet { from, message, .. }| {
+            match (*from, message) {
+                (0, PeerMessage::Cutoffs(report)) => proposal.clone_from(&report.proposal),
+                (3, PeerMessage::Cutoffs(report)) => {
+                    (report.is_disk_lost, report.proposal) = (true, proposal.clone())
+                }
+                (3, PeerMessage::RecoveryAnswer(answer)) => {
+                    (answer.disk_state, answer.round, answer.commit_index) =
+                        (DiskState::Unconfirmed, Round(0), CommitIndex(0))
+                }
+                (3, PeerMessage::Consensus(_)) => return false,
+                _ => {}
+            }
+            true
+        });
+        let mut reports =
+            cluster.packets.iter().filter(|packet| (packet.from, packet.to) == (3, 0));
+        if let Some(Packet { epoch, message, .. }) =
+            reports.find(|packet| matches!(packet.message, PeerMessage::Cutoffs(_)))
+        {
+            let packet = Packet { from: 3, to: 2, epoch: *epoch, message: message.clone() };
+            cluster.packets.push(packet);
+        }
+        false
+    });
+    let is_abandoned = cluster.get_consensus(2).is_abandoned(&abandoned);
+    expect_failure("valid again", || assert!(is_abandoned, "the block is valid again"));
+}
+
 /// Validators 2 and 3 recover. Validator 0 denies its adoption to validator 3, and once validator 2 has
 /// resumed, proposes a later time to it and supports the result. Validator 3 gets no block if it `is_cut`.
 #[test]
@@ -1017,6 +1067,26 @@ fn abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain(
     assert!(cluster.replay_abandoned_blocks(blocks));
     let time_ms = cluster.get_consensus(3).commit_state().time_ms();
     assert!(time_ms <= cluster.now.as_millis() as u64, "the commit time is {time_ms}");
+}
+
+#[test]
+fn second_recovery_from_the_same_copy_refuses_blocks_from_clocks_that_were_ahead() {
+    let mut cluster = start_cluster(4);
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    let mut recover_with_clock = |clock_offset_ms| {
+        (0..4).for_each(|index| cluster.stop_validator(index));
+        for index in 0..4 {
+            cluster.recover_from(index, &source, &[]);
+            cluster.get_validator(index).clock_offset_ms = clock_offset_ms;
+        }
+        cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 30);
+        cluster.get_consensus(0).get_latest_block(to_validator(0)).unwrap().clone()
+    };
+    let abandoned = recover_with_clock(3_600_000);
+    recover_with_clock(0);
+    let is_abandoned = cluster.get_consensus(1).is_abandoned(&abandoned);
+    expect_failure("stays valid", || assert!(is_abandoned, "the block stays valid"));
 }
 
 #[test]
