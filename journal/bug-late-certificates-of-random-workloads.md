@@ -26,7 +26,18 @@ Seeds 20234, 21067 and 21205 send 1,000 `merkle` proofs within 20 rounds to ten 
 
 Every verdict was exact. Nothing was changed. The postponement of 21272 did not repeat.
 
-## Not rerun
+## The simulator's first batch
 
-The seeds of the simulator's first batch (1074372 and the slow catch-ups) no longer give the same schedules, because the generator has changed. In about 7,500 new schedules no certificate was late, and no epoch failed to end.
-One backfill was too slow, because a silent peer cost 2 s for the customers of each batch.
+Its seeds give other schedules today, so they were rerun at commit 3974888, where each still fails. One group of limits at a time was then reset, with other timings of the same schedule.
+
+| Seeds | Symptom | Cause | Failures at that commit |
+| --- | --- | --- | --- |
+| 1074372 | A certificate takes 18 rounds | `uncertified_votes` was 1, so pacing forgot the overdue checkpoint. That limit is deleted | 4 of 60; 0 of 60 with its default |
+| 1023846, 1044582, 1051796, 1068616, 1070250 | Slow catch-up, or a pause | Backlog limits of 1 to 1,946 bytes. They now have minimums | 35 of 40; 0 of 40 with their defaults |
+| 1080158 | Slow catch-up with default limits | Links of 1 MB/s. Probably the long history responses of the second batch | 7 of 8; 0 of 4 with unlimited links |
+| 1072199 | An epoch does not end | The [upgrade guard](upgrade-guard.md) of version 1 withheld support, as it logged | 1 of 8 |
+| 1087263 | An epoch does not end | A flood of 12 small keys with a `backlog_bytes` of 7,589. With the default, 3 of 16 runs had a late certificate instead, whose cause was not traced | 7 of 16; 0 of 8 with all default limits |
+
+All but 1072199 were then copied into today's simulator, with `backlog_bytes` at its minimum of 32 KiB. Each passed 8 of 8 timings, and 1080158 passed 2 of 2.
+
+In about 7,500 new schedules no certificate was late, and no epoch failed to end. One backfill was too slow, because a silent peer cost 2 s for the customers of each batch.
