@@ -32,20 +32,15 @@ A tree of conflicting blocks is fetched in one round trip per 256 blocks. In ver
 A hard limit of 56 MiB on the growth was then tried. The expected failure's DAG stays below its bound, but the needed block is never accepted, and that test now asserts that it is.
 Its execution is also legal with an honest author, which cited each block of the chain for a quorum.
 
-Eviction with a refetch cannot give a bound either. The commit that orders a block contains its whole uncommitted history, conflicting blocks included, and a validator builds, logs and evaluates a commit in one piece.
-So the peak is at least the block's cost, however it waited. A bound needs another commit rule, or a reliable broadcast of each validator's choice.
-
 ## Receive windows
 
-Receive windows were per key too, and signed duplicates could fill them. A window is now at most six times its author's share by stake. It still holds two of the largest fragments, so the smallest key gets 0.5 MB/s
-instead of 1.2 MB/s with 100 validators, or of 20 MB/s with six. `small_key_gets_a_small_receive_window_for_its_signed_duplicates` was an expected failure. With the Zipf stake of the workloads, no window changes.
+Receive windows are still per key too, and signed duplicates can fill them (`known_issue_small_key_can_fill_a_whole_receive_window_with_signed_duplicates`).
 
-A small witness also forwards more slowly, which would have lengthened the [delay of a close](bug-filled-windows-delay-close.md). So it promises no more to an author than its own window holds
-(`small_witness_promises_no_more_to_an_author_than_its_own_window_holds`).
-
-**Cost.** An honest validator with so little stake accepts submissions at that rate, which is still twice an equal share of the peak load.
+**A fix was tried and reverted.** It limited a window to six times its author's share by stake, and to at least two of the largest fragments. The smallest key then got 0.5 MB/s, and that test passed.
+But a model that wrote none of the product had a daemon reach only an honest validator with 0.03% of stake. On idle links, 48 responses a second counted, and about 3,000 of its 6,000 slots were slashed.
+With equal windows, none is. An honest slash is worse than the duplicates, whose total the windows already bound.
 
 | Rejected on paper | Failure |
 | --- | --- |
-| A rate in proportion to stake, without the minimum | A needed honest validator with little stake holds deadlines back for as long as its mempool drains |
-| A slower reopening for bytes that change nothing | One new proof makes a submission of 532 KiB useful. Counting by item instead throttles an honest witness that must forward such submissions |
+| A smaller window only after duplicates | A client causes them at an honest author, by sending the same evidence to two validators at once. That restores the slash |
+| A slower reopening for submissions that change nothing | One new proof makes a submission of 532 KiB useful. Counting by item instead throttles an honest witness that must forward such submissions |

@@ -187,12 +187,11 @@ impl PeerBudgets {
         let compute_credit =
             |us_per_second: usize| elapsed.as_micros() as Cost * us_per_second as Cost / 1000;
         let round_count = round.saturating_sub(self.refilled_round).min(u32::MAX.into()) as Cost;
-        let round_credit = round_count * cost::estimate_round(&self.epoch);
+        let guaranteed_credit =
+            compute_credit(limits.peer_us_per_second + cost::estimate_stream_rate(&self.epoch))
+                + round_count * cost::estimate_round(&self.epoch);
         (self.refilled_at, self.refilled_round) = (now, round);
-        for (peer, account) in self.epoch.committee().iter_validators().zip(&mut self.accounts) {
-            let stream_rate = cost::estimate_stream_rate(&self.epoch, peer);
-            let guaranteed_credit =
-                compute_credit(limits.peer_us_per_second + stream_rate) + round_credit;
+        for account in &mut self.accounts {
             if account.is_throttled() || account.answer_balance <= 0 && !account.requests.is_empty()
             {
                 account.usage.throttled_time += elapsed;

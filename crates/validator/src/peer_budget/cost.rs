@@ -3,7 +3,7 @@
 //! Estimates keep the budget deterministic, and a descheduled thread does not inflate them.
 
 use proofledger_consensus::{Message, build_repetition_filter};
-use proofledger_types::{CustomerId, Epoch, Limits, ValidatorIndex};
+use proofledger_types::{CustomerId, Epoch, Limits};
 
 use crate::catch_up::MAX_CUSTOMER_COUNT;
 use crate::streams::get_reopening_rate;
@@ -156,10 +156,10 @@ pub(super) fn estimate_round(epoch: &Epoch) -> Cost {
     block_cost + 2 * estimate_half(byte_count)
 }
 
-/// The cost, in microseconds per second, of fragments at the rate that the window of `peer` allows.
-pub(super) fn estimate_stream_rate(epoch: &Epoch, peer: ValidatorIndex) -> usize {
+/// The cost, in microseconds per second, of fragments at the rate that a receive window allows.
+pub(super) fn estimate_stream_rate(epoch: &Epoch) -> usize {
     let byte_count =
-        if epoch.config().uses_streams { get_reopening_rate(epoch, peer) as usize } else { 0 };
+        if epoch.config().uses_streams { get_reopening_rate(epoch) as usize } else { 0 };
     let submission_cost = SUBMISSION_COST * (byte_count / MIN_SUBMISSION_BYTES) as Cost;
     (2 * estimate_half(byte_count) + submission_cost) as usize / 1000
 }

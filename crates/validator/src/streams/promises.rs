@@ -169,14 +169,12 @@ impl Promises {
         if self.is_checking {
             return None;
         }
-        let get_max_batch_count = |author| {
-            (get_window_bytes(&self.epoch, author) / PENDING_BATCH_BYTES)
-                .max(MIN_PENDING_BATCH_COUNT)
-        };
+        let max_batch_count =
+            (get_window_bytes(&self.epoch) / PENDING_BATCH_BYTES).max(MIN_PENDING_BATCH_COUNT);
         let mut overdue = Vec::from_iter(self.open.values_mut().filter(|promise| {
             let author = &self.authors[promise.fragment.author.to_usize()];
             matches!(promise.state, PromiseState::Overdue)
-                && author.pending_batch_count < get_max_batch_count(promise.fragment.author)
+                && author.pending_batch_count < max_batch_count
         }));
         overdue.sort_by_key(|promise| promise.fragment.due_round);
         let mut byte_counts = Vec::from_iter(self.authors.iter().map(|entry| entry.checked_bytes));

@@ -9,7 +9,7 @@ use proofledger_types::{
 };
 
 use super::promises::Promises;
-use super::receive_window::{ReceiveWindow, get_window_bytes};
+use super::receive_window::{ReceiveWindow, get_reopening_rate};
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
 
@@ -35,6 +35,7 @@ struct Connection {
     pong_due_at: Option<Duration>,
 }
 
+#[derive(Clone)]
 struct Author {
     window: ReceiveWindow,
     held_count: usize,
@@ -44,8 +45,6 @@ struct Author {
 pub(crate) struct Witness {
     epoch: Arc<Epoch>,
     authors: Vec<Author>,
-    /// The own window. Forwarding goes through it, so no author gets promises for more held bytes.
-    max_promised_bytes: usize,
     /// The fragments that are neither ordered nor expired at the last evaluated commit.
     held: HashMap<Digest, Arc<Fragment>>,
     /// The digests of `ordered` and of `held`, by the `round` of their fragment.
@@ -61,15 +60,10 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, signing_key: SigningKey) -> Self {
-        let build_author = |author| Author {
-            window: ReceiveWindow::new(&epoch, author),
-            held_count: 0,
-            connection: None,
-        };
+        let author = Author { window: ReceiveWindow::new(&epoch), held_count: 0, connection: None };
         let start_round = epoch.descriptor().first_round - 1;
         let mut witness = Self {
-            authors: epoch.committee().iter_validators().map(build_author).collect(),
-            max_promised_bytes: get_window_bytes(&epoch, own_index),
+            authors: vec![author; epoch.committee().size()],
             held: HashMap::new(),
             expiry_index: BTreeMap::new(),
             ordered: Default::default(),
@@ -159,10 +153,7 @@ impl Witness {
             && author.held_count < limits.held_fragments
             && fragment.round <= progress.highest_round + MAX_FRAGMENT_ROUNDS_AHEAD
             && self.is_needed(fragment);
-        let is_promised = is_held
-            && can_promise
-            && author.window.held_bytes() + byte_count <= self.max_promised_bytes
-            && self.promises.can_promise(progress, fragment);
+        let is_promised = is_held && can_promise && self.promises.can_promise(progress, fragment);
         if is_held {
             self.hold_fragment(fragment.clone());
         }
@@ -291,7 +282,8 @@ impl Witness {
     /// the capacity just when crashes slow the rounds, while clients send as much as before.
     pub fn reopen_windows(&mut self, now: Duration) {
         let elapsed = now - self.reopened_at.replace(now).unwrap_or(now);
-        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(elapsed));
+        let byte_count = (elapsed.as_secs_f64() * get_reopening_rate(&self.epoch)) as usize;
+        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(byte_count));
     }
 
     pub fn get_fragment(&self, digest: &Digest) -> Option<&Arc<Fragment>> {
