@@ -16,7 +16,7 @@ use proofledger_types::{
 use self::input::{Identifiers, read_records, read_validators};
 use self::market_checks::{check_unique_keys, warn_about_uncovered_slots};
 use crate::parameters;
-use crate::rows::{CsvRecord, parse_public_key, parse_slot_row};
+use crate::rows::{CsvRecord, list_commitment_columns, parse_public_key, parse_slot_row};
 
 /// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
 /// It has the unkeyed commitment, because release 0.3.0 reads it for a chain of protocol version 3.
@@ -128,7 +128,8 @@ impl GenesisArguments {
         let customers = read_records(&self.customers, Identifiers::Required, CsvRecord::parse_row)?;
         let mut unlabeled_count = 0;
         let slots = read_records(&self.slots, Identifiers::Optional, |row| {
-            let record = parse_slot_row(row, scheme)?;
+            let record =
+                parse_slot_row(row, list_commitment_columns(scheme, LATEST_PROTOCOL_VERSION))?;
             let (provider, is_known) =
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");

@@ -17,8 +17,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProofScheme, ProviderId,
-    ProviderRecord, PublicKey, SlotContent, SlotId, SlotRecord,
+    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProviderId, ProviderRecord,
+    PublicKey, SlotContent, SlotId, SlotRecord,
 };
 
 pub use self::assigned::AssignedContents;
@@ -139,8 +139,7 @@ trait OperationOptions: Args {
     /// A new provider, customer or slot has the identifier 0, which the plan replaces.
     fn build_operation(&self) -> MarketOperation;
 
-    /// `scheme` is that of new slots.
-    fn parse_row(row: &Row, scheme: ProofScheme) -> Result<MarketOperation>;
+    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<MarketOperation>;
 }
 
 #[derive(Args)]
@@ -161,7 +160,7 @@ impl OperationOptions for RegisterProvider {
         MarketOperation::RegisterProvider { provider: ProviderId(0), record }
     }
 
-    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
         let provider = ProviderId(row.parse_integer("provider")?);
         Ok(MarketOperation::RegisterProvider { provider, record: CsvRecord::parse_row(row)? })
     }
@@ -186,7 +185,7 @@ impl OperationOptions for RegisterCustomer {
         MarketOperation::RegisterCustomer { customer: CustomerId(0), record }
     }
 
-    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
         let customer = CustomerId(row.parse_integer("customer")?);
         Ok(MarketOperation::RegisterCustomer { customer, record: CsvRecord::parse_row(row)? })
     }
@@ -209,7 +208,7 @@ impl OperationOptions for AddCollateral {
         MarketOperation::AddCollateral { provider: self.provider, amount: self.amount }
     }
 
-    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
         let provider = ProviderId(row.parse_integer("provider")?);
         Ok(MarketOperation::AddCollateral { provider, amount: row.parse_integer("amount")? })
     }
@@ -237,9 +236,9 @@ impl OperationOptions for AssignSlot {
         MarketOperation::AssignSlot { slot: SlotId(0), record }
     }
 
-    fn parse_row(row: &Row, scheme: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<MarketOperation> {
         let slot = SlotId(if row.has_value("slot") { row.parse_integer("slot")? } else { 0 });
-        Ok(MarketOperation::AssignSlot { slot, record: parse_slot_row(row, scheme)? })
+        Ok(MarketOperation::AssignSlot { slot, record: parse_slot_row(row, commitment_columns)? })
     }
 }
 
@@ -260,7 +259,7 @@ impl OperationOptions for MoveSlot {
         MarketOperation::MoveSlot { slot: self.slot, provider: self.provider }
     }
 
-    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
         let slot = SlotId(row.parse_integer("slot")?);
         Ok(MarketOperation::MoveSlot { slot, provider: ProviderId(row.parse_integer("provider")?) })
     }
@@ -280,7 +279,7 @@ impl OperationOptions for ReleaseSlot {
         MarketOperation::ReleaseSlot { slot: self.slot }
     }
 
-    fn parse_row(row: &Row, _: ProofScheme) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
         Ok(MarketOperation::ReleaseSlot { slot: SlotId(row.parse_integer("slot")?) })
     }
 }

@@ -1,9 +1,10 @@
 //! The provider, customer and slot rows that `genesis` and `market` read.
 
 use anyhow::{Result, ensure};
+use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::{
-    CustomerRecord, Digest, ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent,
-    SlotRecord,
+    CustomerRecord, Digest, ProofScheme, ProtocolVersion, ProviderId, ProviderRecord, PublicKey,
+    SlotContent, SlotRecord,
 };
 
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
@@ -53,11 +54,23 @@ impl CsvRecord for SlotRecord {
     }
 }
 
-/// Under `compact`, a value in [`KEYED_COLUMN`], or else in [`COMPACT_COLUMN`], replaces `commitment`.
-pub fn parse_slot_row(row: &Row, scheme: ProofScheme) -> Result<SlotRecord> {
+/// Returns the columns that replace `commitment` for a new slot under `scheme`, the preferred one first.
+pub fn list_commitment_columns(
+    scheme: ProofScheme,
+    version: ProtocolVersion,
+) -> &'static [&'static str] {
+    match scheme {
+        ProofScheme::Compact if version >= KEYED_COMMITMENT_VERSION => {
+            &[KEYED_COLUMN, COMPACT_COLUMN]
+        }
+        ProofScheme::Compact => &[COMPACT_COLUMN, KEYED_COLUMN],
+        _ => &[],
+    }
+}
+
+pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotRecord> {
     let mut record = SlotRecord::parse_row(row)?;
-    let column = [KEYED_COLUMN, COMPACT_COLUMN].into_iter().find(|column| row.has_value(column));
-    if let Some(column) = column.filter(|_| scheme == ProofScheme::Compact) {
+    if let Some(column) = commitment_columns.iter().find(|column| row.has_value(column)) {
         record.content.commitment = Digest(row.parse_field(column, parse_hex)?);
     }
     Ok(record)

@@ -2,19 +2,21 @@
 
 use anyhow::{Context, Result};
 use proofledger_client::Client;
-use proofledger_types::{MarketOperation, ProofScheme, ProviderId, SlotId};
+use proofledger_types::{MarketOperation, ProviderId, SlotId};
 use serde_json::json;
 
 use super::request::{Request, RequestRow};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
+use crate::rows::list_commitment_columns;
 use crate::table::Table;
 
 impl MarketArguments {
     pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
         let mut session = self.open_session().await?;
-        let scheme = session.fetch_state().await?.proof_scheme;
-        session.apply_request(input.read_request(scheme).context("nothing was applied")?).await?;
+        let state = session.fetch_state().await?;
+        let columns = list_commitment_columns(state.proof_scheme, state.version);
+        session.apply_request(input.read_request(columns).context("nothing was applied")?).await?;
 
         let run = session.journal.get_newest_run();
         let (applied_count, first_sequence) = (run.count_applied_rows(), run.first_sequence);
@@ -56,15 +58,14 @@ impl MarketArguments {
 }
 
 impl<T: OperationOptions> Input<T> {
-    /// `scheme` is that of new slots.
-    fn read_request(&self, scheme: ProofScheme) -> Result<Request> {
+    fn read_request(&self, commitment_columns: &[&str]) -> Result<Request> {
         let Some(path) = &self.from_csv else {
             let options = self.options.as_ref().expect("clap requires the options or the file");
             return Ok(Request::from_operation(options.build_operation()));
         };
         let table = Table::read_file(path)?;
         let rows = table.parse_rows(T::COLUMNS, |row| {
-            let operation = match T::parse_row(row, scheme) {
+            let operation = match T::parse_row(row, commitment_columns) {
                 Err(_) if Some(row.number) < self.first_row => return Ok(None),
                 result => result?,
             };

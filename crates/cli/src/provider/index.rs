@@ -144,7 +144,13 @@ impl IndexArguments {
                 let mut assigned = AssignedContents::new(&client, status.ledger.slot_count);
                 Ok(HashSet::from_iter(assigned.list_commitments(self.provider).await?))
             };
-            commitments = connection.fetch_confirmed(list_commitments).await.unwrap_or_default();
+            commitments =
+                connection.fetch_confirmed(list_commitments).await.unwrap_or_else(|error| {
+                    print_diagnostic!(
+                        "warning: also listing files whose slot has another scheme: {error:#}"
+                    );
+                    HashSet::new()
+                });
             // A new client knows only the genesis epoch, and certificates lag behind a new one.
             scheme = status.protocol.and_then(|status| status.proof_scheme).or(scheme);
         }

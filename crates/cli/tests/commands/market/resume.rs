@@ -322,6 +322,23 @@ fn assign_reads_the_compact_column_and_ignores_a_validator_that_hides_offers() {
     assert_eq!(directory.query_json("slot 6")["content"]["commitment"], compact.to_string());
 }
 
+#[test]
+fn assign_takes_the_keyed_commitment_only_if_the_protocol_version_has_it() {
+    let [digest, unkeyed, keyed] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+    for (version, expected) in [(3, unkeyed), (4, keyed)] {
+        let configure =
+            |config: &mut proofledger_devnet::DevnetConfig| config.protocol_version = version;
+        let network = Network::start_with(ProofScheme::Compact, configure);
+        let header = "provider,commitment,size_bytes,compact_commitment,keyed_commitment";
+        network
+            .directory
+            .write_file("slots.csv", format!("{header}\n0,{digest},9,{unkeyed},{keyed}\n"));
+        network.directory.run_command("market assign --from-csv slots.csv");
+        let slot = network.directory.query_json("slot 6");
+        assert_eq!(slot["content"]["commitment"], expected.to_string(), "version {version}");
+    }
+}
+
 /// Kills `command` once it has signed operations, which no validator receives.
 fn interrupt_after_signing(network: &Network, command: &str) {
     let proxy = RewritingProxy::start(network, &[0, 1, 2, 3]);
