@@ -27,3 +27,8 @@ The scenario with the censor has no slash before or after the fix, also with a w
 
 **What remains.** A backlog may take `1 + 16 * s` windows, and a longer one is missed (`known_issue_long_response_backlog_at_little_stake_causes_misses`). By the constraint above, any limit that did not shrink with the stake
 would hand it to the smallest Byzantine validator. Nothing moves either while no response is ordered. In the simulator, a link that carried little more than the blocks ordered none for 70 rounds, and a window of 60 then had misses.
+
+**A slow disk gets no postponement.** Another model found that a daemon which reaches only one of four validators, whose syncs take 400 ms, loses about 1,300 of 1,449 challenges. That validator tells clients of its stall,
+so the SDK sends about one response a second, but its blocks report only the empty mempool. We tried adding the stall to its blocks: 1,102 were still slashed, and no deadline moved. The validator is at times `isolated`,
+so its blocks are probably too late to count. At that rate the backlog would also need 70 windows, so the throughput must be fixed first. The attempt was reverted, because it would also let slow syncs saturate a whole network.
+`known_issue_slow_disk_at_a_quarter_of_stake_causes_misses` shows the misses with syncs of 1 s, since the simulator's plain clients ignore the stall.

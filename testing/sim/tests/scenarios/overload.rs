@@ -1,6 +1,7 @@
 //! More evidence than the links can carry before the deadline.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
@@ -287,33 +288,47 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
     assert_eq!(report.counters.get(Counter::LimitedOtherChallenges), 0);
 }
 
-/// The providers reach only one of four validators, whose link is slower than their responses for 15 s.
+/// Returns the number of missed challenges if the providers reach only one of four validators, which
+/// has `fault` for 15 s.
+fn count_misses_at_one_validator(version: u32, fault: FaultKind) -> usize {
+    let mut schedule = Schedule::new(0, 4);
+    (schedule.genesis_version, schedule.max_heap_bytes) = (version, 64 << 20);
+    let parameters = &mut schedule.parameters;
+    (parameters.period_rounds, parameters.response_window_rounds) = (250, 60);
+    schedule.load = Load {
+        period_count: 1,
+        slot_count: 3000,
+        dark_slot_count: 0,
+        cheating_probability: 0.0,
+        late_probability: 0.0,
+        proofs_per_submission: 50,
+        challenges_per_round: 60,
+        provider_count: 20,
+        target_count: Some(1),
+        ..schedule.load
+    };
+    schedule.faults = vec![Fault::new(fault, [0], Round(60)).with_duration_ms(15_000)];
+    let report = run_checked(&schedule);
+    assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
+    report.records.iter().map(|record| record.missing.challenges.len()).sum()
+}
+
+/// The validator's link is slower than the responses.
 #[test]
 fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
-    let [latest, released] = [4, 3].map(|version| {
-        let mut schedule = Schedule::new(0, 4);
-        (schedule.genesis_version, schedule.max_heap_bytes) = (version, 64 << 20);
-        let parameters = &mut schedule.parameters;
-        (parameters.period_rounds, parameters.response_window_rounds) = (250, 60);
-        schedule.load = Load {
-            period_count: 1,
-            slot_count: 3000,
-            dark_slot_count: 0,
-            cheating_probability: 0.0,
-            late_probability: 0.0,
-            proofs_per_submission: 50,
-            challenges_per_round: 60,
-            provider_count: 20,
-            target_count: Some(1),
-            ..schedule.load
-        };
-        let link = Fault::new(FaultKind::LimitedLinks(100_000), [0], Round(60));
-        schedule.faults = vec![link.with_duration_ms(15_000)];
-        let report = run_checked(&schedule);
-        assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
-        report.records.iter().map(|record| record.missing.challenges.len()).sum::<usize>()
-    });
+    let [latest, released] = [4, 3]
+        .map(|version| count_misses_at_one_validator(version, FaultKind::LimitedLinks(100_000)));
     assert!(latest == 0 && released > 0, "{latest} are missed, and {released} in version 3");
+}
+
+/// The validator's blocks are too late to report its saturation.
+#[test]
+fn known_issue_slow_disk_at_a_quarter_of_stake_causes_misses() {
+    let missed_count =
+        count_misses_at_one_validator(4, FaultKind::SlowDisk(Duration::from_secs(1)));
+    expect_failure("challenges are missed", || {
+        assert!(missed_count == 0, "{missed_count} challenges are missed");
+    });
 }
 
 /// The most that overload adds to a deadline before any proof has counted.
