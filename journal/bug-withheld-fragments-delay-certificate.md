@@ -33,3 +33,4 @@ The wait needs the own vote to have been sent, or validators that restart togeth
 The original scenario takes 7 to 9 rounds, and 1 in the control.
 
 **Cost.** While a coalition withholds its votes and a needed signer is always late, the chain advances about twelve rounds per delay of that signer, instead of running on without certificates.
+If withholders and crashed or recovering validators together exceed 1/3 of stake, and some connected validator is behind, the rounds pause once for 64 s. A signer that is later than that remains an expected failure.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::*;
 
 use crate::durable_cluster::*;
@@ -37,4 +38,11 @@ fn assert_certificate_is_timely(delay: Duration) {
 #[test]
 fn certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close() {
     [3, 8, 60].map(Duration::from_secs).into_iter().for_each(assert_certificate_is_timely);
+}
+
+#[test]
+fn known_issue_signer_that_is_70_seconds_late_delays_the_certificate() {
+    expect_failure("rounds after the close", || {
+        assert_certificate_is_timely(Duration::from_secs(70))
+    });
 }
