@@ -39,3 +39,15 @@ CI checks only that a planted bug still applies. Of 99 that were run, three surv
 
 The scenario that sheds challenges for slow evaluation also passes without the rule on the evaluation delay, because saturation sheds them too.
 `only_challenges_are_shed_while_evaluation_is_late` catches that planted bug.
+
+## Workloads and the memory test without enough CPU
+
+`upgrade`, `agreement`, `crashes` and `compressed_trailers_of_answered_requests` had each failed on a busy machine. They were repeated with protocol version 4 beside busy loops.
+
+| Cores | Runs | Failures |
+| --- | --- | --- |
+| 4, shared by those, `receipts` and 8 loops | 5 of each workload, and 10 of the memory test | None. The memory grew by 51 to 68 MiB, for a limit of 96 |
+| 1 for each workload and 6 loops | 17 | None |
+| 1 for all four workloads and 8 loops | 20 | One of `crashes` |
+
+In that run, the seven validators shared a twelfth of a core, and their restart stopped the rounds for about 30 s. 95 challenges reached `retry_timeout`, which the test does not allow. Every verdict was right. Nothing was changed.

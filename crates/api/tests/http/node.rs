@@ -106,9 +106,15 @@ impl TestNode {
         Self::start_with_rules(settings, (LATEST_PROTOCOL_VERSION, 10)).await
     }
 
-    pub async fn start_with_rules(
+    pub async fn start_with_rules(settings: &str, rules: (ProtocolVersion, u64)) -> Self {
+        Self::start_with_peer(settings, rules, None).await
+    }
+
+    /// With `peer_api_url`, the chain has a second validator, and so gets no certificate.
+    pub async fn start_with_peer(
         settings: &str,
         (version, response_window_rounds): (ProtocolVersion, u64),
+        peer_api_url: Option<String>,
     ) -> Self {
         let parameters = Parameters {
             period_rounds: PERIOD_ROUNDS,
@@ -117,7 +123,11 @@ impl TestNode {
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
         let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
-        let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(5)], &registry) };
+        let stakes = vec![Stake(5); 1 + usize::from(peer_api_url.is_some())];
+        let mut genesis = Genesis { version, ..SEED.build_genesis(parameters, &stakes, &registry) };
+        if let Some(api_url) = peer_api_url {
+            genesis.validators[1].api_url = api_url;
+        }
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));
         let ledger = executor.ledger().clone();

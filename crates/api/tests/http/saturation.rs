@@ -3,8 +3,8 @@
 
 use std::time::Duration;
 
-use proofledger_types::QueueDelay;
 use proofledger_types::api::{CREDENTIAL_HEADER, NodeStatus, TIMED_OUT_HEADER};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, QueueDelay};
 use socket2::{SockFilter, SockRef};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -71,4 +71,16 @@ async fn providers_that_report_timeouts_saturate_the_api() {
         is_saturated(&node).await
     })
     .await;
+}
+
+/// The kernel accepts the probes for `peer`, which never answers them.
+#[tokio::test]
+async fn lost_answer_to_one_provider_saturates_the_api_while_the_other_apis_are_silent() {
+    let peer = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let peer_api_url = Some(format!("http://{}", peer.local_addr().unwrap()));
+    let node = TestNode::start_with_peer("", (LATEST_PROTOCOL_VERSION, 10), peer_api_url).await;
+    let _stream = request_pages(&node, 1, Some(0), true).await;
+    wait_until(async || is_saturated(&node).await).await;
+    drop(peer);
+    wait_until(async || !is_saturated(&node).await).await;
 }
