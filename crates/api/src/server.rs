@@ -17,6 +17,8 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use parking_lot::Mutex;
+use proofledger_types::QueueDelay;
+use proofledger_types::api::{NodePhase, PeerStatus};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
@@ -30,7 +32,9 @@ use crate::config::to_duration;
 use crate::connection::{
     ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
 };
-use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
+use crate::isolation::{
+    Connection, CpuScheduler, MAX_SILENT_DURATION, ResourceTable, read_handshake_credential,
+};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::validator_probe::ValidatorProbe;
 use crate::{Api, ApiConfig};
@@ -203,14 +207,32 @@ impl Server {
         }
     }
 
-    /// Probes the other validators while the providers' samples are inconclusive.
+    /// Probes the other validators while the providers' samples are inconclusive. A validator without a
+    /// healthy provider also does so when it has started, and while another reports saturation.
     async fn run_probes(self: Arc<Self>, table: Arc<ResourceTable>) {
-        let (context, mut probe) = (&self.api.state.context, ValidatorProbe::new());
+        let (context, meter) = (&self.api.state.context, &table.delivery_meter);
+        let (mut probe, mut was_timely, mut late_since) = (ValidatorProbe::new(), false, None);
+        let is_saturated = |peer: &PeerStatus| {
+            peer.is_connected
+                && peer.validator != context.validator
+                && peer.queue_delay >= Some(QueueDelay::SATURATED)
+        };
         loop {
-            if !table.delivery_meter.needs_probes() {
-                sleep(SATURATION_CHECK_INTERVAL).await;
-            } else if probe.probe_validators(&context.chain, context.validator).await {
-                table.delivery_meter.record_late_probes(Instant::now().into());
+            probe.update_addresses(&context.chain, context.validator);
+            sleep(SATURATION_CHECK_INTERVAL).await;
+            let has_healthy_provider = meter.has_healthy_provider(Instant::now().into());
+            late_since = late_since.filter(|_| !has_healthy_provider);
+            let is_unobserved = !has_healthy_provider
+                // Probes that a firewall drops must not keep it saturated for good.
+                && late_since.is_none_or(|time: Instant| time.elapsed() < MAX_SILENT_DURATION)
+                && context.sequencing.get_consensus_status().phase == NodePhase::Ready
+                && (!was_timely || context.sequencing.get_peer_statuses().iter().any(is_saturated));
+            if is_unobserved || meter.needs_probes() {
+                was_timely = !probe.probe_validators(&context.chain, context.validator).await;
+                late_since = (!was_timely).then(|| late_since.unwrap_or_else(Instant::now));
+                if !was_timely {
+                    meter.record_late_probes(Instant::now().into());
+                }
             }
         }
     }

@@ -27,7 +27,7 @@ const FAILURE_DURATION: Duration = Duration::from_secs(1);
 const MIN_LATE_CLIENTS: usize = 2;
 /// The longest saturation without a timely sample after the last one that the samples have shown.
 /// An uplink that delivers nothing ends all connections, and with them the samples.
-const MAX_SILENT_DURATION: Duration = Duration::from_secs(600);
+pub const MAX_SILENT_DURATION: Duration = Duration::from_secs(600);
 
 /// What became of an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -115,6 +115,11 @@ impl DeliveryMeter {
         state.suspected_at.is_some() && state.saturated_at.is_none()
     }
 
+    /// Without one, as after a restart, a full uplink may give no sample at all.
+    pub fn has_healthy_provider(&self, now: Instant) -> bool {
+        self.0.lock().records.values().any(|record| record.is_healthy(now))
+    }
+
     /// Returns the numbers of active clients whose last sample was late and timely.
     fn count_active_clients(&self, now: Instant) -> (usize, usize) {
         let records = &mut self.0.lock().records;
@@ -160,6 +165,7 @@ impl DeliveryMeter {
         let is_shown = has_late_third
             && late_count >= MIN_LATE_CLIENTS.max(timely_count + 1)
             && (has_refused || late_slots > 2 * sum_slots(&|record| record.is_healthy(now)));
+        let has_healthy_provider = self.has_healthy_provider(now);
         let State { timely_at, saturated_at, suspected_at, late_probes_at, .. } =
             &mut *self.0.lock();
         // A link that loses most packets still delivers some of the few answers to a large provider.
@@ -176,7 +182,8 @@ impl DeliveryMeter {
                 now >= time + if is_silent { MAX_SILENT_DURATION } else { ACTIVE_DURATION }
             });
         }
-        saturated_at.is_some() || suspected_at.is_some() && is_recent(*late_probes_at)
+        saturated_at.is_some()
+            || (suspected_at.is_some() || !has_healthy_provider) && is_recent(*late_probes_at)
     }
 }
 
@@ -242,6 +249,7 @@ mod tests {
             let get_time = |seconds| start + Duration::from_secs(seconds);
             let update =
                 |seconds| meter.update_saturation(SLOT_COUNT, |_| slot_count, get_time(seconds));
+            meter.record_sample(&create_provider(0), Timely, start);
             meter.record_late_probes(start);
             assert!(!update(0) && !meter.needs_probes());
             meter.record_sample(&create_provider(0), Late, get_time(10));

@@ -73,14 +73,22 @@ async fn providers_that_report_timeouts_saturate_the_api() {
     .await;
 }
 
-/// The kernel accepts the probes for `peer`, which never answers them.
+/// The kernel accepts the probes for `peer`, which never answers them. No provider can reach a
+/// validator that starts during an outage.
 #[tokio::test]
-async fn lost_answer_to_one_provider_saturates_the_api_while_the_other_apis_are_silent() {
+async fn silent_apis_saturate_a_validator_that_has_no_provider_or_one_that_is_late() {
     let peer = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let peer_api_url = Some(format!("http://{}", peer.local_addr().unwrap()));
     let node = TestNode::start_with_peer("", (LATEST_PROTOCOL_VERSION, 10), peer_api_url).await;
+    wait_until(async || is_saturated(&node).await).await;
+
+    let connection = node.connect().await;
+    let request = build_request("GET", "/health/live");
+    connection
+        .send_request(request.header(CREDENTIAL_HEADER, sign_credential(&node, 1, 1)), ())
+        .await;
+    wait_until(async || !is_saturated(&node).await).await;
+
     let _stream = request_pages(&node, 1, Some(0), true).await;
     wait_until(async || is_saturated(&node).await).await;
-    drop(peer);
-    wait_until(async || !is_saturated(&node).await).await;
 }
