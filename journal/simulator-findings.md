@@ -133,3 +133,8 @@ The missed proof had been sent to all three running validators by about round 76
 
 A period was still open 60 s after it was due. Validators that the quorum needed had restarted seven times, at most 16 rounds apart, and each start holds deadlines back for 20 blocks, as documented.
 The check is meant to restart its clock at every temporary fault. But it sampled them every 200 ms, and all seven fell between two samples. It now also notices a fault that has ended since the last sample. Its timeout is unchanged.
+
+## Seed 8101208: memory during a long catch-up (open)
+
+A validator that lost its disk held 5.0 MB, where the schedule allows 2.9 MB. It was catching up on about 1,030 commits of nine validators, with snapshots disabled and the default limits. The failure is the same at cf09d10.
+The probable cause is a batch of commits that awaits evaluation, which the product limits to 48 MiB and the generator's allowance ignores. That was not measured, and the allowance is unchanged.
