@@ -297,20 +297,25 @@ fn scrub_is_not_misled_about_the_content_of_a_challenged_slot() {
     directory.run_command("market move --slot 0 --provider 1");
     let _agent = network.start_agent(1, "");
     wait_until(|| directory.run_command("provider slots --provider 0 --json").lines().count() == 2);
-    let proxy = RewritingProxy::start(&network, &[0]);
-    proxy.set_rewrite(|request| {
+    let (proxy, lie_count) = (RewritingProxy::start(&network, &[0]), Arc::new(AtomicU64::new(0)));
+    let counter = lie_count.clone();
+    proxy.set_rewrite(move |request| {
         let (code, body) = request.forward();
         if request.path != "/v1/slots/0" {
             return (code, body);
         }
+        counter.fetch_add(1, Relaxed);
         let (_, body) = Request { path: "/v1/slots/1".into(), ..request.clone() }.forward();
         let info = api::SlotInfo { slot: SlotId(0), ..serde_json::from_slice(&body).unwrap() };
         (code, serde_json::to_vec(&info).unwrap())
     });
-    directory.assert_error(
-        "provider scrub --provider 0 --slot-directory slots-0 --genesis proxied.json --validator 0",
-        "1 slots have no intact file",
-    );
+    let command =
+        "provider scrub --provider 0 --slot-directory slots-0 --genesis proxied.json --validator 0";
+    // The command prefers validator 0 only if that is among the first to be current.
+    wait_until(|| {
+        directory.assert_error(command, "1 slots have no intact file");
+        lie_count.load(Relaxed) > 0
+    });
 }
 
 #[test]
