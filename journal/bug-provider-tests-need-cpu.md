@@ -19,6 +19,17 @@ two race their own commands against periods that advance in real time. That was 
 By reading, the two have fixed windows. The first must remove its files before period 1 opens, 8 s after genesis, and restore them within period 2. The second needs its proofs in period 0, of 5 s, and its
 challenge before the slashes release the slot. Period 0 starts with the validators, so the start of the daemon counts against it.
 
+**A second attempt**, after [each directory got a window](bug-hung-files-drain-the-workers.md#third-attempt), used 3 cores of a machine with a load average of 400.
+
+| Networks on 3 cores | The slow directory | The other two |
+| --- | --- | --- |
+| 12 | Failed 4 of 4, with at most 2 stalled workers. The slow directory got 75 to 178 proofs, and the intact one 640 to 1,334 | Passed 4 of 4 each |
+| 20 | Not run | Passed 10 of 10 each |
+| 3 to 5, beside other tests | Passed 3 of 3 | Passed 2 of 2 each |
+
+In three of those four failures, both directories together got fewer than the 1,500 proofs that the test needs, so no order of the work would have passed. Starved validators probably slow the rounds too,
+which would explain why the fixed windows of the other two hold.
+
 **Fix.** None, and the tests are unchanged. The [drained worker pool](bug-hung-files-drain-the-workers.md) was the one fault of the daemon that a short CPU had exposed.
 
 **Rejected.** With an endless period, the first test could assert only the order of the proofs. That needs no CPU, but it would no longer check several periods, their
