@@ -107,6 +107,9 @@ impl EvidenceScheduler for Prover {
         self.runtime.spawn(async move {
             // Without the catalog, every request would report a lost file and start a search.
             prover.first_catalog_read.get_or_init(|| prover.read_catalog()).await;
+            if let Some(proof) = requests.iter().map(Request::from).find(Request::is_proof) {
+                prover.search.lock().proof_deadline = Some(proof.deadline_round);
+            }
             if requests.len() >= MIN_WINDOWED_REQUESTS {
                 return prover.admit_requests(requests).await;
             }

@@ -31,6 +31,8 @@ const SPARE_LANE: usize = LANES.len();
 const MAX_WORKERS: usize = 4096;
 /// The idle workers that a retry leaves to first attempts.
 const RETRY_RESERVE: usize = 6;
+/// A mount with this many workers that cannot exit may get no further one once forks fail.
+const MIN_STARVED_WORKERS: usize = 4;
 /// A job is repeated if its worker dies, unless that happens this often.
 const MAX_WORKER_DEATHS: u32 = 4;
 /// For this long a timeout counts against its directory as a worker does.
@@ -115,6 +117,8 @@ struct State {
     mounts: MountTable,
     mounts_read_at: Option<Instant>,
     probe_budgets: HashMap<i32, ProbeBudget>,
+    /// The killed workers of each mount that have not exited. No count is 0.
+    killed_counts: HashMap<i32, usize>,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
     latencies: HashMap<i32, Arc<MountLatency>>,
     last_frame_at: Option<Instant>,
@@ -145,6 +149,12 @@ impl State {
         }
         let free_count = capacity.saturating_sub(self.queues[lane].count_timeouts());
         free_count.max(MIN_LANE_WORKERS).min(capacity)
+    }
+
+    fn record_exit(&mut self, mount_id: i32) {
+        self.worker_count -= 1;
+        self.killed_counts.entry(mount_id).and_modify(|count| *count -= 1);
+        self.killed_counts.retain(|_, count| *count > 0);
     }
 
     fn get_job_duration(&self, path: &Path) -> Duration {
@@ -458,6 +468,13 @@ impl Scheduler {
         self.state.lock().get_job_duration(path)
     }
 
+    /// Returns whether a job on `path` may wait for as long as its mount is dead.
+    pub fn is_starved(&self, path: &Path) -> bool {
+        let state = self.state.lock();
+        let get_count = || state.killed_counts.get(&state.mounts.find_mount(path));
+        state.is_at_limit && get_count().is_some_and(|&count| count >= MIN_STARVED_WORKERS)
+    }
+
     pub fn has_killed_workers(&self, path: &Path) -> bool {
         self.state.lock().find_killed_workers(path).is_some()
     }
@@ -590,7 +607,8 @@ impl Drop for Lease {
                 state.idle_workers.push(worker);
                 return release(state);
             };
-            let mount = state.find_latency(&path);
+            let (mount_id, mount) = (state.mounts.find_mount(&path), state.find_latency(&path));
+            *state.killed_counts.entry(mount_id).or_default() += 1;
             let receiver = state.slow_paths.entry(path).or_default().killed_workers.subscribe();
             tokio::spawn(async move {
                 let killed_at = Instant::now();
@@ -600,7 +618,7 @@ impl Drop for Lease {
                 if killed_at.elapsed() > MIN_TIMEOUT {
                     mount.record_latency(killed_at.elapsed());
                 }
-                scheduler.state.lock().worker_count -= 1;
+                scheduler.state.lock().record_exit(mount_id);
                 scheduler.update_state(release);
             });
         });

@@ -9,6 +9,7 @@ use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use proofledger_types::{Digest, ProofScheme, Round};
@@ -29,6 +30,8 @@ const MAX_MATCHES_PER_FILE: usize = 4;
 const LIKELY_FILE_ROUND: Round = Round(u64::MAX - 1);
 /// Their metadata goes before their contents, because it can make those reads unnecessary.
 const METADATA_ROUND: Round = Round(u64::MAX - 2);
+/// The fingerprints and hashes that one scan reads ahead of the proofs.
+const MAX_URGENT_READS: usize = 64;
 
 pub(super) struct ExaminedFile {
     pub version: FileVersion,
@@ -141,17 +144,20 @@ impl SearchState {
     }
 
     /// Also covers content that is not missing yet, because its challenge may come before the next scan.
+    /// Returns whether the hint is new.
     fn suggest_moved_file(
         &mut self,
         index: &mut FileIndex,
         path: &Arc<Path>,
         version: FileVersion,
-    ) {
-        for key in index.insert_moved_path(path, version) {
+    ) -> bool {
+        let keys = index.insert_moved_path(path, version);
+        for &key in &keys {
             if self.is_missing(key) {
                 self.announce_content(key, None);
             }
         }
+        !keys.is_empty()
     }
 
     /// Makes the file a candidate of the missing content that its hints suggest, once per version.
@@ -189,10 +195,12 @@ impl Prover {
         self: &Arc<Self>,
         listed: &ListedPath,
         scan: &Arc<Scan>,
+        urgent_round: Option<Round>,
     ) -> io::Result<()> {
         let path = &listed.path;
         let is_likely = !self.search.lock().unlikely_paths.contains(path);
-        let demand = Demand::new_short(if is_likely { METADATA_ROUND } else { Round::MAX });
+        let round = if is_likely { METADATA_ROUND } else { Round::MAX };
+        let demand = Demand::new_short(urgent_round.unwrap_or(round));
         let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
             PathKind::File(version) => version,
             PathKind::Directory(..) => {
@@ -201,13 +209,19 @@ impl Prover {
             }
             PathKind::Other => return Ok(()),
         };
-        self.search.lock().suggest_moved_file(&mut self.index.lock(), path, version);
+        let is_hinted =
+            self.search.lock().suggest_moved_file(&mut self.index.lock(), path, version);
+        let choose_read_round = || {
+            let has_room = || scan.urgent_read_count.fetch_add(1, Relaxed) < MAX_URGENT_READS;
+            urgent_round.filter(|_| !is_hinted && has_room()).unwrap_or(LIKELY_FILE_ROUND)
+        };
         let Some(has_fingerprint) = self.search.lock().record_version(listed, version) else {
             return Ok(());
         };
         // A full scan reads it again, because a disk can return wrong bytes once.
         if version.size_bytes > MAX_SMALL_FILE_BYTES && (scan.is_full || !has_fingerprint) {
-            let demand = Demand::new_short(LIKELY_FILE_ROUND);
+            let round = if has_fingerprint { LIKELY_FILE_ROUND } else { choose_read_round() };
+            let demand = Demand::new_short(round);
             let fingerprint = self.scheduler.run_job(path, demand, &ReadFingerprint).await?;
             if let Some(file) = self.search.lock().examined_files.get_mut(path) {
                 file.fingerprint = Some(fingerprint);
@@ -218,7 +232,9 @@ impl Prover {
         }
         // Later scans still compare the fingerprint while a hash waits.
         match self.plan_hash(listed, version) {
-            Some((Presumption::Unknown, plan)) => self.start_first_hash(listed, version, plan),
+            Some((Presumption::Unknown, plan)) => {
+                self.start_first_hash(listed, version, plan, choose_read_round())
+            }
             Some((presumption, plan)) => self.start_rehash(listed, version, presumption, plan),
             None => {}
         }
@@ -243,6 +259,7 @@ impl Prover {
         listed: &ListedPath,
         version: FileVersion,
         plan: HashPlan,
+        deadline_round: Round,
     ) {
         if !self.hashes.lock().try_start(&listed.path, version, Instant::now()) {
             return;
@@ -250,7 +267,7 @@ impl Prover {
         let (prover, listed) = (self.clone(), listed.clone());
         self.search.lock().pending_hash_count += 1;
         tokio::spawn(async move {
-            let demand = build_hash_demand(version, LIKELY_FILE_ROUND);
+            let demand = build_hash_demand(version, deadline_round);
             let is_needed = || {
                 let planned = prover.plan_hash(&listed, version);
                 planned.is_some_and(|(presumption, _)| presumption == Presumption::Unknown)

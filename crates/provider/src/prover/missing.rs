@@ -54,6 +54,9 @@ pub(super) struct MissingSet {
     keys_by_slot: HashMap<SlotId, ContentKey>,
     /// Whether owed content was lost since the last scan began.
     has_new_loss: bool,
+    /// Whether a response has failed since the last urgent scan, and when that began.
+    has_failed_response: bool,
+    last_urgent_scan_at: Option<Instant>,
     /// When the last scan began, and the entries that were listed since then.
     last_scan: Option<(Instant, u32)>,
     /// The next full scan is due after this time plus this delay.
@@ -104,6 +107,7 @@ impl MissingSet {
             entries.push(MissingContent { request, since: now, is_lost: false, fingerprint });
             entries.len() - 1
         });
+        self.has_failed_response |= !request.is_proof() && !request.is_acceptance;
         if !is_hung && !request.is_acceptance && !entries[index].is_lost {
             (entries[index].is_lost, self.has_new_loss) = (true, true);
             if self.full_scan_timer.is_none_or(|(_, delay)| delay > HINTED_SEARCH_DURATION) {
@@ -144,6 +148,17 @@ impl MissingSet {
         if let Some((_, total)) = &mut self.last_scan {
             *total = total.saturating_add(count);
         }
+    }
+
+    /// Returns whether the scan that starts now is for a challenge. Few are, because they delay proofs.
+    pub fn take_urgency(&mut self, deadlines: Deadlines, now: Instant) -> bool {
+        let interval = deadlines.shortest_window / 8;
+        let is_due = self.last_urgent_scan_at.is_none_or(|time| now >= time + interval);
+        let is_urgent = is_due && std::mem::take(&mut self.has_failed_response);
+        if is_urgent {
+            self.last_urgent_scan_at = Some(now);
+        }
+        is_urgent
     }
 
     /// Returns `None` unless a scan is due, and otherwise whether it is a full one. The pause after a

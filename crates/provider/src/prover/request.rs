@@ -3,8 +3,10 @@
 //! Every copy is tried with the stored tree and with the summary before any is hashed. No request
 //! waits for one file only: a new copy, or a finished hash, restarts it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::path::{Component, Path};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +29,8 @@ use crate::trees::MAX_SMALL_FILE_BYTES;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no file is known yet and a scan is in progress.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a request that waits for a worker checks whether its mount can still get one.
+const STARVATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The tree, the summary and its copy may each time out before they are skipped.
 const MAX_STATE_ATTEMPTS: usize = 4;
 
@@ -257,11 +261,11 @@ impl Prover {
         summary: Option<Arc<Summary>>,
         permit: &mut Option<WindowPermit>,
     ) -> Result<(Evidence, Lease), Failures> {
-        let candidates = self.list_candidates(request);
+        let mut candidates = VecDeque::from(self.list_candidates(request));
         // A worker that cannot be killed in one copy must not keep the request from the others.
         let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
         let mut failures = Vec::new();
-        for path in candidates {
+        while let Some(path) = candidates.pop_front() {
             if self.scheduler.get_hung_duration(&path).is_some() {
                 self.record_missing(request, true);
             }
@@ -273,7 +277,12 @@ impl Prover {
                 continue;
             }
             for attempt in 1.. {
-                let mut lease = self.scheduler.acquire_worker(&path, demand).await;
+                let Some(mut lease) =
+                    self.wait_for_worker(request, &path, demand, &candidates).await
+                else {
+                    candidates.push_back(path);
+                    break;
+                };
                 *permit = None;
                 // Boxing keeps the many requests that wait for a worker small.
                 match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await
@@ -290,6 +299,28 @@ impl Prover {
             }
         }
         Err(failures)
+    }
+
+    /// Returns `None` if a dead mount keeps `path` from a worker, and one of `alternatives` is elsewhere.
+    async fn wait_for_worker(
+        &self,
+        request: &Request,
+        path: &Path,
+        demand: Demand,
+        alternatives: &VecDeque<Arc<Path>>,
+    ) -> Option<Lease> {
+        let mut acquisition = pin!(self.scheduler.acquire_worker(path, demand));
+        loop {
+            if self.scheduler.is_starved(path) {
+                if alternatives.iter().any(|other| !self.scheduler.is_starved(other)) {
+                    return None;
+                }
+                self.record_missing(request, true);
+            }
+            if let Ok(lease) = timeout(STARVATION_CHECK_INTERVAL, &mut acquisition).await {
+                return Some(lease);
+            }
+        }
     }
 
     pub(super) fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {

@@ -11,6 +11,7 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{BoxFuture, FutureExt, join_all};
@@ -32,6 +33,8 @@ use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
+/// The files whose metadata one scan reads ahead of the proofs.
+const MAX_URGENT_FILES: usize = 4096;
 /// Proofs count as in progress for this long after one was built.
 const PROOF_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
@@ -58,6 +61,8 @@ pub(super) struct SearchState {
     pending_steps: HashSet<(Arc<Path>, Step)>,
     catalog_cursor: CatalogCursor,
     pub last_proof_at: Option<Instant>,
+    /// That of the newest request for a proof.
+    pub proof_deadline: Option<Round>,
     log_limit: LogLimit,
 }
 
@@ -65,11 +70,17 @@ pub(super) struct SearchState {
 pub(super) enum Step {
     List,
     Identify,
+    /// It ranks just before the proofs, and does not wait for a pending `Identify` of its file.
+    IdentifyUrgently(Round),
 }
 
 #[derive(Default)]
 pub(super) struct Scan {
     pub is_full: bool,
+    /// Set if a challenge waits for it: the rank of the files that the catalog lacks.
+    urgent_round: Option<Round>,
+    urgent_file_count: AtomicUsize,
+    pub urgent_read_count: AtomicUsize,
     /// The canonical directories that it has listed. Links can form cycles.
     visited: Mutex<HashSet<Arc<Path>>>,
 }
@@ -201,7 +212,10 @@ impl Prover {
         if is_full {
             self.reset_copy_listing();
         }
-        Some(Arc::new(Scan { is_full, ..Scan::default() }))
+        let is_urgent = search.missing.take_urgency(deadlines, now);
+        let urgent_round = search.proof_deadline.filter(|_| is_urgent);
+        let urgent_round = urgent_round.map(|round| Round(round.0.saturating_sub(1)));
+        Some(Arc::new(Scan { is_full, urgent_round, ..Scan::default() }))
     }
 
     pub(super) async fn run_scans(self: Arc<Self>) {
@@ -281,7 +295,10 @@ impl Prover {
         let run = async move {
             let result = match step {
                 Step::List => self.scan_directory(&listed, &scan).await,
-                Step::Identify => self.identify_file(&listed, &scan).await,
+                Step::Identify => self.identify_file(&listed, &scan, None).await,
+                Step::IdentifyUrgently(round) => {
+                    self.identify_file(&listed, &scan, Some(round)).await
+                }
             };
             let mut search = self.search.lock();
             if let Err(error) = result {
@@ -323,9 +340,20 @@ impl Prover {
                 && ((!scan.is_full && search.is_presumed_serving(&index, &path, slot))
                     || is_retried());
             search.missing.count_listed_entries(if is_skipped { 1 } else { 2 });
+            let is_known = index.get_record(&path).is_some();
             drop((index, search));
             if !is_skipped {
-                let step = if entry.is_directory { Step::List } else { Step::Identify };
+                let step = match scan.urgent_round {
+                    _ if entry.is_directory => Step::List,
+                    Some(round)
+                        if !is_known
+                            && self.scheduler.get_hung_duration(&path).is_none()
+                            && scan.urgent_file_count.fetch_add(1, Relaxed) < MAX_URGENT_FILES =>
+                    {
+                        Step::IdentifyUrgently(round)
+                    }
+                    _ => Step::Identify,
+                };
                 let name = listed.name.join(&**entry.name);
                 let name = if *name == *path { path.clone() } else { name.into() };
                 self.start_step(ListedPath { path, name, slot }, step, scan);

@@ -381,6 +381,25 @@ async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {
     }
 }
 
+/// The file on the dead mount has had no call, so nothing marks it as hung.
+#[tokio::test]
+async fn mount_that_gets_no_worker_keeps_no_request_from_a_copy() {
+    for is_copy_known in [true, false] {
+        let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
+        let names = ["slots/7", "dead-disk/7"].into_iter().skip(usize::from(!is_copy_known));
+        for name in names {
+            fixture
+                .prover
+                .index
+                .lock()
+                .insert_path(fixture.get_key(), &fixture.get_path(name).into());
+        }
+        fixture.prover.scheduler.simulate_dead_mount(&fixture.get_path("dead-disk"), 16);
+        let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(0)).await;
+        assert_eq!(result, Ok(Ok(())));
+    }
+}
+
 #[tokio::test]
 async fn worker_that_cannot_be_killed_does_not_block_its_path() {
     let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 50_000).await;

@@ -426,6 +426,26 @@ fn response_overtakes_a_backlog_of_proofs_with_a_later_deadline() {
     assert!(fetch_metric(&agent, "queued_disk_tasks") > 500);
 }
 
+/// The backlog takes 75 s, as above. One file keeps its inode, and the other keeps nothing.
+#[test]
+fn search_for_a_challenged_file_overtakes_a_backlog_of_proofs() {
+    let network = start_network_with(3001, 3000, ProofScheme::Token, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 2400);
+        parameters.merkle_sample_count = 32;
+    });
+    index_files(&network);
+    let directory = &network.directory;
+    directory.write_file("slow", "");
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "queued_disk_tasks") > 2000);
+    let get_path = |name| directory.get_path(&format!("slots-0/faulty/{name}"));
+    fs::copy(get_path("2998.dat"), get_path("copied")).unwrap();
+    fs::remove_file(get_path("2998.dat")).unwrap();
+    fs::rename(get_path("2999.dat"), get_path("renamed")).unwrap();
+    wait_for_responses(&network, &[2998, 2999]);
+    assert!(fetch_metric(&agent, "proved_slots") < 2500);
+}
+
 /// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.
 #[test]
 #[ignore = "takes 20 periods with 60,000 files"]

@@ -29,6 +29,21 @@ impl Scheduler {
         state.probe_budgets.insert(mount_id, ProbeBudget { next_probe_at, credit_count: 0 });
     }
 
+    /// Makes `mount_point` a mount that holds every worker that can start, except for `free_count`.
+    pub fn simulate_dead_mount(&self, mount_point: &Path, free_count: usize) {
+        let mut state = self.state.lock();
+        let count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2) - free_count;
+        state.mounts.0.insert(mount_point.into(), -1);
+        state.killed_counts.insert(-1, count);
+        state.worker_count += count;
+        let rank = Rank { deadline_round: Round(0), duration: Duration::ZERO, sequence: u64::MAX };
+        let key = state.build_key(mount_point);
+        state
+            .queues
+            .iter_mut()
+            .for_each(|queue| queue.update_task(&key, rank, false, count as isize));
+    }
+
     pub fn count_queued_jobs(&self) -> u64 {
         self.state.lock().next_sequence
     }
