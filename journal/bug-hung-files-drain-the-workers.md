@@ -53,6 +53,9 @@ The metrics and the CPU time were sampled each second, beside `perf`. No functio
 **Tests.** `hung_directory_starts_one_window_and_the_proofs_of_copied_files`, `hung_file_causes_no_full_scan_while_proofs_are_being_built` (the former expected failure) and
 `only_the_scan_for_hung_files_waits_for_proofs_and_never_for_a_whole_window`, which now allows half a window instead of a period. Planted bugs show that these and `pause_stops_proofs_and_no_other_job` can fail.
 
+The test with 30,000 files and periods of 15 s passed both complete runs on 3 cores that it shared with compilers, at load averages of 60 to 400. The earlier code passed its one run that day too, at about 40, so the
+evidence for the fix is the timeline, more than these counts. The script passes, with and without its control.
+
 **Cost.** Where each directory has only a few files, all requests still start at once. Directories with a single file share a window.
 
 **What failed.** The first version refilled the windows through the loop that yields after 16 tasks. On a busy runtime a yield takes several milliseconds, so the intact window ran empty, and the hung directory got 140 forks

@@ -13,4 +13,16 @@ The request's own sample decides, and nothing is recorded. Metadata goes before 
 
 **Cost.** About 200 bytes of memory per file. A wrong hint costs one sample, and then a hash of that file.
 
-**Left.** Files of one size that get new inodes and new names at once must all be read.
+## During a backlog of proofs
+
+Another such model renamed 10 of 2,000 files while their directory's proofs took 2 minutes, and all 10 challenges were missed. Every job of the search ranked after the proofs.
+
+**Fix.** After a response has failed, the next scan examines the files that the catalog lacks just ahead of the proofs, and so after the responses that are due earlier. That happens at most every eighth of a response window, for the metadata of 4,096
+files and for 64 reads, so that challenges to a lost file cannot starve the proofs.
+
+**Test.** `search_for_a_challenged_file_overtakes_a_backlog_of_proofs`. The script passes, with and without its control.
+
+**Rejected.** With the challenge's own deadline, thousands of reads would delay later challenges to intact files.
+
+**Still open.** Files of one size that get new inodes and new names at once differ only in their contents, so a challenge can wait for a read of each (`copy_with_a_new_name_is_a_candidate_before_it_is_read`). Beyond the limits above, those
+reads also wait for the proofs of their directory.

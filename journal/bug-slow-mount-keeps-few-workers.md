@@ -23,6 +23,8 @@ thousands of hung files get the short timeout again after one lane's worth. The 
 
 **Tests.** `timeout_covers_the_slow_branch_of_a_mount`, the former expected failure, now also with one slow call in 1,000, and `one_lane_of_hung_calls_restores_the_short_timeout`.
 
+A FUSE mount with 400 slow files and 200 fast ones under 20 challenges a second was slashed neither before nor after, so only the unit test shows the bug.
+
 **Cost.** If files start to hang within 10 s of slow calls, their first attempts hold the workers once for up to 3.2 s.
 
 **Rejected.** A percentile has the same fault at another ratio. A timeout per path knows nothing in the first period.

@@ -332,6 +332,22 @@ async fn moved_file_is_tried_before_any_file_of_its_size_is_read() {
     }
 }
 
+/// A known issue. Only its contents tell such a file from thousands of others of its size.
+#[test]
+fn copy_with_a_new_name_is_a_candidate_before_it_is_read() {
+    let suggested_keys = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+        fixture.prove_period(0).await.unwrap();
+        let path: Arc<Path> = fixture.get_path("slots/copy").into();
+        fs::copy(fixture.get_path("slots/7"), &path).unwrap();
+        let version = (&fs::metadata(&path).unwrap()).into();
+        fixture.prover.index.lock().insert_moved_path(&path, version)
+    });
+    expect_failure("the copy must be read", || {
+        assert!(!suggested_keys.is_empty(), "the copy must be read");
+    });
+}
+
 /// The other files have the fingerprint of the slot's file, as disk images can.
 #[tokio::test]
 async fn files_with_an_equal_fingerprint_do_not_displace_the_proved_one() {
