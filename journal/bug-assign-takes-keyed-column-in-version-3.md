@@ -10,4 +10,7 @@
 
 **Test.** `assign_takes_the_keyed_commitment_only_if_the_protocol_version_has_it`, which failed first. The finder's script has no checker, and was not run again.
 
-**Cost.** The same file, applied again after the upgrade, offers keyed slots beside the unkeyed ones.
+**A regression.** The same file, applied again after the upgrade, then gave every file a second, keyed slot. We had noted that as a cost, and another model showed it as a broken promise.
+A row is now skipped if its provider has a slot for either commitment. The end of the test shows it, and failed first. That model's script passes, with and without its control.
+
+**Cost.** None.

@@ -77,8 +77,11 @@ async fn skip_assigned_rows(
         assigned.fetch_providers(providers.clone()).await?;
         // An applied row takes its slot first, so that a second row with that content gets its own.
         for (index, record) in records.clone() {
-            if providers.contains(&record.provider) && assigned.match_slot(record).await? {
-                indexes.push(index);
+            for record in [record].into_iter().chain(&rows[index].other_record) {
+                if providers.contains(&record.provider) && assigned.match_slot(record).await? {
+                    indexes.push(index);
+                    break;
+                }
             }
         }
         Ok(indexes)

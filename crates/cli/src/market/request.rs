@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use proofledger_types::{Digest, MarketOperation};
+use proofledger_types::{Digest, MarketOperation, SlotRecord};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
 
@@ -13,6 +13,8 @@ pub struct RequestRow {
     pub number: Option<u64>,
     /// If false, the plan replaces the identifier that `operation` creates, which is 0.
     pub has_identifier: bool,
+    /// The slot that an `assign` row gives in the other protocol versions, if that differs.
+    pub other_record: Option<SlotRecord>,
 }
 
 impl RequestRow {
@@ -56,7 +58,10 @@ impl Request {
     }
 
     pub fn from_operation(operation: MarketOperation) -> Self {
-        Self::new(vec![RequestRow { operation, number: None, has_identifier: false }], None)
+        Self::new(
+            vec![RequestRow { operation, number: None, has_identifier: false, other_record: None }],
+            None,
+        )
     }
 
     fn match_run(&self, run: &Run) -> Option<Match> {

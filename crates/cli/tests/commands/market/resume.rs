@@ -336,6 +336,12 @@ fn assign_takes_the_keyed_commitment_only_if_the_protocol_version_has_it() {
         network.directory.run_command("market assign --from-csv slots.csv");
         let slot = network.directory.query_json("slot 6");
         assert_eq!(slot["content"]["commitment"], expected.to_string(), "version {version}");
+        // A slot from before the upgrade has the other commitment of its row.
+        let row = format!("0,{digest},9,{keyed},{unkeyed}");
+        network.directory.write_file("other.csv", format!("{header}\n{row}\n"));
+        network
+            .directory
+            .assert_output("market assign --from-csv other.csv", "Applied 0 operations");
     }
 }
 
