@@ -56,6 +56,9 @@ The metrics and the CPU time were sampled each second, beside `perf`. No functio
 The test with 30,000 files and periods of 15 s passed both complete runs on 3 cores that it shared with compilers, at load averages of 60 to 400. The earlier code passed its one run that day too, at about 40, so the
 evidence for the fix is the timeline, more than these counts. The script passes, with and without its control.
 
+**It failed both later runs**, with 764 and 3,111 intact slots missed in periods 6 and 2. The whole test suite then ran on the same cores at normal priority, and took at least 45% of them in a sample just afterwards. The second run
+had about 9 timeouts a second, and proved about 2,300 slots a second, which is too few for 30,000 in the usable part of a period. So what remains is probably the cost of the intact proofs themselves, about half of it in the validators. No control without hung files was run.
+
 **Cost.** Where each directory has only a few files, all requests still start at once. Directories with a single file share a window.
 
 **What failed.** The first version refilled the windows through the loop that yields after 16 tasks. On a busy runtime a yield takes several milliseconds, so the intact window ran empty, and the hung directory got 140 forks
