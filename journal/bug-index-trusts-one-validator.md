@@ -10,4 +10,5 @@
 
 **Test.** `index_prints_the_commitments_of_the_true_scheme_and_version`, which failed first. The finder's script passes, with and without its control.
 
-**Cost.** The lists come from more than 1/3 of stake instead of one validator.
+**Cost.** The lists come from more than 1/3 of stake instead of one validator. With 10 validators, 3,000 slots and 1 Mbit/s, another model measured 88 s instead of 18.
+On such a link every confirmed list adds a validator each 500 ms, because the commands cannot see whether an answer is arriving. At 256 kbit/s with 16 validators that gave a false warning. It is open, and has no test.

@@ -27,6 +27,11 @@ for most of a minute. The doubt now lasts while providers with over 1/3 of the s
 - A validator that restarted during or just before an outage had no provider, and so never probed. With two of four, no quorum reported the outage, and every slot was missed. A validator without a healthy provider now probes
   when it starts, and while any other reports saturation. Its script then missed nothing, with two or four restarts before the outage and two during it. The name server's gave 0 saturated rounds.
 
+**Two faults of the second version,** found by a further model, are open. Each has an expected failure in `validator_probe.rs`.
+
+- Validators that restart in an outage which includes their name server have no address to probe, and 10 of 10 proofs were missed. Counting that as late would bring back the slow name server's fault. Probing the address of the peer connection was not tried.
+- With a round trip of 550 ms, or a firewall that drops the probes, a healthy network was saturated for its first 650 rounds or more. That delays verdicts and slashes nobody, so the fix stays.
+
 **Rejected.** The HTTP library cannot ping on demand. A TCP keep-alive probe can, but its packets are small enough to pass a full byte queue, and two lost ones end the connection.
 
 **Tests.** `idle_providers_refute_an_outage_of_others_unless_the_validator_has_evidence_of_its_own`, `providers_cannot_claim_saturation_beside_healthy_ones_with_half_as_many_slots` and

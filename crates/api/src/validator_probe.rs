@@ -170,6 +170,7 @@ fn request_status(
 mod tests {
     use std::net::TcpListener;
 
+    use proofledger_expected_failure::expect_failure;
     use proofledger_types::testnet::TestnetSeed;
     use proofledger_types::{Parameters, Registry};
 
@@ -240,6 +241,26 @@ mod tests {
             assert_eq!(actual, expected, "{stakes:?}, {scheme}, {silent_count} silent");
         });
         futures::future::join_all(checks).await;
+    }
+
+    /// The validator has started during an outage that includes its name server.
+    #[test]
+    fn known_issue_api_without_an_address_is_late() {
+        let url = "http://validator.invalid".parse().unwrap();
+        let is_late = is_api_late(&[], &url, &ValidatorProbe::new().tls);
+        expect_failure("is not detected", || assert!(is_late, "the outage is not detected"));
+    }
+
+    /// The listener answers as little as a firewall that drops the probe, or an API that is 500 ms away.
+    #[test]
+    fn known_issue_api_behind_a_firewall_is_not_late() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let url = format!("http://{address}/").parse().unwrap();
+        let is_late = is_api_late(&[address], &url, &ValidatorProbe::new().tls);
+        expect_failure("counts as a full uplink", || {
+            assert!(!is_late, "a dropped probe counts as a full uplink");
+        });
     }
 
     #[test]
