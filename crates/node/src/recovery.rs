@@ -84,7 +84,8 @@ pub fn recover_directory(
         let (commit_index, own_commit_index) = (source_state.logged, state.logged);
         ensure!(
             commit_index >= own_commit_index || request.discards_unevaluated,
-            "{} ends at commit {commit_index}, but {own_name} already holds commit {own_commit_index}",
+            "{} ends at commit {commit_index}, but {own_name} already holds commit \
+             {own_commit_index}; omit --from, or copy the survivor's directory again",
             path.display()
         );
         ensure!(
