@@ -10,7 +10,7 @@
 
 **Tests.** `recovery_from_a_restored_backup_agrees_on_a_cutoff` was an expected failure. `lost_disk_and_faulty_validator_cannot_impose_a_cutoff_within_the_fault_model` is new. The original scenario passes, with and without its control.
 
-**Cost.** Faulty validators and lost disks that together exceed 1/3 of stake can now impose a cutoff, and so halt the chain. They could already do that by silence.
+**Cost.** Faulty validators and lost disks that together exceed 1/3 of stake can now impose a cutoff, and so halt the chain, as they could already by silence. Once intact validators have adopted it too, the others move their data aside.
 
 **What remains.** If the third validator is excluded instead, there is still no cutoff (`recovery_from_a_restored_backup_with_an_excluded_validator_agrees_on_a_cutoff`, an expected failure). The two others then see one validator that claims a plan, and one that is silent. A Byzantine validator and a short partition look the same. If they adopted the proposal, that validator could give the fourth a block that they refuse, and halt the chain for good. So the consent must come from their operators, with `recover --discard-unevaluated`.
 

@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use proofledger_consensus::{Consensus, Cutoff};
 use proofledger_types::api::RecoveryWait;
-use proofledger_types::{
-    Checkpoint, CommitIndex, Digest, Epoch, MAX_VALIDATORS, Round, Stake, ValidatorIndex,
-};
+use proofledger_types::{Checkpoint, Digest, Epoch, MAX_VALIDATORS, Round, Stake, ValidatorIndex};
 
 use crate::recovery::Recovery;
 use crate::{CutoffReport, FatalError};
@@ -35,8 +33,6 @@ pub(crate) struct Cutoffs {
     offered_digests: BTreeMap<ValidatorIndex, Digest>,
     /// This validator holds data that a cutoff of more than 1/3 of stake abandons.
     has_conflict: bool,
-    /// The time of such a cutoff, if that much stake but no quorum has continued from it.
-    suspected_start_ms: Option<u64>,
     next_request_at: Duration,
 }
 
@@ -50,7 +46,6 @@ impl Cutoffs {
             has_contact: vec![false; epoch.committee().size()],
             offered_digests: BTreeMap::new(),
             has_conflict: false,
-            suspected_start_ms: None,
             next_request_at: Duration::ZERO,
             epoch,
         }
@@ -141,7 +136,7 @@ impl Cutoffs {
     }
 
     /// Adopts each cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
-    /// own data. Returns whether there was one, and fails if a quorum has continued from such a cutoff.
+    /// own data. Returns whether there was one, and fails if that much intact stake has continued from such a cutoff.
     /// `closing_checkpoint` is that of the latest known handover.
     pub fn adopt_supported(
         &mut self,
@@ -160,7 +155,7 @@ impl Cutoffs {
                 }
             }
         }
-        (self.has_conflict, self.suspected_start_ms) = (false, None);
+        self.has_conflict = false;
         for (cutoff, mut supporters) in supporters {
             if !self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator)) {
                 continue;
@@ -168,8 +163,8 @@ impl Cutoffs {
             let is_proposed =
                 supporters.iter().any(|(_, report)| report.proposal.as_ref() == Some(cutoff));
             supporters.retain(|(_, report)| report.commit_time_ms >= cutoff.start_ms);
-            let user_stake = self.sum_stake(supporters.iter().map(|&(validator, _)| validator));
-            let is_in_use = self.epoch.committee().exceeds_one_third(user_stake);
+            let is_in_use =
+                self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator));
             // An unused cutoff before the latest has been replaced.
             if Some(cutoff) < self.adopted.last() && !is_in_use {
                 continue;
@@ -178,13 +173,12 @@ impl Cutoffs {
                 || closing_checkpoint
                     .is_some_and(|checkpoint| cutoff.abandons_checkpoint(checkpoint))
             {
-                // Lost disks can support a false cutoff, but no quorum continues from one.
-                if self.epoch.committee().is_quorum(user_stake) {
+                // A faulty validator can get lost disks to support a false cutoff.
+                let intact = supporters.iter().filter(|(_, report)| !report.is_disk_lost);
+                if self.exceeds_one_third(intact.map(|&(validator, _)| validator)) {
                     return Err(FatalError::AbandonedHistory { start_ms: cutoff.start_ms });
                 }
                 self.has_conflict = true;
-                self.suspected_start_ms =
-                    is_in_use.then_some(cutoff.start_ms).or(self.suspected_start_ms);
                 continue;
             }
             // An earlier proposal, from which no commit has followed, can abandon a surviving block.
@@ -254,14 +248,6 @@ impl Cutoffs {
             (self.proposal, self.next_request_at) = (Some(proposal), Duration::ZERO);
         }
         pending.map_or(Ok(()), |validator| Err(RecoveryWait::Answer { validator }))
-    }
-
-    /// Returns the error for the attested commit `index`, which does not continue the own commits.
-    pub fn explain_fork(&self, index: CommitIndex) -> FatalError {
-        match self.suspected_start_ms {
-            Some(start_ms) => FatalError::AbandonedHistory { start_ms },
-            None => FatalError::ForkedCommit(index),
-        }
     }
 
     /// Returns the round through which the latest cutoff, if it is of this epoch, keeps own blocks valid.
@@ -355,10 +341,7 @@ impl Cutoffs {
         consensus: &Consensus,
         is_disk_lost: bool,
     ) -> bool {
-        // A snapshot would join the continued chain to own records that are about to be moved aside.
-        if self.suspected_start_ms.is_some()
-            || self.adopted.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint))
-        {
+        if self.adopted.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint)) {
             return false;
         }
         let is_confirmed = |cutoffs: &[Cutoff]| {
@@ -378,11 +361,9 @@ impl Cutoffs {
             || self.exceeds_one_third(senders.map(|(&sender, _)| sender))
     }
 
-    fn sum_stake(&self, validators: impl Iterator<Item = ValidatorIndex>) -> Stake {
-        validators.map(|validator| self.epoch.committee().get_stake(validator)).sum()
-    }
-
     fn exceeds_one_third(&self, validators: impl Iterator<Item = ValidatorIndex>) -> bool {
-        self.epoch.committee().exceeds_one_third(self.sum_stake(validators))
+        let committee = self.epoch.committee();
+        let stake: Stake = validators.map(|validator| committee.get_stake(validator)).sum();
+        committee.exceeds_one_third(stake)
     }
 }

@@ -77,7 +77,7 @@ impl<Ticket> Sequencer<Ticket> {
             && let Some((commit, ignored_blocks)) = self.core.catch_up.take_commit(committed)
         {
             if commit.previous_digest != self.core.consensus.commit_state().digest() {
-                return Err(self.core.cutoffs.explain_fork(commit.index));
+                return Err(FatalError::ForkedCommit(commit.index));
             }
             self.core.consensus.apply_commit(now, &commit);
             self.check_fetched_own_blocks(now);

@@ -926,33 +926,42 @@ fn faulty_participant_cannot_add_a_cutoff_against_the_continued_chain() {
     }
 }
 
+/// The continued chain is shorter than the backup, longer, or has passed a second recovery.
 #[test]
-fn abandoned_backup_is_marked_if_a_commit_contradicts_it_before_a_quorum_has_connected() {
-    let mut cluster = start_cluster(4);
-    let backup = cluster.abandon_history_through(Round(40)).0;
-    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 70);
-    cluster.restart_with_disk(0, backup);
-    cluster.run_until(|cluster| {
-        cluster.packets.retain(|packet| (packet.from, packet.to) != (3, 0));
-        cluster.get_validator(0).error.is_some()
-    });
-    let error = &cluster.get_validator(0).error;
-    assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+fn abandoned_backup_is_marked_while_another_validator_is_down() {
+    for (round, has_second_recovery) in [(30, false), (70, false), (70, true)] {
+        let mut cluster = start_cluster(4);
+        let backup = cluster.abandon_history_through(Round(40)).0;
+        cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= round);
+        if has_second_recovery {
+            recover_and_list_abandoned_blocks(&mut cluster, Round(80));
+            cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 90);
+        }
+        cluster.stop_validator(3);
+        cluster.restart_with_disk(0, backup);
+        cluster.run_until(|cluster| {
+            assert!(!cluster.is_ready(0));
+            cluster.get_validator(0).error.is_some()
+        });
+        let error = &cluster.get_validator(0).error;
+        assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+    }
 }
 
 #[test]
-fn only_a_quorum_makes_a_validator_discard_its_data() {
+fn only_intact_disks_make_a_validator_discard_its_data() {
     let mut cluster = start_cluster(4);
     let (start_ms, last_rounds) = (cluster.now.as_millis() as u64, vec![Round(10); 4]);
     let adopted = vec![Cutoff { start_ms, generation: 1, epoch: EpochIndex(0), last_rounds }];
     let report = CutoffReport { adopted, commit_time_ms: start_ms, ..CutoffReport::default() };
-    for (sender_count, expected) in [(2, false), (3, true)] {
-        let message = PeerMessage::Cutoffs(Box::new(report.clone()));
-        let build_packet =
-            |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
-        cluster.packets.extend((1..=sender_count).map(build_packet));
+    for is_disk_lost in [true, false] {
+        for from in 1..3 {
+            let report = CutoffReport { is_disk_lost: is_disk_lost && from == 1, ..report.clone() };
+            let message = PeerMessage::Cutoffs(Box::new(report));
+            cluster.packets.push(Packet { from, to: 0, epoch: EpochIndex(0), message });
+        }
         cluster.run_step();
-        assert_eq!(cluster.get_validator(0).error.is_some(), expected, "{sender_count} senders");
+        assert_eq!(cluster.get_validator(0).error.is_none(), is_disk_lost);
     }
 }
 
