@@ -326,6 +326,9 @@ impl Cutoffs {
                 *last_round = round.min(max_round).max(*last_round);
             }
         }
+        // Nobody signs below the last leader again. No participant may still know an old block there.
+        let min_round = consensus.commit_state().leader_round().saturating_sub(1);
+        proposal.last_rounds.iter_mut().for_each(|round| *round = min_round.max(*round));
         proposal
     }
 

@@ -633,6 +633,29 @@ fn empty_disk_in_a_second_recovery_keeps_the_first_cutoff() {
     }
 }
 
+/// Validator 3 stops at `stop_round`, long before the halt, so a snapshot does not show its last block.
+#[test]
+fn cutoff_keeps_the_blocks_of_a_validator_that_stopped_early() {
+    for stop_round in [Round(20), Round(140)] {
+        let mut cluster = start_cluster(4);
+        cluster.run_until_round(stop_round);
+        cluster.run_step();
+        let block = cluster.get_consensus(0).get_latest_block(to_validator(3)).unwrap().clone();
+        cluster.stop_validator(3);
+        cluster.run_until_round(Round(212));
+        cluster.snapshot_threshold_commits = 1;
+        (2..4).for_each(|index| cluster.stop_validator(index));
+        (2..4).for_each(|index| cluster.restart_with_empty_disk(index));
+        cluster.run_with_timeout(5, |_| false);
+        for index in 2..4 {
+            let source = cluster.take_backup(index);
+            cluster.recover_from(index, &source, &[]);
+        }
+        cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 230);
+        assert!(!cluster.get_consensus(0).is_abandoned(&block), "stop_round is {stop_round}");
+    }
+}
+
 #[test]
 fn one_validator_cannot_impose_a_cutoff() {
     let mut cluster = start_cluster(4);
