@@ -5,7 +5,7 @@
 | Commit | What was eased | Restored | Outcome |
 | --- | --- | --- | --- |
 | af069d7 | The commit timeout grew by the time to relay a revealed history | Yes | Passes with [the credit](bug-revealed-history-pauses-commits.md). In 2,500 schedules the longest pause took 58% of the timeout |
-| 06fe5a3 | Any Byzantine fault excused the unresolved requests of a validator whose blocks are not ordered | Yes | No failure in 2,800 schedules. Its own scenario fails, and is now `known_issue_validator_whose_blocks_are_never_ordered_resolves_no_request`. Such a validator can give no receipt, and its clients get a timeout after 8 s |
+| 06fe5a3 | Any Byzantine fault excused the unresolved requests of a validator whose blocks are not ordered | Yes | No failure in 2,800 schedules. Its own scenario failed until such a validator refused its clients at once, and is now `validator_whose_blocks_are_never_ordered_refuses_its_clients` |
 | 3332cf4 | The tests of withheld histories no longer ran in version 2 | Yes | They pass with the credit |
 | 87ed4a9 | `fetch_response_bytes` was at least 128 KiB | Yes, 4 KiB | No failure in 2,800 schedules |
 | 87ed4a9 | `backlog_bytes` is at least 32 KiB | Only in a trial | No failure in 2,800 schedules. The old one was 1 in 97,000, with 97 bytes, at which each sync drops the blocks that arrive meanwhile. No node can have that value, so the minimum stays |

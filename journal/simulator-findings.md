@@ -138,3 +138,4 @@ The check is meant to restart its clock at every temporary fault. But it sampled
 
 A validator that lost its disk held 5.0 MB, where the schedule allows 2.9 MB. It was catching up on about 1,030 commits of nine validators, with snapshots disabled and the default limits. The failure is the same at cf09d10.
 The probable cause is a batch of commits that awaits evaluation, which the product limits to 48 MiB and the generator's allowance ignores. That was not measured, and the allowance is unchanged.
+`known_issue_long_catch_up_exceeds_the_memory_allowance` is the expected failure.

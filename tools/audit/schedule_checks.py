@@ -109,10 +109,13 @@ def bound_overload_rounds(
     if timing is None or closing.closed_period is None:
         return 0
     earned_rounds = min(32 * period_rounds, closing.closed_period.slot_count)
-    if timing.saturated_rounds == opening.get_timing().saturated_rounds:
+    saturated_rounds = timing.saturated_rounds - opening.get_timing().saturated_rounds
+    if saturated_rounds == 0:
         earned_rounds //= 32
     elif closing.get_extension().protocol_version >= 4:
-        earned_rounds = min(32 * period_rounds, earned_rounds + 32 * window_rounds)
+        # Each unpaid round of an outage is a saturated one.
+        unpaid_rounds = min(saturated_rounds, 32 * window_rounds)
+        earned_rounds = min(32 * period_rounds, earned_rounds + unpaid_rounds)
     return OVERLOAD_BALANCE_ROUNDS + earned_rounds
 
 

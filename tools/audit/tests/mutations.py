@@ -254,6 +254,15 @@ def postpone_beyond_overload_limit(record):
     timing.closed_period_deadline += 96 + closing.closed_period.slot_count // 32 + 20
 
 
+@register_mutation("postponement")
+def postpone_beyond_saturated_rounds(record):
+    closing = find_closing(record, 2)
+    timing = closing.extension.timing
+    opening_timing = find_closing(record, 1).extension.timing
+    timing.saturated_rounds = opening_timing.saturated_rounds + 10
+    timing.closed_period_deadline += 96 + closing.closed_period.slot_count + 10 + 20
+
+
 @register_mutation("postponement", "local-upgrade")
 def announce_late_without_postponement(record):
     opening = find_closing(record, 2)

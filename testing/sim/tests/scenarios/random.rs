@@ -125,3 +125,14 @@ fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
     run_checked(&Schedule { limits, ..schedule.clone() });
     run_checked(&Schedule { genesis_version: 4, ..schedule });
 }
+
+/// Seven restarts, each shorter than the interval of the progress check, hold a deadline back.
+#[test]
+fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
+    run_checked(&generate_schedule(8_044_191));
+}
+
+#[test]
+fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
+    expect_failure("but max_heap_bytes is", || _ = run_checked(&generate_schedule(8_101_208)));
+}
