@@ -45,7 +45,7 @@ The reviewer is a model that wrote none of the changes and ran no test. It read 
 
 ## The changes after that review
 
-Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that are not listed are equal or stricter. These gaps are open.
+Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that are not listed are equal or stricter. It found these gaps.
 
 | Commit | Check | Strictness | Judgment |
 | --- | --- | --- | --- |
@@ -55,3 +55,31 @@ Another model read `f94d5a2..f20b06a`, and also ran no test. The changes that ar
 | bf214ad | `only_the_request_after_a_timeout_reports_it` | Looser | It misses a header that reappears |
 | a1d8f11 | Recovery with two survivors | Another workload | It drops the load, and does not assert that a run reaches a fragment with votes and no commit. Both are restored since |
 | 48bed8c | Load generator: the span without a quorum | Stricter | For `wipe` and `rollback` it still opens only after the deletions, so a busy machine can give a false alarm |
+
+## The changes after the second review
+
+A third model read `cf09d10..0ed1c4e`. It wrote none of the changes and ran no test. The changes that are not listed are equal or stricter, and no test is newly ignored.
+All six gaps above are closed. The bound on `customer_times` is now 1,056 entries for 10,000 customers, instead of the former 512.
+
+| Commit | Check | Strictness | Judgment |
+| --- | --- | --- | --- |
+| c4e3390 | Simulator: a fault that ends between two samples restarts the period's timeout | Looser | Justified. A longer fault always did that, the restarts delay a close as documented, and the faults of a schedule are finite. No test has the seed, and no mutant shows that the check still fails |
+| 52eb58c | Audit: a period of version 4 may move by 32 further response windows | Looser | It follows the new rule. But the audit allows it after any growth of `saturated_rounds`, where the rule needs a quorum, and no mutation exceeds the new bound. The reference ledger is still exact |
+| 52eb58c | Expected failure for full uplinks: now an assertion, with 70% of stake saturated instead of 40% | Another input | Justified, because with less than a quorum an honest validator is reachable. The former input still loses its proofs, and a test now requires that for 60% |
+| 52eb58c | Expected failure for a backlog at a minority: now an assertion, with a report of 30% of stake | Another input | Sound. The old input lacked the report that its comment described. A longer backlog and a slow disk have expected failures |
+| 77957ff | `receipts` workload: requires a late proof again, but holds the last submissions until the close | Equal | The assertion now holds by construction. If a deadline moves past the load, the test still passes without a proof that races it |
+| 346bf5a | Expected failure for late proofs beside a Byzantine third: an assertion in versions 3 and 4 | Another model | Justified. The SDK is unchanged, and the model now adds the 96 rounds that the ledger adds. It does so without checking for saturation. Version 2 keeps the expected failure |
+| e1d7aa3 | Expected failures for a sole provider and for an outage of providers: now assertions | Another input | Sound. They add the probes and connections that the fix uses, with negative cases. The false claim keeps its input |
+| 98eb86d | Expected failure for forwarding: skips rounds up to 30, and two of its four runs have one holder | Another input | Skipping is sound, because nothing is cleared in the first 20 blocks. But one maximum covers both cases, so it hides that the original case is still 19 to 42 rounds late |
+| 98eb86d | Expected failure for filled windows: 16 seeds instead of 8 | Equal | The first 8 are included, and the bug remains |
+| 2ea1bd9 | Expected failure for a late signer: 70 s instead of 8 | Stricter | 8 and 60 s are now assertions |
+| 88f8934 | A duplicate deposit no longer renews its reference | Equal | It follows the new rule. The expiry is checked at the exact boundary, also after a snapshot |
+| f4f1da9 | Expected failure for a checkpoint within two rounds of the cutoff: replaced | Equal | The new test offers the snapshot to a validator, which must refuse it. No test offers such a handover |
+| f4f1da9 | Expected failure for a split agreement: the reports are delayed instead of dropped | Equal | The fix waits for those reports, so the old test could not end. Two validators with a plan have an expected failure |
+| f4f1da9 | A clock that was ahead: three plans no longer wait for it | Equal | The wait is still required with two plans |
+| ddba97a | Expected failure for a full scan during proofs: now an assertion | Equal | The old input passes. The test now requires that scan one period later, as documented |
+| ddba97a | `prove_without_state` waits for the stored state before it removes the directory | Looser | A loss of the directory directly after the first proof of a restart is no longer tested |
+| e10adf4 | The reason of a stale status is matched in part | Looser | Harmless. The message changed, and the part has the period and the cause |
+| 1ac4986 | Simulated SDK: 3 `compact` proofs per submission instead of 5 in version 4 | Equal | Key proofs are larger, and a submission must fit the lowest limit |
+
+After that review, the expected failure for forwarding got its four original runs back, with an assertion of their own.

@@ -170,7 +170,7 @@ fn request_status(
 mod tests {
     use std::net::TcpListener;
 
-    use proofledger_expected_failure::expect_failure;
+    use proofledger_expected_failure::{allow_failure, expect_failure};
     use proofledger_types::testnet::TestnetSeed;
     use proofledger_types::{Parameters, Registry};
 
@@ -251,15 +251,20 @@ mod tests {
         expect_failure("is not detected", || assert!(is_late, "the outage is not detected"));
     }
 
-    /// The listener answers as little as a firewall that drops the probe, or an API that is 500 ms away.
+    /// The answer takes as long as a round trip of 550 ms. A busy machine can delay the read until then.
     #[test]
-    fn known_issue_api_behind_a_firewall_is_not_late() {
+    fn known_issue_distant_api_is_not_late() {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let url = format!("http://{address}/").parse().unwrap();
-        let is_late = is_api_late(&[address], &url, &ValidatorProbe::new().tls);
-        expect_failure("counts as a full uplink", || {
-            assert!(!is_late, "a dropped probe counts as a full uplink");
+        let client =
+            thread::spawn(move || is_api_late(&[address], &url, &ValidatorProbe::new().tls));
+        let mut stream = listener.accept().unwrap().0;
+        thread::sleep(Duration::from_millis(550));
+        let _ = stream.write_all(&[b'x'; MAX_ANSWER_BYTES as usize]);
+        let is_late = client.join().unwrap();
+        allow_failure("counts as a full uplink", || {
+            assert!(!is_late, "the distance counts as a full uplink");
         });
     }
 

@@ -153,10 +153,10 @@ fn witnesses_divide_the_forwarding_of_unlisted_evidence() {
 
 /// The Byzantine validator has valid proofs promised, never lists them, and clears nothing. So the
 /// close needs every witness, and they must first forward those proofs over their limited links. In
-/// half of the runs, only one witness has them.
+/// the last two runs, only one witness has them.
 #[test]
 fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
-    let reports = run_variants(4, |schedule| {
+    let reports = run_variants(6, |schedule| {
         use_long_deadlines(schedule, 45, 45);
         schedule.max_heap_bytes = 16 << 20;
         schedule.load = Load {
@@ -166,16 +166,17 @@ fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
             target_count: Some(1),
             ..schedule.load
         };
-        let rate = [35_000, 40_000, 45_000, 50_000][schedule.seed as usize];
+        let rate = [35_000, 40_000, 45_000, 50_000][schedule.seed as usize % 4];
         let links = Fault::new(FaultKind::LimitedLinks(rate), 1..4, Round(10));
-        let audiences = vec![[Audience::Minority, Audience::Everyone][schedule.seed as usize % 2]];
+        let audiences = vec![[Audience::Everyone, Audience::Minority][schedule.seed as usize / 4]];
         let streams = StreamStrategy { audiences, ..build_idle_witness() };
         schedule.faults = vec![build_stream_attack([0], streams), links.with_duration_ms(100_000)];
     });
-    let max_lag = find_max_closing_lag(&reports);
-    expect_failure("rounds late", || {
-        assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
-    });
+    for max_lag in reports.chunks(4).map(find_max_closing_lag) {
+        expect_failure("rounds late", || {
+            assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
+        });
+    }
 }
 
 /// The first submission takes 11 s on the author's link. The second takes over 25 s, so its fragments
