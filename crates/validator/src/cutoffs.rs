@@ -25,6 +25,8 @@ pub(crate) struct Cutoffs {
     adopted: Vec<Cutoff>,
     /// The own one under a plan. Without a plan, it is the peer's that a lost disk supports.
     proposal: Option<Cutoff>,
+    /// The time of the cutoff under which this process has completed a plan.
+    completed_start_ms: Option<u64>,
     /// The latest report of each peer.
     reports: BTreeMap<ValidatorIndex, CutoffReport>,
     /// Whether each peer has sent any message. Its report, if it has a cutoff, is the first one.
@@ -42,6 +44,7 @@ impl Cutoffs {
             own_index,
             adopted: Vec::new(),
             proposal: None,
+            completed_start_ms: None,
             reports: BTreeMap::new(),
             has_contact: vec![false; epoch.committee().size()],
             offered_digests: BTreeMap::new(),
@@ -67,6 +70,10 @@ impl Cutoffs {
         (self.has_contact[peer.to_usize()], self.next_request_at) = (false, Duration::ZERO);
     }
 
+    pub fn record_completed_plan(&mut self) {
+        self.completed_start_ms = self.adopted.last().map(|last| last.start_ms);
+    }
+
     pub fn record_contact(&mut self, peer: ValidatorIndex) {
         self.has_contact[peer.to_usize()] = true;
     }
@@ -89,7 +96,10 @@ impl Cutoffs {
             has_plan: recovery.needs_cutoff(),
             is_disk_lost: recovery.is_disk_lost(),
             is_plan_checked: recovery.is_plan_checked(),
-            has_completed_plan: recovery.has_completed_plan(),
+            has_completed_plan: self
+                .adopted
+                .last()
+                .is_some_and(|last| Some(last.start_ms) == self.completed_start_ms),
             adopted: self.adopted.clone(),
             proposal: self.proposal.clone().filter(|_| recovery.is_disk_lost()),
             held_rounds: consensus.list_held_rounds(),
@@ -136,7 +146,7 @@ impl Cutoffs {
     }
 
     /// Adopts each cutoff that more than 1/3 of stake proposes or has adopted, unless it abandons
-    /// own data. Returns whether there was one, and fails if that much intact stake has continued from such a cutoff.
+    /// own data. Returns whether there was one, and fails if that much intact stake, or a quorum, has continued from such a cutoff.
     /// `closing_checkpoint` is that of the latest known handover.
     pub fn adopt_supported(
         &mut self,
@@ -175,7 +185,11 @@ impl Cutoffs {
             {
                 // A faulty validator can get lost disks to support a false cutoff.
                 let intact = supporters.iter().filter(|(_, report)| !report.is_disk_lost);
-                if self.exceeds_one_third(intact.map(|&(validator, _)| validator)) {
+                let user_stake =
+                    supporters.iter().map(|&(user, _)| self.epoch.committee().get_stake(user));
+                if self.exceeds_one_third(intact.map(|&(validator, _)| validator))
+                    || self.epoch.committee().is_quorum(user_stake.sum())
+                {
                     return Err(FatalError::AbandonedHistory { start_ms: cutoff.start_ms });
                 }
                 self.has_conflict = true;

@@ -146,7 +146,8 @@ pub struct CutoffReport {
     pub is_disk_lost: bool,
     /// The sender has a plan, and holds every surviving own block.
     pub is_plan_checked: bool,
-    /// The sender's process has completed a plan, so every participant has adopted its cutoff.
+    /// The sender's process has completed a plan under the last of `adopted`, which every participant
+    /// has therefore adopted.
     pub has_completed_plan: bool,
     /// In ascending order.
     pub adopted: Vec<Cutoff>,

@@ -267,6 +267,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.core.consensus.set_signing_floor(floor);
         if self.core.recovery.has_completed_plan() {
             self.core.consensus.abandon_unknown_blocks();
+            self.core.cutoffs.record_completed_plan();
         }
         if has_imported_data {
             self.promise_surviving_fragments();

@@ -656,6 +656,45 @@ fn cutoff_keeps_the_blocks_of_a_validator_that_stopped_early() {
     }
 }
 
+/// Validator 0 has completed the first recovery's plan, and survives the second without a restart.
+#[test]
+fn plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next() {
+    let mut cluster = start_cluster(4);
+    cluster.abandon_history_through(Round(40));
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 40);
+    (1..4).for_each(|index| cluster.stop_validator(index));
+    cluster.run_with_timeout(1, |_| false);
+    let source = cluster.take_backup(0);
+    (1..4).for_each(|index| cluster.recover_from(index, &source, &[]));
+    let mut report_count = 0;
+    cluster.run_until(|cluster| {
+        for Packet { from, message, .. } in &cluster.packets {
+            if let (0, PeerMessage::Cutoffs(report)) = (from, message)
+                && report.adopted.len() == 2
+            {
+                assert!(!report.has_completed_plan);
+                report_count += 1;
+            }
+        }
+        cluster.get_consensus(0).own_round() >= 60
+    });
+    assert_ne!(report_count, 0);
+}
+
+#[test]
+fn abandoned_backup_is_marked_during_a_second_recovery() {
+    let mut cluster = start_cluster(4);
+    let backup = cluster.abandon_history_through(Round(40)).0;
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 70);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    (1..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.restart_with_disk(0, backup);
+    cluster.run_until(|cluster| cluster.get_validator(0).error.is_some());
+    let error = &cluster.get_validator(0).error;
+    assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+}
+
 #[test]
 fn one_validator_cannot_impose_a_cutoff() {
     let mut cluster = start_cluster(4);
