@@ -8,6 +8,6 @@
 
 **Fix.** The burden of proof is reversed. A checkpoint needs the recovery point of the continued chain, or else must come from more than 1/3 of stake. One of the validator's own last commit needs neither, because only a few peers may hold a new handover.
 
-**Test.** `abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused` offers that snapshot to a new disk. It replaces an expected failure that asked the cutoff alone to decide, which no rule can. No script showed it on real nodes.
+**Test.** `abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused` offers that snapshot to a new disk. It replaces an expected failure that asked the cutoff alone to decide, which no rule can. No test offers an abandoned handover, which passes the same check. No script showed it on real nodes.
 
 **Cost.** Until the first snapshot after a recovery, a download starts only after peers with more than 1/3 of stake have been asked, one every 0.3 s: about 13 s with 100 validators.

@@ -8,6 +8,6 @@
 
 **Fix.** The copy is synced with its plan and identity, and one rename accepts it. Every opening of the directory completes the remaining steps.
 
-**Test.** `interrupted_import_is_completed_and_keeps_the_own_records` fails without the fix. With it, none of 37 kills of the real command loses anything, and a tester's scenario with Ctrl-C passes, with and without its control.
+**Test.** `interrupted_import_is_completed_and_keeps_the_own_records` fails without the fix. With it, none of 37 kills of the real command loses anything, and another model's scenario with Ctrl-C passes, with and without its control.
 
 **Cost.** Two more names for a subdirectory. An earlier release does not complete the import.

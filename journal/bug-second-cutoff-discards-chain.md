@@ -14,6 +14,6 @@
 
 **Failed attempt.** Requiring a quorum instead was safer against faulty validators, and broke ordinary cases, which a model that wrote none of the product showed on real nodes. With one other validator down, a backup kept serving abandoned verdicts. After two recoveries, it exited as forked at every start. `abandoned_backup_is_marked_while_another_validator_is_down` covers both, and their scenarios pass.
 
-That model then found two more regressions by reading. Counting only intact disks missed a backup during a second recovery (`abandoned_backup_is_marked_during_a_second_recovery`). And a process that had completed one plan reported that in the next recovery too, which froze its first proposal (`plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next`).
+That model then found two more regressions, whose scenarios now pass. Counting only intact disks missed a backup during a second recovery (`abandoned_backup_is_marked_during_a_second_recovery`). And a process that had completed one plan reported that in the next recovery too, which froze its first proposal (`plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next`).
 
 **What remains.** If every trace of the first agreement is lost, because the validator that resumed has restarted and the waiting one has run `recover` again before any commit, a second cutoff replaces the first, and readmits the abandoned blocks of the round that the first has signed (`repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed`, an expected failure). Letting every validator that has signed under the cutoff vouch for it was rejected on paper: after a real second loss, a survivor can be in that same state, and the recovery would then get no new cutoff.
