@@ -175,7 +175,13 @@ impl Cutoffs {
             supporters.retain(|(_, report)| report.commit_time_ms >= cutoff.start_ms);
             let is_in_use =
                 self.exceeds_one_third(supporters.iter().map(|&(validator, _)| validator));
-            // An unused cutoff before the latest has been replaced.
+            // A cutoff has been replaced if its rounds were raised, or if it is unused and not the latest.
+            let is_variant = |other: &Cutoff| {
+                (other.start_ms, other.generation) == (cutoff.start_ms, cutoff.generation)
+            };
+            if self.adopted.iter().any(|other| is_variant(other) && other > cutoff) {
+                continue;
+            }
             if Some(cutoff) < self.adopted.last() && !is_in_use {
                 continue;
             }
@@ -197,9 +203,12 @@ impl Cutoffs {
             }
             // An earlier proposal, from which no commit has followed, can abandon a surviving block.
             // If only this validator lacks that commit, the peers' reports restore the cutoff.
-            if is_proposed && !is_in_use {
-                self.adopted.pop_if(|earlier| earlier.start_ms > own_report.commit_time_ms);
-            }
+            self.adopted.pop_if(|earlier| {
+                (is_proposed || earlier.generation == cutoff.generation)
+                    && !is_in_use
+                    && earlier.start_ms > own_report.commit_time_ms
+            });
+            self.adopted.retain(|earlier| !is_variant(earlier));
             self.adopted.push(cutoff.clone());
             self.adopted.sort();
         }

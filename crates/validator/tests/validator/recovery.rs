@@ -1010,6 +1010,31 @@ fn abandoned_backup_is_marked_while_another_validator_is_down() {
     }
 }
 
+/// No report names a proposal, as when the survivors' reports arrive before those of the plans.
+#[test]
+fn later_cutoff_of_the_same_recovery_replaces_the_earlier_one() {
+    // The first pair has the same time, and a commit has followed it.
+    for (start_times, commit_time_ms) in [([5000, 5000], 6000), ([5000, 5001], 0)] {
+        let mut cluster = start_cluster(4);
+        let [earlier, later] = [0, 1].map(|index| Cutoff {
+            start_ms: start_times[index],
+            generation: 1,
+            epoch: EpochIndex(0),
+            last_rounds: vec![Round(30 + index as u64); 4],
+        });
+        for cutoff in [&earlier, &later, &earlier] {
+            let adopted = vec![cutoff.clone()];
+            let report = CutoffReport { adopted, commit_time_ms, ..CutoffReport::default() };
+            let message = PeerMessage::Cutoffs(Box::new(report));
+            let build_packet =
+                |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
+            cluster.packets = (1..3).map(build_packet).collect();
+            cluster.run_step();
+        }
+        assert_eq!(cluster.get_validator(0).storage.read_cutoffs().unwrap(), [later]);
+    }
+}
+
 #[test]
 fn only_intact_disks_make_a_validator_discard_its_data() {
     let mut cluster = start_cluster(4);
