@@ -10,6 +10,9 @@
 
 **Test.** `mount_that_gets_no_worker_keeps_no_request_from_a_copy`. The script passes, with and without its control.
 
+**An incomplete fix**, which another model showed: once the healthy copy had timed out, the dead one was the last candidate, and the request waited for it for good. Candidates that timed out now count as alternatives too
+(`copy_that_timed_out_is_retried_beside_a_mount_that_gets_no_worker`).
+
 **Cost.** One timer for each waiting request.
 
 **Rejected.** A plain timeout would cost a request its place in every ordinary backlog.

@@ -30,6 +30,8 @@ challenge before the slashes release the slot. Period 0 starts with the validato
 In three of those four failures, both directories together got fewer than the 1,500 proofs that the test needs, so no order of the work would have passed. Starved validators probably slow the rounds too,
 which would explain why the fixed windows of the other two hold.
 
+The first test also failed once in a full test run at a load average of about 270, with 1,335 proofs in the period. Confined to one core each, the daemon passed it 3 of 3 times both before and after the windows, with equal counts.
+
 **Fix.** None, and the tests are unchanged. The [drained worker pool](bug-hung-files-drain-the-workers.md) was the one fault of the daemon that a short CPU had exposed.
 
 **Rejected.** With an endless period, the first test could assert only the order of the proofs. That needs no CPU, but it would no longer check several periods, their

@@ -22,6 +22,9 @@ files and for 64 reads, so that challenges to a lost file cannot starve the proo
 
 **Test.** `search_for_a_challenged_file_overtakes_a_backlog_of_proofs`. The script passes, with and without its control.
 
+A third model then showed that this missed a renamed directory of 12,000 files, where each scan examined the same 4,096, and files that take cataloged names. So a listing now reports inodes, and an entry with that of a challenged file
+always has this rank. The test covers a cataloged name too.
+
 **Rejected.** With the challenge's own deadline, thousands of reads would delay later challenges to intact files.
 
 **Still open.** Files of one size that get new inodes and new names at once differ only in their contents, so a challenge can wait for a read of each (`copy_with_a_new_name_is_a_candidate_before_it_is_read`). Beyond the limits above, those

@@ -35,7 +35,7 @@ use crate::disk::{ProgressReader, WirePath, report_progress};
 )]
 pub struct FileVersion {
     pub size_bytes: u64,
-    inode: u64,
+    pub inode: u64,
     mtime: (i64, i64),
     ctime: (i64, i64),
 }

@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::io;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -43,6 +44,8 @@ pub struct DirectoryEntry {
     pub slot: Option<SlotId>,
     /// False for a link to a directory.
     pub is_directory: bool,
+    /// As the listing reports it, or 0. It is that of a link itself.
+    pub inode: u64,
 }
 
 impl DirectoryEntry {
@@ -50,7 +53,13 @@ impl DirectoryEntry {
     pub fn new(name: &Path, path: &Path) -> Self {
         let text = name.file_name().unwrap_or_default().to_string_lossy();
         let slot = text.parse().ok().filter(|slot: &SlotId| slot.to_string() == text);
-        Self { name: WirePath(name.into()), path: WirePath(path.into()), slot, is_directory: false }
+        Self {
+            name: WirePath(name.into()),
+            path: WirePath(path.into()),
+            slot,
+            is_directory: false,
+            inode: 0,
+        }
     }
 }
 
@@ -82,7 +91,11 @@ pub fn list_directory(directory: &Path) -> io::Result<Vec<DirectoryEntry>> {
             path = directory.join(target);
         }
         let is_directory = file_type.is_dir();
-        entries.push(DirectoryEntry { is_directory, ..DirectoryEntry::new(name.as_ref(), &path) });
+        entries.push(DirectoryEntry {
+            is_directory,
+            inode: entry.ino(),
+            ..DirectoryEntry::new(name.as_ref(), &path)
+        });
     }
     entries.retain(|entry| !is_state_directory || entry.name.as_os_str() != STATE_LOCK_NAME);
     Ok(entries)

@@ -1,6 +1,6 @@
 //! The content for which no known file gives evidence, and when to search for it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use proofledger_types::{Digest, Parameters, SlotId};
@@ -54,8 +54,8 @@ pub(super) struct MissingSet {
     keys_by_slot: HashMap<SlotId, ContentKey>,
     /// Whether owed content was lost since the last scan began.
     has_new_loss: bool,
-    /// Whether a response has failed since the last urgent scan, and when that began.
-    has_failed_response: bool,
+    /// The contents whose responses have failed since the last urgent scan, and when that began.
+    challenged_keys: HashSet<ContentKey>,
     last_urgent_scan_at: Option<Instant>,
     /// When the last scan began, and the entries that were listed since then.
     last_scan: Option<(Instant, u32)>,
@@ -107,7 +107,9 @@ impl MissingSet {
             entries.push(MissingContent { request, since: now, is_lost: false, fingerprint });
             entries.len() - 1
         });
-        self.has_failed_response |= !request.is_proof() && !request.is_acceptance;
+        if !request.is_proof() && !request.is_acceptance {
+            self.challenged_keys.insert(request.key);
+        }
         if !is_hung && !request.is_acceptance && !entries[index].is_lost {
             (entries[index].is_lost, self.has_new_loss) = (true, true);
             if self.full_scan_timer.is_none_or(|(_, delay)| delay > HINTED_SEARCH_DURATION) {
@@ -129,6 +131,7 @@ impl MissingSet {
         }
         if entries.is_empty() {
             self.entries.remove(&key);
+            self.challenged_keys.remove(&key);
         }
         if self.entries.is_empty() {
             (self.last_scan, self.full_scan_timer) = (None, None);
@@ -150,15 +153,16 @@ impl MissingSet {
         }
     }
 
-    /// Returns whether the scan that starts now is for a challenge. Few are, because they delay proofs.
-    pub fn take_urgency(&mut self, deadlines: Deadlines, now: Instant) -> bool {
+    /// Returns the challenged contents for which the scan that starts now is urgent. Few scans are,
+    /// because they delay proofs.
+    pub fn take_urgent_keys(&mut self, deadlines: Deadlines, now: Instant) -> HashSet<ContentKey> {
         let interval = deadlines.shortest_window / 8;
-        let is_due = self.last_urgent_scan_at.is_none_or(|time| now >= time + interval);
-        let is_urgent = is_due && std::mem::take(&mut self.has_failed_response);
-        if is_urgent {
-            self.last_urgent_scan_at = Some(now);
+        let is_early = self.last_urgent_scan_at.is_some_and(|time| now < time + interval);
+        if is_early || self.challenged_keys.is_empty() {
+            return HashSet::new();
         }
-        is_urgent
+        self.last_urgent_scan_at = Some(now);
+        std::mem::take(&mut self.challenged_keys)
     }
 
     /// Returns `None` unless a scan is due, and otherwise whether it is a full one. The pause after a

@@ -108,6 +108,12 @@ pub(super) enum Failure {
     Wrong(String),
 }
 
+impl Failure {
+    fn is_timeout(&self) -> bool {
+        matches!(self, Self::TimedOut | Self::WorkerLost)
+    }
+}
+
 impl From<io::Error> for Failure {
     fn from(error: io::Error) -> Self {
         match error.kind() {
@@ -164,9 +170,7 @@ impl Prover {
                     }
                 }
             }
-            let is_hung = failures
-                .iter()
-                .any(|(_, failure)| matches!(failure, Failure::TimedOut | Failure::WorkerLost));
+            let is_hung = failures.iter().any(|(_, failure)| failure.is_timeout());
             self.record_missing(&request, is_hung);
             let (mut messages, mut hashed_paths, mut needs_search) =
                 (Vec::new(), Vec::new(), false);
@@ -264,7 +268,7 @@ impl Prover {
         let mut candidates = VecDeque::from(self.list_candidates(request));
         // A worker that cannot be killed in one copy must not keep the request from the others.
         let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
-        let mut failures = Vec::new();
+        let mut failures = Failures::new();
         while let Some(path) = candidates.pop_front() {
             if self.scheduler.get_hung_duration(&path).is_some() {
                 self.record_missing(request, true);
@@ -277,10 +281,17 @@ impl Prover {
                 continue;
             }
             for attempt in 1.. {
+                let timed_out = failures.iter().filter(|(_, failure)| failure.is_timeout());
+                let alternatives = candidates.iter().chain(timed_out.map(|(path, _)| path));
+                let alternatives = Vec::from_iter(alternatives.cloned());
                 let Some(mut lease) =
-                    self.wait_for_worker(request, &path, demand, &candidates).await
+                    self.wait_for_worker(request, &path, demand, &alternatives).await
                 else {
-                    candidates.push_back(path);
+                    if candidates.iter().all(|other| self.scheduler.is_starved(other)) {
+                        failures.push((path, Failure::TimedOut));
+                    } else {
+                        candidates.push_back(path);
+                    }
                     break;
                 };
                 *permit = None;
@@ -307,7 +318,7 @@ impl Prover {
         request: &Request,
         path: &Path,
         demand: Demand,
-        alternatives: &VecDeque<Arc<Path>>,
+        alternatives: &[Arc<Path>],
     ) -> Option<Lease> {
         let mut acquisition = pin!(self.scheduler.acquire_worker(path, demand));
         loop {

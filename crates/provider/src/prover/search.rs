@@ -80,6 +80,8 @@ pub(super) struct Scan {
     /// Set if a challenge waits for it: the rank of the files that the catalog lacks.
     urgent_round: Option<Round>,
     urgent_file_count: AtomicUsize,
+    /// Those of the challenged files. An entry with one has that rank too, whatever its name.
+    urgent_inodes: HashSet<u64>,
     pub urgent_read_count: AtomicUsize,
     /// The canonical directories that it has listed. Links can form cycles.
     visited: Mutex<HashSet<Arc<Path>>>,
@@ -212,10 +214,14 @@ impl Prover {
         if is_full {
             self.reset_copy_listing();
         }
-        let is_urgent = search.missing.take_urgency(deadlines, now);
-        let urgent_round = search.proof_deadline.filter(|_| is_urgent);
+        let (urgent_keys, index) =
+            (search.missing.take_urgent_keys(deadlines, now), self.index.lock());
+        let paths = urgent_keys.iter().flat_map(|&key| index.get_paths(key));
+        let urgent_inodes =
+            paths.filter_map(|path| Some(index.get_record(path)?.version.inode)).collect();
+        let urgent_round = search.proof_deadline.filter(|_| !urgent_keys.is_empty());
         let urgent_round = urgent_round.map(|round| Round(round.0.saturating_sub(1)));
-        Some(Arc::new(Scan { is_full, urgent_round, ..Scan::default() }))
+        Some(Arc::new(Scan { is_full, urgent_round, urgent_inodes, ..Scan::default() }))
     }
 
     pub(super) async fn run_scans(self: Arc<Self>) {
@@ -336,19 +342,22 @@ impl Prover {
                 self.scheduler.get_hung_duration(&path).is_some()
                     && search.is_requested(&index, &path, slot)
             };
+            let is_renamed = scan.urgent_inodes.contains(&entry.inode);
             let is_skipped = !entry.is_directory
-                && ((!scan.is_full && search.is_presumed_serving(&index, &path, slot))
+                && ((!scan.is_full
+                    && !is_renamed
+                    && search.is_presumed_serving(&index, &path, slot))
                     || is_retried());
             search.missing.count_listed_entries(if is_skipped { 1 } else { 2 });
             let is_known = index.get_record(&path).is_some();
             drop((index, search));
             if !is_skipped {
+                let has_room = || scan.urgent_file_count.fetch_add(1, Relaxed) < MAX_URGENT_FILES;
                 let step = match scan.urgent_round {
                     _ if entry.is_directory => Step::List,
                     Some(round)
-                        if !is_known
-                            && self.scheduler.get_hung_duration(&path).is_none()
-                            && scan.urgent_file_count.fetch_add(1, Relaxed) < MAX_URGENT_FILES =>
+                        if self.scheduler.get_hung_duration(&path).is_none()
+                            && (is_renamed || !is_known && has_room()) =>
                     {
                         Step::IdentifyUrgently(round)
                     }

@@ -416,6 +416,26 @@ async fn mount_that_gets_no_worker_keeps_no_request_from_a_copy() {
     }
 }
 
+/// The copy has a worker that exits only after the request has passed it over once.
+#[tokio::test]
+async fn copy_that_timed_out_is_retried_beside_a_mount_that_gets_no_worker() {
+    let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
+    let [copy, dead] = ["slots/7", "dead-disk/7"].map(|name| fixture.get_path(name).into());
+    for path in [&copy, &dead] {
+        fixture.prover.index.lock().insert_path(fixture.get_key(), path);
+    }
+    // No search announces the copy then.
+    fixture.prover.index.lock().insert_name(SLOT, &copy);
+    let scheduler = &fixture.prover.scheduler;
+    scheduler.simulate_dead_mount(&fixture.get_path("dead-disk"), 16);
+    let worker = scheduler.simulate_timeout(&copy);
+    scheduler.delay_probes(&copy);
+    let mut proof = Box::pin(fixture.prove_period(0));
+    assert!(tokio::time::timeout(Duration::from_secs(5), &mut proof).await.is_err());
+    drop(worker);
+    assert_eq!(tokio::time::timeout(Duration::from_secs(120), proof).await, Ok(Ok(())));
+}
+
 #[tokio::test]
 async fn worker_that_cannot_be_killed_does_not_block_its_path() {
     let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 50_000).await;

@@ -426,7 +426,8 @@ fn response_overtakes_a_backlog_of_proofs_with_a_later_deadline() {
     assert!(fetch_metric(&agent, "queued_disk_tasks") > 500);
 }
 
-/// The backlog takes 75 s, as above. One file keeps its inode, and the other keeps nothing.
+/// The backlog takes 75 s, as above. One file keeps nothing, and two keep their inodes: under a new
+/// name, and under that of another file.
 #[test]
 fn search_for_a_challenged_file_overtakes_a_backlog_of_proofs() {
     let network = start_network_with(3001, 3000, ProofScheme::Token, |parameters| {
@@ -442,7 +443,8 @@ fn search_for_a_challenged_file_overtakes_a_backlog_of_proofs() {
     fs::copy(get_path("2998.dat"), get_path("copied")).unwrap();
     fs::remove_file(get_path("2998.dat")).unwrap();
     fs::rename(get_path("2999.dat"), get_path("renamed")).unwrap();
-    wait_for_responses(&network, &[2998, 2999]);
+    fs::rename(get_path("2997.dat"), get_path("2996.dat")).unwrap();
+    wait_for_responses(&network, &[2997, 2998, 2999]);
     assert!(fetch_metric(&agent, "proved_slots") < 2500);
 }
 
