@@ -419,12 +419,13 @@ async fn mount_that_gets_no_worker_keeps_no_request_from_a_copy() {
 /// The copy has a worker that exits only after the request has passed it over once.
 #[tokio::test]
 async fn copy_that_timed_out_is_retried_beside_a_mount_that_gets_no_worker() {
-    let fixture = Fixture::new(ProofScheme::Merkle, 50_000);
+    // The search skips a cataloged file that hangs, so only the request itself can return to it.
+    let fixture = Fixture::restart_after_proof(ProofScheme::Merkle, 50_000).await;
+    fixture.prover.read_catalog().await;
     let [copy, dead] = ["slots/7", "dead-disk/7"].map(|name| fixture.get_path(name).into());
     for path in [&copy, &dead] {
         fixture.prover.index.lock().insert_path(fixture.get_key(), path);
     }
-    // No search announces the copy then.
     fixture.prover.index.lock().insert_name(SLOT, &copy);
     let scheduler = &fixture.prover.scheduler;
     scheduler.simulate_dead_mount(&fixture.get_path("dead-disk"), 16);

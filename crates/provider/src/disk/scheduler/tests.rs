@@ -34,6 +34,8 @@ impl Scheduler {
         let mut state = self.state.lock();
         let count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2) - free_count;
         state.mounts.0.insert(mount_point.into(), -1);
+        // Otherwise a wait for a killed worker would read the real table again.
+        state.mounts_read_at = Some(Instant::now() + Duration::from_secs(3600));
         state.killed_counts.insert(-1, count);
         state.worker_count += count;
         let rank = Rank { deadline_round: Round(0), duration: Duration::ZERO, sequence: u64::MAX };
