@@ -136,3 +136,9 @@ fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
 fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
     expect_failure("but max_heap_bytes is", || _ = run_checked(&generate_schedule(8_101_208)));
 }
+
+/// The first three sends of a response go to small validators, and the window has 40 rounds of 50 ms.
+#[test]
+fn known_issue_response_reaches_a_third_of_stake_too_late_in_a_short_window() {
+    expect_failure("the SDK missed", || _ = run_checked(&generate_schedule(10_016_097)));
+}
