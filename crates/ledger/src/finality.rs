@@ -23,21 +23,3 @@ pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline
         _ => false,
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use proofledger_types::ProviderId;
-
-    use super::*;
-
-    /// The market can register the provider and offer it the slot within the acceptance's period.
-    #[test]
-    fn known_issue_acceptance_of_an_unregistered_provider_gets_a_final_rejection() {
-        let (provider, acceptances) = (ProviderId(1), Vec::new());
-        let body = SubmissionBody::Acceptances { provider, period: 0, acceptances };
-        let is_retryable = may_take_effect(&body, Rejection::UnknownSigner, Round(100));
-        proofledger_expected_failure::expect_failure("the rejection is final", || {
-            assert!(is_retryable, "the rejection is final");
-        });
-    }
-}

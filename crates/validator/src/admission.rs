@@ -152,6 +152,12 @@ impl Admission {
                     Rejection::InactiveKind => {
                         [Rejection::SequenceUsed, Rejection::TooLate].map(reject).contains(check)
                     }
+                    // The signer can be registered before the period, offer or challenge that
+                    // this ledger has not reached. In those that it has reached, it has no part.
+                    Rejection::UnknownSigner => matches!(
+                        check,
+                        ItemCheck::Decided(ItemResult::Rejected { reason }) if reason.is_retryable()
+                    ),
                     _ => false,
                 };
                 for check in checks.iter_mut().filter(|check| !is_kept(check)) {
@@ -161,11 +167,12 @@ impl Admission {
             for check in &mut checks {
                 *check = withhold_rejection(*check, body, period_deadline, batch_index.is_some());
             }
-            results.push((checks, batch_index.map(|index| pending.batch_count + index)));
+            let batch_index = batch_index.map(|index| pending.batch_count + index);
+            results.push((checks, batch_index, signer_key.is_ok()));
         }
         for (&index, result) in zip(indexes, results) {
             let checked = &mut pending.submissions[index];
-            (checked.checks, checked.batch_index) = result;
+            (checked.checks, checked.batch_index, checked.is_authentic) = result;
         }
         pending.batch_count += batches.len();
         batches

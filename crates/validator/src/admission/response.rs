@@ -26,17 +26,19 @@ pub(super) struct CheckedSubmission {
     pub checks: Vec<ItemCheck>,
     /// The batch whose outcome decides the admissible items, if there are any.
     pub batch_index: Option<usize>,
+    /// Its signature has been verified.
+    pub is_authentic: bool,
 }
 
 impl CheckedSubmission {
     /// Returns a submission that is refused unless it is checked.
     pub fn new(submission: Submission) -> Self {
         let checks = vec![reject(Rejection::NotReady); submission.body.count_items()];
-        Self { submission, checks, batch_index: None }
+        Self { submission, checks, batch_index: None, is_authentic: false }
     }
 
     pub fn is_early(&self) -> bool {
-        self.checks[0] == reject(Rejection::UnknownChallenge)
+        self.is_authentic && self.checks[0] == reject(Rejection::UnknownChallenge)
     }
 }
 
@@ -95,7 +97,7 @@ impl Admission {
         let ledger = needs_ledger.then(|| self.ledger.read());
         let mut obligations = Vec::new();
         let mut results = Vec::with_capacity(pending.submissions.len());
-        for CheckedSubmission { submission, checks, batch_index } in &pending.submissions {
+        for CheckedSubmission { submission, checks, batch_index, .. } in &pending.submissions {
             let body = &submission.body;
             for (item_index, check) in checks.iter().enumerate() {
                 // The commit judges every item of a submission again, also one that was not admissible.

@@ -97,3 +97,74 @@ fn validator_with_stalled_rounds_holds_evidence_and_gives_no_final_rejection() {
     cluster.run_until(|cluster| cluster.validators[0].outcomes[0].is_some());
     cluster.run_until(|cluster| cluster.get_ledger_status().proved_count == 1);
 }
+
+/// Provider 9 can be registered before the period, offer or challenge that the validator lacks.
+#[test]
+fn unknown_signer_is_final_only_for_an_item_that_no_registration_makes_valid() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    let (provider, slot, evidence) = (ProviderId(9), SlotId(0), Evidence::Token(Digest::default()));
+    let build_proof = |period| {
+        let proofs = vec![SlotProof { slot, evidence: evidence.clone() }];
+        SubmissionBody::Proofs { provider, period, proofs }
+    };
+    let build_acceptance = |period| {
+        let acceptances = vec![SlotAcceptance { slot, sequence: 0, evidence: evidence.clone() }];
+        SubmissionBody::Acceptances { provider, period, acceptances }
+    };
+    let challenge = ChallengeId(0);
+    let response = SubmissionBody::Response { provider, challenge, evidence: evidence.clone() };
+    for (body, reason) in [
+        (build_proof(0), Rejection::UnknownSigner),
+        (build_proof(1), Rejection::FuturePeriod),
+        (build_acceptance(0), Rejection::FutureSequence),
+        (build_acceptance(1), Rejection::FuturePeriod),
+        (response, Rejection::UnknownChallenge),
+    ] {
+        let submissions = vec![cluster.sign_body(body)];
+        let (pending, tickets) = cluster.validators[0].start_request(cluster.now, submissions);
+        assert!(tickets.is_empty() && !pending.has_early_responses(), "{reason:?}");
+        let results = cluster.validators[0].admission.finish_request(pending, &[]).results;
+        assert_eq!(results, [ItemResult::Rejected { reason }]);
+    }
+}
+
+#[test]
+fn acceptance_that_precedes_its_registration_gets_no_final_rejection_and_then_counts() {
+    let network = Network::new(&[Stake(1); 4]);
+    let mut cluster = Cluster::start(&network, 4);
+    let provider = ProviderId(cluster.get_ledger_status().provider_count);
+    let public_key = SEED.derive_provider_seed(provider).to_signing_key().public_key();
+    let record = ProviderRecord { public_key, collateral: Amount(1 << 40) };
+    let slot = SlotId(0);
+    let operations = [
+        MarketOperation::RegisterProvider { provider, record },
+        MarketOperation::MoveSlot { slot, provider },
+    ];
+    let content = cluster.validators[0].evaluator.ledger().read().get_slot(slot).unwrap().content;
+    let origin = OfferOrigin::Market;
+    let offer = Offer { slot, content, provider, sequence: 0, origin, is_accepted: false };
+    let token = offer.to_statement(network.chain.latest_epoch(), 0).compute_token();
+    let acceptances = [0, 1].map(|slot| SlotAcceptance {
+        slot: SlotId(slot),
+        sequence: 0,
+        evidence: Evidence::Token(token),
+    });
+    let sign_acceptances = |cluster: &Cluster, provider| {
+        let acceptances = acceptances.to_vec();
+        vec![cluster.sign_body(SubmissionBody::Acceptances { provider, period: 0, acceptances })]
+    };
+    let reject = |reason| ItemResult::Rejected { reason };
+    let request = sign_acceptances(&cluster, provider);
+    let results = cluster.submit_request(request.clone()).results;
+    assert_eq!(results, [reject(Rejection::FutureSequence); 2]);
+
+    for (sequence, operation) in (0..).zip(operations) {
+        let submission = cluster.sign_body(SubmissionBody::Market { sequence, operation });
+        assert_eq!(cluster.submit_request(vec![submission]).results, [ItemResult::Applied]);
+    }
+    let results = cluster.submit_request(request).results;
+    assert_eq!(results, [ItemResult::Applied, reject(Rejection::UnknownOffer)]);
+    let unregistered = sign_acceptances(&cluster, ProviderId(provider.0 + 1));
+    assert_eq!(cluster.submit_request(unregistered).results, [reject(Rejection::UnknownSigner); 2]);
+}
