@@ -370,6 +370,17 @@ fn minority_postpones_challenges_in_proportion_to_its_stake() {
     assert_eq!(closing_rounds, [60, 90, 120, 150]);
 }
 
+/// A validator with 10% of stake claims saturation. It marks one response a round as delayed, so
+/// that the provider can answer for 30 rounds after its deadline.
+#[test]
+fn known_issue_byzantine_validator_moves_challenge_deadlines() {
+    let [expected_round, closing_round] =
+        [0, 1].map(|stake| run_backlog(4, stake, 1).list_missed_challenges()[0].1);
+    expect_failure("the claim moves the deadline", || {
+        assert_eq!(closing_round, expected_round, "the claim moves the deadline");
+    });
+}
+
 #[test]
 fn minority_postpones_nothing_without_urgent_delayed_responses() {
     for (response_count, is_delayed) in [(0, true), (100, true), (8, false)] {

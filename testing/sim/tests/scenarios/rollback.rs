@@ -1,5 +1,6 @@
 //! A validator returns to its previous binary shortly before an upgrade.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{EpochIndex, Round};
 
@@ -50,4 +51,31 @@ fn upgrade_waits_for_a_supporter_that_has_just_lost_its_disk() {
         let close = checkpoints.find(|checkpoint| checkpoint.get_next_epoch_digest().is_some());
         assert!(close.unwrap().round > CLOSE, "the version started without its supporter");
     }
+}
+
+/// Returns whether the version starts at `CLOSE`, although the needed validator 2 has stopped 6
+/// rounds earlier. If `has_lagged`, that validator has also paused briefly before.
+fn is_stop_unnoticed(has_lagged: bool) -> bool {
+    let reports = run_variants(1, |schedule| {
+        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        schedule.faults = vec![
+            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(POWER_CUT, [2], CLOSE - 6).with_duration_ms(20_000),
+        ];
+        let pause = Fault::new(FaultKind::Pause, [2], CLOSE - 30).with_duration_ms(1_000);
+        schedule.faults.extend(has_lagged.then_some(pause));
+    });
+    let mut checkpoints = reports[0].records.iter().map(|record| &record.checkpoint);
+    let close = checkpoints.find(|checkpoint| checkpoint.get_next_epoch_digest().is_some());
+    close.unwrap().round == CLOSE
+}
+
+/// The lag makes the other validators raise their timeout for a supporter's stop.
+#[test]
+fn known_issue_upgrade_starts_without_a_supporter_that_lagged_and_then_stopped() {
+    assert!(!is_stop_unnoticed(false));
+    let is_unnoticed = is_stop_unnoticed(true);
+    expect_failure("the version started without its supporter", || {
+        assert!(!is_unnoticed, "the version started without its supporter");
+    });
 }
