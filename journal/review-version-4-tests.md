@@ -83,3 +83,10 @@ All six gaps above are closed. The bound on `customer_times` is now 1,056 entrie
 | 1ac4986 | Simulated SDK: 3 `compact` proofs per submission instead of 5 in version 4 | Equal | Key proofs are larger, and a submission must fit the lowest limit |
 
 After that review, the expected failure for forwarding got its four original runs back, with an assertion of their own.
+
+The two looser checks of c4e3390 and 52eb58c were then tightened, by a model that wrote neither:
+
+| Check | Now | Shown to fail by |
+| --- | --- | --- |
+| Audit: a period's postponement for an outage | It is allowed only for as many rounds as were saturated, and only if the monitor saw validators with a quorum saturated or unreachable in that period. Byzantine ones always count. Checkpoints do not certify the saturated stake, and polls are not simultaneous, so the validators need not be seen in the same round | `postpone_beyond_saturated_rounds`, `postpone_beyond_32_response_windows` and `postpone_for_outage_without_quorum`. A record exactly at the limit passes |
+| Simulator: a period's progress | `short_restarts_count_as_faults_for_the_progress_of_a_period` runs seed 8044191 | The mutant `restart_holds_deadlines_indefinitely`, with which that seed fails this check |

@@ -25,6 +25,7 @@ from .record import Deadline, Record, Restart
 
 QUERY_TIMEOUT_SECONDS = 2
 SUBMIT_TIMEOUT_SECONDS = 10
+SATURATED_QUEUE_DELAY = 30
 
 
 class Monitor:
@@ -120,8 +121,10 @@ class Monitor:
 
     async def poll_phase(self, client: ValidatorClient) -> None:
         last_refusal: tuple[int, float] | None = None
+        previous_round, was_saturated = 0, False
         while True:
             phase, certified_index = "unreachable", self.certified_index
+            is_saturated = True
             async with self.guard_request(client, QUERY_TIMEOUT_SECONDS):
                 try:
                     status = await client.get_status()
@@ -133,6 +136,7 @@ class Monitor:
                         )
                     raise
                 phase = status.consensus.phase
+                is_saturated = status.consensus.queue_delay >= SATURATED_QUEUE_DELAY
                 if client.index in self.honest:
                     self._advance_round(status.consensus.round)
                     protocol = status.protocol
@@ -155,6 +159,11 @@ class Monitor:
                     )
                     last_refusal = None
             self.phases[client.index] = phase
+            if is_saturated or was_saturated:
+                self.record.possibly_saturated_rounds.setdefault(
+                    client.index, set()
+                ).update(range(previous_round, self.round + 1))
+            previous_round, was_saturated = self.round, is_saturated
             if set(self.phases) != {"ready"}:
                 self.record.rounds_with_fault.add(self.round)
             if not self.chain.is_quorum(

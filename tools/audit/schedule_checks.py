@@ -101,18 +101,32 @@ def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
                 yield f"checkpoint {checkpoint.index} has seed {seed}: expected {seeds[-1]}"
 
 
+def is_outage_possible(record: Record, chain: Chain, rounds: range) -> bool:
+    """Returns whether the blocks of a quorum can have reported saturation in `rounds`."""
+    validators = {
+        validator
+        for validator, observed in record.possibly_saturated_rounds.items()
+        if not observed.isdisjoint(rounds)
+    }
+    return chain.is_quorum(validators.union(record.scenario.byzantine_validators))
+
+
 def bound_overload_rounds(
-    opening: Checkpoint, closing: Checkpoint, period_rounds: int, window_rounds: int
+    record: Record, chain: Chain, opening: Checkpoint, closing: Checkpoint
 ) -> int:
     """Returns how far the proofs of one period, or an outage, can move its deadline."""
     timing = closing.get_extension().timing
     if timing is None or closing.closed_period is None:
         return 0
+    period_rounds = chain.parameters.period_rounds
+    window_rounds = chain.parameters.response_window_rounds
     earned_rounds = min(32 * period_rounds, closing.closed_period.slot_count)
     saturated_rounds = timing.saturated_rounds - opening.get_timing().saturated_rounds
     if saturated_rounds == 0:
         earned_rounds //= 32
-    elif closing.get_extension().protocol_version >= 4:
+    elif closing.get_extension().protocol_version >= 4 and is_outage_possible(
+        record, chain, range(opening.round, closing.commit_round + 1)
+    ):
         # Each unpaid round of an outage is a saturated one.
         unpaid_rounds = min(saturated_rounds, 32 * window_rounds)
         earned_rounds = min(32 * period_rounds, earned_rounds + unpaid_rounds)
@@ -163,9 +177,7 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                 continue
             earliest, latest = bound_announcement(history, opening)
             limit = max(opening.round + period_rounds, latest + window)
-            limit += bound_overload_rounds(
-                opening, closing, period_rounds, chain.parameters.response_window_rounds
-            )
+            limit += bound_overload_rounds(record, chain, opening, closing)
             deadline = get_closed_deadline(closing)
             if not earliest + window <= deadline <= limit:
                 yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"

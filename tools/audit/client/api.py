@@ -45,6 +45,7 @@ class ConsensusStatus(Struct):
     phase: str
     round: int
     backfill_checkpoint_count: int
+    queue_delay: int = 0
 
 
 class LedgerStatus(Struct):

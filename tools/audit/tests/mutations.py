@@ -254,13 +254,30 @@ def postpone_beyond_overload_limit(record):
     timing.closed_period_deadline += 96 + closing.closed_period.slot_count // 32 + 20
 
 
+def insert_outage(record, validators, saturated_rounds, unpaid_rounds):
+    """Moves the deadline of period 2 by `unpaid_rounds` more than its proofs can pay for."""
+    opening, closing = find_closing(record, 1), find_closing(record, 2)
+    record.possibly_saturated_rounds = {index: {closing.round} for index in validators}
+    timing = closing.extension.timing
+    timing.saturated_rounds = opening.get_timing().saturated_rounds + saturated_rounds
+    paid_rounds = 96 + closing.closed_period.slot_count
+    timing.closed_period_deadline = opening.round + 200 + paid_rounds + unpaid_rounds
+
+
 @register_mutation("postponement")
 def postpone_beyond_saturated_rounds(record):
-    closing = find_closing(record, 2)
-    timing = closing.extension.timing
-    opening_timing = find_closing(record, 1).extension.timing
-    timing.saturated_rounds = opening_timing.saturated_rounds + 10
-    timing.closed_period_deadline += 96 + closing.closed_period.slot_count + 10 + 20
+    insert_outage(record, range(5), 10, 10 + 20)
+
+
+@register_mutation("postponement")
+def postpone_beyond_32_response_windows(record):
+    insert_outage(record, range(5), 10_000, 32 * 100 + 20)
+
+
+@register_mutation("postponement")
+def postpone_for_outage_without_quorum(record):
+    """With the Byzantine validator, these have 64% of stake."""
+    insert_outage(record, [1, 2, 3], 10_000, 32 * 100)
 
 
 @register_mutation("postponement", "local-upgrade")

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from ..record import read_record, write_record
 from ..report import FaultInterval, check_record, merge_summaries
-from .mutations import MUTATIONS
+from ..schedule_checks import check_postponement
+from .mutations import MUTATIONS, insert_outage
 
 COMMON_CASES = [
     "honest_receipts",
@@ -65,6 +66,12 @@ def test_doctored_record_fails(runs, promise, scenario_name, mutation):
     record = deepcopy(records[0])
     mutation(record)
     assert check_record(record, chain).violation_counts[promise] > 0
+
+
+def test_outage_of_a_quorum_may_postpone_a_period_by_32_windows(records, chain):
+    record = deepcopy(records[0])
+    insert_outage(record, [0, 1, 2], 10_000, 32 * 100)
+    assert list(check_postponement(record, chain)) == []
 
 
 def test_every_check_has_a_mutation(records, chain):
