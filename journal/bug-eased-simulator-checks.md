@@ -8,7 +8,7 @@
 | 06fe5a3 | Any Byzantine fault excused the unresolved requests of a validator whose blocks are not ordered | Yes | No failure in 2,800 schedules. Its own scenario failed until such a validator refused its clients at once, and is now `validator_whose_blocks_are_never_ordered_refuses_its_clients` |
 | 3332cf4 | The tests of withheld histories no longer ran in version 2 | Yes | They pass with the credit |
 | 87ed4a9 | `fetch_response_bytes` was at least 128 KiB | Yes, 4 KiB | No failure in 2,800 schedules |
-| 87ed4a9 | `backlog_bytes` is at least 32 KiB | Only in a trial | No failure in 2,800 schedules. The old one was 1 in 97,000, with 97 bytes, at which each sync drops the blocks that arrive meanwhile. No node can have that value, so the minimum stays |
+| 87ed4a9 | `backlog_bytes` was at least 32 KiB | Yes, 1 byte | No failure in 1,500 schedules, and none in 2,800 of an earlier trial. Seed 2016024, which had failed with 97 bytes, has that value again and passes with 6 of 6 timings. Which change fixed it was not traced. The seeds of earlier regression tests keep the minimum under which they showed their bugs |
 | f5ac2cd | The SDK proved only one overloaded period | Yes | Passes |
 | b1df7e5 | Two million proofs were spread over 110 rounds | As a second scenario | The burst postpones the deadline, as version 3 specifies. The certificate follows the close within ten rounds |
 | e80f886 | Proofs in an overloaded network started 100 rounds before the deadline, instead of 20 | Yes | Passes from version 3 on, once the model moves the deadline as the ledger does. Version 2 moves none, and keeps the expected failure |

@@ -106,8 +106,7 @@ define_limits! {
     /// Catch-up pauses while this much awaits the evaluator or the disk.
     catch_up_backlog_bytes: dirty_log_bytes..=48 << 20,
     /// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
-    /// The minimum exceeds the blocks that arrive during an ordinary sync.
-    backlog_bytes: catch_up_backlog_bytes.max(32 << 10)..=192 << 20,
+    backlog_bytes: catch_up_backlog_bytes..=192 << 20,
 
     /// The checkpoints of one backfill request. It also bounds the hash chain in the evidence for a
     /// backfilled verdict, if any peer has the certificates for that.

@@ -45,6 +45,8 @@ fn random_schedules_keep_every_promise() {
     }
     let has_keyed_slots = |each: &Schedule| is_compact(each) && each.genesis_version >= 4;
     assert!(schedules.iter().any(has_keyed_slots), "no schedule had a keyed commitment");
+    let has_small_backlog = |each: &Schedule| each.limits.backlog_bytes < 100;
+    assert!(schedules.iter().any(has_small_backlog), "no schedule had `backlog_bytes` below 100");
 }
 
 /// Returns whether a strategy has authors that fork, poison, reorder, withhold and forge.
@@ -100,11 +102,18 @@ fn seed_determines_the_trace() {
     assert_ne!(reports[0].trace_hash, reports[1].trace_hash);
 }
 
+/// Returns the schedule of `seed` with the minimum `backlog_bytes` under which it showed its bug.
+fn generate_regression_schedule(seed: u64) -> Schedule {
+    let mut schedule = generate_schedule(seed);
+    schedule.limits.backlog_bytes = schedule.limits.backlog_bytes.max(32 << 10);
+    schedule
+}
+
 /// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
 #[test]
 fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
     for seed in [7_001_262, 7_002_831, 7_006_472, 9_300_784] {
-        run_checked(&generate_schedule(seed));
+        run_checked(&generate_regression_schedule(seed));
     }
 }
 
@@ -112,7 +121,7 @@ fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
 #[test]
 fn backfill_without_attested_customers_ends_in_time() {
     for seed in [7_001_711, 7_003_280, 7_014_453, 8_045_851] {
-        run_checked(&generate_schedule(seed));
+        run_checked(&generate_regression_schedule(seed));
     }
 }
 
@@ -129,7 +138,7 @@ fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
 /// Seven restarts, each shorter than the interval of the progress check, hold a deadline back.
 #[test]
 fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
-    run_checked(&generate_schedule(8_044_191));
+    run_checked(&generate_regression_schedule(8_044_191));
 }
 
 #[test]
