@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::HttpBody;
 use axum::response::Response;
@@ -25,6 +26,8 @@ use crate::{ApiConfig, ApiContext};
 const MAX_INLINE_JSON_SOURCE_BYTES: usize = 16 << 10;
 /// The largest response of a known size that the server's thread builds.
 const MAX_INLINE_RESPONSE_BYTES: usize = 64 << 10;
+/// During a stall, a query of the history gets at most this time.
+const STALLED_QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub type SharedState = Arc<ApiState>;
 
@@ -138,6 +141,22 @@ impl ApiState {
         match self.context.get_serving_phase() {
             NodePhase::Ready | NodePhase::Isolated => Ok(()),
             _ => self.check_ready(),
+        }
+    }
+
+    /// Awaits a `query` of the history, but fails with `not_ready` if it is slow during a stall. On a
+    /// hung disk it can wait for a read, or for a lock that the archive thread holds.
+    pub async fn await_history_query<T>(
+        &self,
+        query: impl Future<Output = ApiResult<T>>,
+    ) -> ApiResult<T> {
+        let mut query = std::pin::pin!(query);
+        loop {
+            match tokio::time::timeout(STALLED_QUERY_TIMEOUT, &mut query).await {
+                Ok(result) => return result,
+                Err(_) if self.context.feeds.get_stall().is_some() => self.check_ready()?,
+                Err(_) => {}
+            }
         }
     }
 

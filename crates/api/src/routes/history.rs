@@ -448,14 +448,14 @@ async fn query_history<T: Send + 'static>(
     state: &ApiState,
     query: impl FnOnce(&History) -> ApiResult<T> + Send + 'static,
 ) -> ApiResult<T> {
-    state.point_queries.run_job(build_history_job(state, query)).await
+    state.await_history_query(state.point_queries.run_job(build_history_job(state, query))).await
 }
 
 async fn query_page(
     state: &ApiState,
     query: impl FnOnce(&History) -> ApiResult + Send + 'static,
 ) -> ApiResult {
-    state.build_large_response(build_history_job(state, query)).await
+    state.await_history_query(state.build_large_response(build_history_job(state, query))).await
 }
 
 /// What a certificate covers is true in every phase, but only a validator that has caught up may

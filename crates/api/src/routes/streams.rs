@@ -157,7 +157,8 @@ impl EventSource for SlashSource {
     async fn read_events(&self, cursor: u64) -> ApiResult<Vec<Slash>> {
         let history = self.0.context.history.clone();
         let list = move || Ok(history.list_slashes(None, cursor, MAX_EVENTS_PER_CHUNK)?.items);
-        self.0.list_queries.run_large_job(list, |slashes| size_of_val(&slashes[..])).await
+        let query = self.0.list_queries.run_large_job(list, |slashes| size_of_val(&slashes[..]));
+        self.0.await_history_query(query).await
     }
 
     async fn wait_for_events(&self, cursor: u64) {

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use proofledger_api::Stall;
 use proofledger_types::Round;
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, STALE_HEADER, SubmitRequest};
@@ -67,4 +69,27 @@ async fn a_stall_refuses_submissions_only_if_it_blocks_them() {
             assert_eq!(response.results, [ItemResult::Receipted]);
         }
     }
+}
+
+/// A task occupies the only blocking thread beside the acceptor's, as a read of a hung disk does.
+#[test]
+fn a_history_query_that_hangs_fails_during_a_stall() {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    builder.max_blocking_threads(2).enable_all().build().unwrap().block_on(async {
+        let mut node = TestNode::start("").await;
+        node.advance_to_round(Round(PERIOD_ROUNDS + 20));
+        let connection = node.connect().await;
+        let stall = Stall { cause: "a test".into(), blocks_submissions: false };
+        node.feeds.publish_stall(Some(stall.into()));
+        assert_eq!(connection.send_get("/v1/certificates/1").await.0.status(), 200);
+
+        let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || receiver.recv());
+        let assert_errors = async {
+            for path in ["/v1/slashes", "/v1/certificates/1", "/v1/slashes/stream"] {
+                connection.send_get(path).await.assert_error(503, "not_ready", "a test").await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(30), assert_errors).await.expect("a query hangs");
+    });
 }
