@@ -1,6 +1,7 @@
 //! Moves the data of a history that `recover` abandoned into a subdirectory.
 
 use std::fs::{self, File};
+use std::path::Path;
 
 use tracing::warn;
 
@@ -11,6 +12,13 @@ use crate::import::remove_plan;
 
 /// The subdirectory while it awaits the files, so that an interrupted move resumes.
 pub const PENDING_DIRECTORY: &str = "abandoned.pending";
+/// Its name afterwards is this prefix and a number.
+const KEPT_PREFIX: &str = "abandoned-";
+
+/// Returns whether `path` has the name of a subdirectory with moved data.
+pub fn is_kept_directory(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(KEPT_PREFIX.as_bytes()))
+}
 
 impl Storage {
     /// Makes the next start move all data to `abandoned-N/`, and continue as with a lost disk.
@@ -32,7 +40,8 @@ pub fn move_abandoned_data(directory: &Directory) -> Result<()> {
         let name = path.file_name().expect("a data file has a name");
         access_path(&path, || fs::rename(&path, pending_path.join(name)))?;
     }
-    let mut candidates = (1..).map(|number| directory.path().join(format!("abandoned-{number}")));
+    let mut candidates =
+        (1..).map(|number| directory.path().join(format!("{KEPT_PREFIX}{number}")));
     let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
     access_path(&pending_path, || {
         fs::copy(directory.path().join(IDENTITY_FILE), pending_path.join(IDENTITY_FILE))?;

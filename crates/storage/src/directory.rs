@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
 
 use crate::StorageError;
-use crate::abandoned::{PENDING_DIRECTORY, move_abandoned_data};
+use crate::abandoned::{PENDING_DIRECTORY, is_kept_directory, move_abandoned_data};
 use crate::error::{Result, access_path, report_corruption};
 use crate::import::remove_plan;
 use crate::pacing::Pacing;
@@ -38,6 +38,11 @@ const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
 fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     access_path(directory, || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect())
+}
+
+/// Returns the number in the name of a file of records.
+fn parse_number(path: &Path) -> Option<u64> {
+    path.file_stem()?.to_str()?.parse().ok()
 }
 
 pub fn remove_in_steps(path: &Path) -> Result<()> {
@@ -161,22 +166,29 @@ impl Directory {
     }
 
     /// Copies the data files of the directory at `source` into a temporary subdirectory. Returns it,
-    /// and the validator that it belongs to.
+    /// and the validator that it belongs to. The copy gets its own checksum seed, because other
+    /// operators know that of `source`.
     pub fn stage_copy(&self, source: &Path, chain_id: Digest) -> Result<(Self, ValidatorId)> {
         let (lock, path) = (DirectoryLock::acquire(source)?, source.to_owned());
         let (written_bytes, staging_guard) = Default::default();
-        let source = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        let mut source = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
         if source.contains_file(PENDING_DIRECTORY)? {
             return Err(StorageError::AbandonedSource(source.path));
         }
         let identity = source.read_identity(chain_id, Self::read_owner(&source.path)?)?;
+        source.checksum_seed = identity.checksum_seed;
+        let identity = Identity { checksum_seed: rand::random(), ..identity };
         let staged = Self::create_staging(self.path.join(STAGING_DIRECTORIES[0]), &identity)?;
         for source_path in source.list_data_paths()? {
-            let (mut input, path) = (
-                access_path(&source_path, || File::open(&source_path))?,
-                staged.join_name(&source_path),
-            );
-            access_path(&path, || std::io::copy(&mut input, &mut File::create(&path)?))?;
+            let path = staged.join_name(&source_path);
+            if let Some(number) = parse_number(&source_path) {
+                let file = RecordFile::open(source_path, source.get_file_seed(number))?;
+                let bytes = file.read_with_seed(staged.get_file_seed(number))?;
+                access_path(&path, || fs::write(&path, bytes))?;
+            } else {
+                let mut input = access_path(&source_path, || File::open(&source_path))?;
+                access_path(&path, || std::io::copy(&mut input, &mut File::create(&path)?))?;
+            }
         }
         Ok((staged, identity.validator))
     }
@@ -316,9 +328,12 @@ impl Directory {
     }
 
     pub fn measure_used_bytes(&self) -> Result<u64> {
-        let entries = access_path(&self.path, || fs::read_dir(&self.path))?;
-        // A file can be pruned after it is listed.
-        Ok(entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.len())).sum())
+        let paths = list_entries(&self.path)?;
+        let kept_paths = paths.iter().filter(|path| is_kept_directory(path));
+        // A file can be pruned, or a subdirectory deleted, after it is listed.
+        let abandoned_paths = kept_paths.flat_map(|path| list_entries(path).unwrap_or_default());
+        let all_paths = abandoned_paths.chain(paths.iter().cloned());
+        Ok(all_paths.filter_map(|path| Some(path.symlink_metadata().ok()?.len())).sum())
     }
 
     pub fn contains_file(&self, name: &str) -> Result<bool> {
@@ -339,9 +354,8 @@ impl Directory {
 
     /// Returns the numbers of the files with `extension`, in ascending order.
     pub fn list_files(&self, extension: &str) -> Result<Vec<u64>> {
-        let parse_number = |path: PathBuf| path.file_stem()?.to_str()?.parse().ok();
         let mut numbers: Vec<_> =
-            self.list_paths(extension)?.into_iter().filter_map(parse_number).collect();
+            self.list_paths(extension)?.iter().filter_map(|path| parse_number(path)).collect();
         numbers.sort_unstable();
         Ok(numbers)
     }

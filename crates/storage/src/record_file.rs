@@ -67,7 +67,7 @@ impl RecordFile {
     pub fn find_body<'a>(&self, offset: u64, mut bytes: &'a [u8]) -> Option<&'a [u8]> {
         let (length, checksum) = <(u32, u32)>::deserialize(&mut bytes).ok()?;
         let body = bytes.get(..length as usize).filter(|body| !body.is_empty())?;
-        (self.compute_checksum(offset, body) == checksum).then_some(body)
+        (compute_checksum(self.seed, offset, body) == checksum).then_some(body)
     }
 
     /// Is [`Self::find_body`] for a synced record.
@@ -79,12 +79,30 @@ impl RecordFile {
         decode(body).map_err(|_| self.report_corruption(offset))
     }
 
-    fn compute_checksum(&self, offset: u64, body: &[u8]) -> u32 {
-        let mut hasher = crc32fast::Hasher::new();
-        hasher.update([self.seed.to_le_bytes(), offset.to_le_bytes()].as_flattened());
-        hasher.update(body);
-        hasher.finalize()
+    /// Returns the contents, with the checksums of a file that has `seed`. An invalid record stays
+    /// invalid. After one, as after a sync, the next record starts a sector and fits into it.
+    pub fn read_with_seed(&self, seed: u64) -> Result<Vec<u8>> {
+        let (mut bytes, mut offset, mut max_record_bytes) = (self.read_contents()?, 0, usize::MAX);
+        while let Some(rest) = bytes.get_mut(offset as usize..) {
+            let Some(body) = self.find_body(offset, &rest[..rest.len().min(max_record_bytes)])
+            else {
+                offset = (offset + 1).next_multiple_of(SECTOR_BYTES);
+                max_record_bytes = SECTOR_BYTES as usize;
+                continue;
+            };
+            let checksum = compute_checksum(seed, offset, body);
+            (offset, max_record_bytes) = (offset + (HEADER_BYTES + body.len()) as u64, usize::MAX);
+            rest[size_of::<u32>()..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        }
+        Ok(bytes)
     }
+}
+
+fn compute_checksum(seed: u64, offset: u64, body: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update([seed.to_le_bytes(), offset.to_le_bytes()].as_flattened());
+    hasher.update(body);
+    hasher.finalize()
 }
 
 /// Appends records through a buffer.
@@ -147,7 +165,7 @@ impl RecordWriter {
         value.serialize(&mut self.buffer).expect("collection lengths fit in 32 bits");
         let (header, body) = self.buffer[start..].split_at_mut(HEADER_BYTES);
         let length = u32::try_from(body.len()).expect("a record is shorter than 4 GiB");
-        let checksum = self.file.compute_checksum(offset, body);
+        let checksum = compute_checksum(self.file.seed, offset, body);
         header.copy_from_slice([length.to_le_bytes(), checksum.to_le_bytes()].as_flattened());
         if self.buffer.len() >= Self::MAX_BUFFER_BYTES { self.flush_buffer() } else { Ok(()) }
     }

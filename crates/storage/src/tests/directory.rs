@@ -208,3 +208,17 @@ fn interrupted_import_is_completed_and_keeps_the_own_records() {
         }
     }
 }
+
+#[test]
+fn used_bytes_include_the_data_of_an_abandoned_history() {
+    let directory = DataDirectory::new();
+    let storage = directory.open_storage().unwrap().0;
+    let snapshot = build_snapshot_at(Round(1), 8 << 20);
+    storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+    storage.mark_abandoned().unwrap();
+    drop(storage);
+    let storage = directory.open_storage().unwrap().0;
+    assert!(storage.measure_used_bytes().unwrap() > 8 << 20);
+    fs::remove_dir_all(directory.path().join("abandoned-1")).unwrap();
+    assert!(storage.measure_used_bytes().unwrap() < 8 << 20);
+}
