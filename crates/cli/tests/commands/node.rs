@@ -2,8 +2,10 @@
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::path::PathBuf;
 use std::process::Command;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
@@ -26,6 +28,16 @@ impl Network {
     #[track_caller]
     pub fn wait_for_readiness(&self, validator: usize, expected: &str) {
         wait_until(|| self.fetch_response(validator, "/health/ready").contains(expected));
+    }
+
+    /// Compiles the C file `name` of this directory for `LD_PRELOAD`.
+    fn compile_library(&self, name: &str) -> PathBuf {
+        let library = self.directory.get_path(&format!("{name}.so"));
+        let source = format!("{}/tests/commands/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", &source, "-o"]).arg(&library);
+        assert!(compiler.status().unwrap().success());
+        library
     }
 
     /// Stops validator 3, and returns the command that starts it.
@@ -62,10 +74,7 @@ fn validator_with_a_hung_archive_or_log_is_not_ready() {
 fn validator_with_a_blocked_sequencer_is_not_ready_until_it_resumes() {
     let mut network = Network::start(ProofScheme::Token);
     let arguments = network.detach_validator();
-    let library = network.directory.get_path("blocked_sequencer.so");
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/blocked_sequencer.c");
-    let status = Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status();
-    assert!(status.unwrap().success());
+    let library = network.compile_library("blocked_sequencer");
     let _node = network.directory.spawn_configured(&arguments, |command| {
         command.env("LD_PRELOAD", &library);
     });
@@ -73,6 +82,31 @@ fn validator_with_a_blocked_sequencer_is_not_ready_until_it_resumes() {
     network.directory.write_file("block-sequencer", "");
     network.wait_for_readiness(3, "its sequencer thread made no progress");
     std::fs::remove_file(network.directory.get_path("block-sequencer")).unwrap();
+    network.wait_for_readiness(3, "200 OK");
+}
+
+#[test]
+fn validator_starts_although_its_log_is_unreadable_after_the_synced_end() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.node_settings.insert("max_log_bytes".into(), (256 << 20).into());
+    });
+    network.wait_for_readiness(3, "200 OK");
+    let arguments = network.detach_validator();
+    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    // The record's header and the segment's number precede the synced length.
+    let record = std::fs::read(data_directory.join("0000000000.synced")).unwrap();
+    let synced_end = u64::from_le_bytes(record[12..20].try_into().unwrap());
+    let library = network.compile_library("unreadable_tail");
+    let mut node = network.directory.spawn_configured(&arguments, |command| {
+        command.env("LD_PRELOAD", &library);
+        command.env("UNREADABLE_FILE", data_directory.join("0000000001.segment"));
+        command.env("UNREADABLE_OFFSET", synced_end.next_multiple_of(4096).to_string());
+    });
+    expect_failure("0000000001.segment: Input/output error", || {
+        node.wait_for_output("serving the client API");
+    });
+    // A new mount ends the errors.
+    let _node = network.directory.spawn_command(&arguments);
     network.wait_for_readiness(3, "200 OK");
 }
 
