@@ -45,7 +45,7 @@ impl Cluster {
         self.get_validator(index).evaluator.ledger().read().get_status()
     }
 
-    fn schedule_upgrade(&mut self) {
+    pub fn schedule_upgrade(&mut self) {
         let protocol_version = self.get_epoch(0).config().version + 1;
         let operation = MarketOperation::ScheduleUpgrade { protocol_version, first_period: 0 };
         let body =

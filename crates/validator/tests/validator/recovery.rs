@@ -549,6 +549,24 @@ fn chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history() {
     cluster.assert_no_equivocation();
 }
 
+/// The API serves this history in every phase. No peer is running to report the cutoff.
+#[test]
+fn backup_of_an_abandoned_history_serves_no_verdict_before_it_hears_from_a_peer() {
+    let mut cluster = start_cluster(4);
+    let backup = cluster.abandon_history_through(Round(120)).0;
+    let find_checkpoint = |cluster: &mut Cluster| {
+        let certified = cluster.get_validator(0).storage.history().get_period_checkpoint(0);
+        certified.ok().flatten().map(|certified| certified.checkpoint)
+    };
+    cluster.run_until(|cluster| find_checkpoint(cluster).is_some());
+    let expected = find_checkpoint(&mut cluster).unwrap();
+    (1..4).for_each(|index| cluster.stop_validator(index));
+    cluster.restart_with_disk(0, backup);
+    cluster.run_with_timeout(5, |_| false);
+    let is_consistent = find_checkpoint(&mut cluster).is_none_or(|actual| actual == expected);
+    expect_failure("is served", || assert!(is_consistent, "an abandoned verdict is served"));
+}
+
 /// Returns every block of validator 0 before a recovery from validator 3, which misses the rounds until `last_round`.
 fn recover_and_list_abandoned_blocks(
     cluster: &mut Cluster,
@@ -1036,6 +1054,23 @@ fn later_cutoff_of_the_same_recovery_replaces_the_earlier_one() {
 }
 
 #[test]
+fn quorum_with_lost_disks_makes_a_validator_discard_its_data() {
+    let mut cluster = start_cluster(4);
+    let (start_ms, last_rounds) = (cluster.now.as_millis() as u64, vec![Round(10); 4]);
+    let adopted = vec![Cutoff { start_ms, generation: 1, epoch: EpochIndex(0), last_rounds }];
+    let report = CutoffReport { adopted, commit_time_ms: start_ms, ..CutoffReport::default() };
+    for from in 1..4 {
+        assert!(cluster.get_validator(0).error.is_none(), "{} reports suffice", from - 1);
+        let message =
+            PeerMessage::Cutoffs(Box::new(CutoffReport { is_disk_lost: true, ..report.clone() }));
+        cluster.packets.push(Packet { from, to: 0, epoch: EpochIndex(0), message });
+        cluster.run_step();
+    }
+    let error = &cluster.get_validator(0).error;
+    assert!(matches!(error, Some(FatalError::AbandonedHistory { .. })), "{error:?}");
+}
+
+#[test]
 fn only_intact_disks_make_a_validator_discard_its_data() {
     let mut cluster = start_cluster(4);
     let (start_ms, last_rounds) = (cluster.now.as_millis() as u64, vec![Round(10); 4]);
@@ -1209,6 +1244,54 @@ fn abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused() {
     assert!(!storage.read_cutoffs().unwrap()[0].abandons_checkpoint(&other));
     assert!(!cluster.offer_snapshot(&directory, Round(0)));
     assert_eq!(read_checkpoint(&cluster.get_validator(1).storage).unwrap().checkpoint, continued);
+}
+
+/// The epoch closes at round 200, and the survivor stops at `stop_round`. From the recovery on, it
+/// sends the abandoned handover to the others in every step. Validator 1 then replaces its disk.
+#[test]
+fn abandoned_handover_is_refused() {
+    // Only in the first case does the checkpoint's time and round prove that it is abandoned.
+    for (stop_round, clock_offset_ms) in [(150, 0), (150, 3_600_000), (199, 0)] {
+        let mut cluster = start_cluster(4);
+        cluster.max_protocol_version = TEST_PROTOCOL_VERSION;
+        cluster.stop_validator(3);
+        cluster.start_validator(3);
+        cluster.restart_recovered_validators();
+        cluster.schedule_upgrade();
+        cluster.run_until_round(Round(stop_round));
+        cluster.stop_validator(3);
+        (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = clock_offset_ms);
+        let find_handover = |cluster: &mut Cluster, index| {
+            cluster.get_validator(index).storage.read_handovers().unwrap().pop()
+        };
+        cluster.run_until(|cluster| find_handover(cluster, 0).is_some());
+        let abandoned = find_handover(&mut cluster, 0).unwrap();
+        (0..3).for_each(|index| cluster.stop_validator(index));
+        let source = cluster.take_backup(3);
+        cluster.start_validator(3);
+        (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+        cluster.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+        let cutoff = cluster.get_validator(0).storage.read_cutoffs().unwrap().remove(0);
+        assert_eq!(
+            cutoff.abandons_checkpoint(&abandoned.certified.checkpoint),
+            (stop_round, clock_offset_ms) == (150, 0)
+        );
+        assert_eq!(find_handover(&mut cluster, 0), None);
+
+        let message = PeerMessage::Handover(abandoned.clone().into());
+        let offer_handover = |cluster: &mut Cluster| {
+            let build_packet =
+                |to| Packet { from: 3, to, epoch: EpochIndex(0), message: message.clone() };
+            cluster.packets.splice(..0, (0..3).map(build_packet));
+            let handovers = [0, 1, 2, 3].map(|index| find_handover(cluster, index));
+            assert!(!handovers.contains(&Some(abandoned.clone())), "stop_round is {stop_round}");
+            handovers.iter().all(Option::is_some) && (0..4).all(|index| cluster.is_ready(index))
+        };
+        cluster.run_until(offer_handover);
+        cluster.restart_with_empty_disk(1);
+        cluster.run_until(offer_handover);
+        assert!(cluster.validators.iter().flatten().all(|validator| validator.error.is_none()));
+    }
 }
 
 /// Runs for 5 s or until `planner` is ready. Meanwhile validator 3 tells validator 1 that it has a plan
