@@ -14,9 +14,11 @@ use proofledger_client::Client;
 use proofledger_provider::{
     DirectoryEntry, FileSource, IndexReport, index_directories, link_slot_trees,
 };
+use proofledger_types::api::NodeStatus;
 use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
+use serde_json::json;
 
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument};
 use crate::market::AssignedContents;
@@ -65,7 +67,7 @@ pub struct IndexArguments {
 
 impl IndexArguments {
     pub async fn run(self) -> Result<()> {
-        let (scheme, commitments) = self.fetch_schemes().await;
+        let (scheme, commitments) = self.fetch_schemes().await?;
         let build_source = || FileSource {
             directories: &self.directories,
             state_directory: self.state_directory.as_deref(),
@@ -90,8 +92,6 @@ impl IndexArguments {
             if failures.is_empty() {
                 failures = report.failures;
             }
-        } else if scheme == Some(ProofScheme::Compact) && self.network.create_client().is_err() {
-            compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
         }
         if repaired_count > 0 {
             print_diagnostic!(
@@ -101,7 +101,25 @@ impl IndexArguments {
         super::print_failures(&failures);
         let file_count = files.len();
         ensure!(file_count > 0, "found no files to index in {:?}", self.directories);
-        let slot_count = self.remove_assigned_files(&mut files, &unkeyed_commitments).await;
+        let status = self.remove_assigned_files(&mut files, &unkeyed_commitments).await;
+        let slot_count = status.as_ref().map(|status| status.ledger.slot_count);
+        if let (Some(indexed), None) = (scheme, self.proof_scheme)
+            && let Some(current) = status.and_then(|status| status.protocol?.proof_scheme)
+        {
+            ensure!(
+                indexed == current,
+                "the files were indexed for {}, but new slots are {}; run the command again",
+                json!(indexed),
+                json!(current)
+            );
+        }
+        // Without an answer, the protocol version and the kind of each existing slot are unknown, so
+        // `genesis` or `market assign` chooses. Both options together replace unkeyed slots.
+        let replaces_slots =
+            self.all && self.proof_scheme.is_some() && self.network.create_client().is_ok();
+        if scheme == Some(ProofScheme::Compact) && slot_count.is_none() && !replaces_slots {
+            compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
+        }
         let slots = self.choose_slots(&mut files, slot_count)?;
         if let Some(directory) = &self.link_directory {
             let targets = files.iter().map(|(file, _)| &**file.path);
@@ -131,7 +149,7 @@ impl IndexArguments {
 
     /// Returns the scheme of new slots, and the commitments of the provider's slots, which may have
     /// other schemes. `remove_assigned_files` reports a network that does not answer.
-    async fn fetch_schemes(&self) -> (Option<ProofScheme>, HashSet<Digest>) {
+    async fn fetch_schemes(&self) -> Result<(Option<ProofScheme>, HashSet<Digest>)> {
         let get_scheme = |client: &Client| client.chain().latest_epoch().parameters().proof_scheme;
         let (mut scheme, mut commitments) =
             (self.network.create_client().as_ref().map(get_scheme).ok(), HashSet::new());
@@ -144,26 +162,28 @@ impl IndexArguments {
                 let mut assigned = AssignedContents::new(&client, status.ledger.slot_count);
                 Ok(HashSet::from_iter(assigned.list_commitments(self.provider).await?))
             };
-            commitments =
-                connection.fetch_confirmed(list_commitments).await.unwrap_or_else(|error| {
-                    print_diagnostic!(
-                        "warning: also listing files whose slot has another scheme: {error:#}"
-                    );
-                    HashSet::new()
-                });
+            let result = connection.fetch_confirmed(list_commitments).await;
             // A new client knows only the genesis epoch, and certificates lag behind a new one.
+            let genesis_scheme = scheme;
             scheme = status.protocol.and_then(|status| status.proof_scheme).or(scheme);
+            commitments = match result {
+                // Then no slot has another scheme.
+                Err(_) if scheme == genesis_scheme => HashSet::new(),
+                result => result.with_context(|| {
+                    format!("cannot list the slots of provider {}", self.provider)
+                })?,
+            };
         }
-        (self.proof_scheme.map(Into::into).or(scheme), commitments)
+        Ok((self.proof_scheme.map(Into::into).or(scheme), commitments))
     }
 
-    /// Returns the network's slot count, unless there is no answer. The remaining `files` get their
+    /// Returns the network's status, unless there is no answer. The remaining `files` get their
     /// unkeyed commitments if the network's protocol version has no others.
     async fn remove_assigned_files(
         &self,
         files: &mut Vec<(DirectoryEntry, SlotContent)>,
         unkeyed_commitments: &HashMap<Digest, Digest>,
-    ) -> Option<u32> {
+    ) -> Option<NodeStatus> {
         let find_unkeyed = |content: SlotContent| {
             Some(SlotContent {
                 commitment: *unkeyed_commitments.get(&content.commitment)?,
@@ -189,13 +209,13 @@ impl IndexArguments {
             };
             let mut matches = connection.fetch_confirmed(match_files).await?.into_iter();
             files.retain(|_| matches.next() == Some(false));
-            let version = status.protocol.map_or(1, |status| status.version);
+            let version = status.protocol.as_ref().map_or(1, |status| status.version);
             if version < KEYED_COMMITMENT_VERSION {
                 for (_, content) in files.iter_mut() {
                     *content = find_unkeyed(*content).unwrap_or(*content);
                 }
             }
-            Ok(slot_count)
+            Ok(status)
         };
         let warn = |error: &anyhow::Error| {
             // Before a network is founded, there is no genesis file.

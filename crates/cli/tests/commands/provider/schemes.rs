@@ -5,11 +5,12 @@ use std::fs;
 use proofledger_types::*;
 use rustix::process::Signal;
 
-use super::disks::assert_challenge_is_answered;
+use super::disks::{assert_challenge_is_answered, start_network_of_files};
 use super::fetch_metric;
 use super::files::summarize_rows;
 use crate::harness::{assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
+use crate::rewriting_proxy::RewritingProxy;
 
 const SCRUB_COMMAND: &str = "provider scrub --provider 0 --slot-directory slots-0";
 
@@ -117,4 +118,74 @@ fn index_and_scrub_handle_slots_of_both_schemes() {
     agent.wait_for_output("serving metrics");
     wait_until(|| fetch_metric(&agent, "confirmed_proofs_total") >= 8);
     assert_eq!(fetch_metric(&agent, "hashed_bytes_total"), 0);
+}
+
+/// Slot 6 has an unkeyed commitment, like every `compact` slot from before protocol version 4.
+#[test]
+fn index_without_an_answer_gives_no_file_a_second_slot() {
+    let network = Network::start(ProofScheme::Compact);
+    let directory = &network.directory;
+    directory.write_file("slots-0/earlier", "old");
+    let owner_table = directory.run_command("commitment slots-0/earlier");
+    let unkeyed = owner_table.trim().rsplit(',').next().unwrap();
+    directory
+        .run_command(&format!("market assign --provider 0 --commitment {unkeyed} --size-bytes 3"));
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|_| (400, Vec::new()));
+    for (options, expected) in [
+        ("--all", "Applied 0 operations"),
+        ("--genesis proxied.json", "Applied 0 operations"),
+        ("--genesis proxied.json --proof-scheme compact", "Applied 0 operations"),
+        // The documented way to replace an unkeyed slot.
+        ("--all --proof-scheme compact", "Assigned slot 7"),
+    ] {
+        let rows = directory.run_command(&format!("provider index slots-0 --provider 0 {options}"));
+        directory.write_file("rows.csv", rows);
+        directory.assert_output("market assign --from-csv rows.csv", expected);
+    }
+}
+
+/// A row with the `compact` commitment of a file that has a `merkle` slot would give it a second one.
+#[test]
+fn index_fails_if_it_cannot_tell_which_files_have_a_slot_of_the_earlier_scheme() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
+    let directory = &network.directory;
+    directory.run_command("market adopt-compact");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| match request.path.contains("cursor=") {
+        true => (400, Vec::new()),
+        false => request.forward(),
+    });
+    let command = "provider index slots-0 --provider 0 --genesis proxied.json";
+    directory.assert_error(command, "cannot list the slots of provider 0");
+}
+
+/// The new file hangs until the scheme has changed, as a run of several hours can.
+#[test]
+fn index_fails_if_the_scheme_of_new_slots_changes_while_it_reads() {
+    let files = std::iter::once((ProviderId(0), "slots-0/0".into(), generate_contents(0)));
+    let network = start_network_of_files(files, ProofScheme::Merkle, |parameters| {
+        parameters.period_rounds = 40;
+    });
+    let directory = &network.directory;
+    for name in ["slots-0/faulty", "hang"] {
+        directory.write_file(name, "");
+    }
+    directory.write_file("trace", "");
+    let command = "provider index slots-0 --provider 0 --read-timeout-seconds 600";
+    let mut process = directory.spawn_configured(command, |command| {
+        command.env("LD_PRELOAD", directory.get_path("faults.so"));
+    });
+    wait_until(|| {
+        let mut entries = fs::read_dir(directory.get_path("")).unwrap().flatten();
+        entries.any(|entry| entry.file_name().to_string_lossy().starts_with("traced-"))
+    });
+    directory.run_command("market adopt-compact");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    // This waits until every validator has the new scheme.
+    directory.run_command("status");
+    fs::remove_file(directory.get_path("hang")).unwrap();
+    process.wait_for_output(r#"indexed for "merkle", but new slots are "compact""#);
 }
