@@ -7,9 +7,9 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use proofledger_client::{Client, ProviderSession, SessionProgress};
+use proofledger_client::{Client, ClientError, ProviderSession, SessionProgress};
 use proofledger_types::api::{CertifiedStatus, ProviderAccount};
-use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus};
+use proofledger_types::{Amount, Checkpoint, CheckpointIndex, Digest, ProviderId, ProviderStatus};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, error, info, warn};
 
@@ -24,6 +24,8 @@ use crate::state_file::StateFile;
 pub const ACCOUNT_FILE_NAME: &str = "account-v1.json";
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const DEPOSIT_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The least pause before a list of slashes, which may lag behind the status, is requested again.
+const MIN_RECHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// A status with more open challenges has over 100 KB.
 const MAX_SMALL_CHALLENGE_COUNT: u32 = 1000;
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
@@ -42,6 +44,8 @@ pub struct AccountMonitor<'a> {
     observer: &'a Observer,
     metrics: &'a Metrics,
     history: SlashHistory,
+    /// The index and digest of a checkpoint that covers every slash of `history`, unless it has none.
+    history_checkpoint: Option<(CheckpointIndex, Digest)>,
     reported: ReportedState,
     state_file: StateFile,
     log_limit: LogLimit,
@@ -58,8 +62,17 @@ impl<'a> AccountMonitor<'a> {
         let chain_id = client.chain().id();
         let reported =
             ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: Amount(0) };
-        let (history, log_limit) = Default::default();
-        Self { client, observer, metrics, history, reported, state_file, log_limit }
+        let (history, history_checkpoint, log_limit) = Default::default();
+        Self {
+            client,
+            observer,
+            metrics,
+            history,
+            history_checkpoint,
+            reported,
+            state_file,
+            log_limit,
+        }
     }
 
     /// A file that hangs counts as lost.
@@ -81,6 +94,7 @@ impl<'a> AccountMonitor<'a> {
         let mut checked: Option<SessionProgress> = None;
         let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());
         let (mut checked_at, mut backoff) = (Instant::now(), RetryBackoff::new(CHECK_INTERVAL));
+        let mut collateral_changed_at = checked_at;
         loop {
             wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
@@ -93,11 +107,14 @@ impl<'a> AccountMonitor<'a> {
             let is_short = self.metrics.collateral_low.get()
                 + self.metrics.offers_without_collateral.get()
                 > 0;
-            let awaits_deposit = is_short
-                && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL
+            let awaits_deposit = is_short && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL;
+            // Nothing shows that a list is complete, so it is requested again after doubling pauses.
+            let awaits_slashes =
+                checked_at.elapsed() > MIN_RECHECK_INTERVAL.max(checked_at - collateral_changed_at);
+            let is_due = (awaits_deposit || awaits_slashes)
                 && checked
                     .is_none_or(|checked| checked.certified_round != progress.certified_round);
-            if !awaits_deposit && checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
+            if !is_due && checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
                 continue;
             }
             if checked
@@ -105,9 +122,12 @@ impl<'a> AccountMonitor<'a> {
                 .is_some()
             {
                 // The validators were recovered from an earlier checkpoint, which voids later slashes.
-                self.history = SlashHistory::default();
+                (self.history, self.history_checkpoint) = Default::default();
             }
             (query_count, checked_at) = (query_count + 1, Instant::now());
+            if checked.is_none_or(|checked| checked.collateral != progress.collateral) {
+                collateral_changed_at = checked_at;
+            }
             let client = self.client.with_first_choice(validators[query_count % validators.len()]);
             let previous = self.reported;
             let result = self.check_account(&client, &progress).await;
@@ -135,6 +155,7 @@ impl<'a> AccountMonitor<'a> {
         let (checkpoint, min_round) = (certified.checkpoint, progress.certified_round);
         ensure!(checkpoint.commit_round >= min_round, "the status precedes round {min_round}");
         self.report_challenges(&checkpoint, &statuses.first().context("no status")?.status);
+        self.discard_abandoned_slashes(client).await?;
         self.report_slashes(client, &checkpoint).await?;
         self.report_evictions(client, progress).await
     }
@@ -188,8 +209,23 @@ impl<'a> AccountMonitor<'a> {
         }
     }
 
+    /// A `recover` can void slashes although the session never sees the certified round fall.
+    async fn discard_abandoned_slashes(&mut self, client: &Client) -> Result<()> {
+        let Some((index, digest)) = self.history_checkpoint else { return Ok(()) };
+        match client.get_certificate(index).await {
+            Ok(certified) if certified.checkpoint.compute_digest() != digest => {
+                (self.history, self.history_checkpoint) = Default::default();
+            }
+            // A checkpoint that the validators have lost must not stop the reports.
+            Err(ClientError::Api { code, .. }) if code == "history_incomplete" => {}
+            result => drop(result?),
+        }
+        Ok(())
+    }
+
     async fn report_slashes(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
         let Self { history, reported, metrics, observer, .. } = self;
+        let previous_count = history.slash_count;
         reported.next_slash_sequence = reported.next_slash_sequence.min(checkpoint.slash_count);
         let (mut count, mut amount, mut slots, mut periods) =
             (0, Amount(0), BTreeSet::new(), BTreeSet::new());
@@ -206,6 +242,9 @@ impl<'a> AccountMonitor<'a> {
                 }
             });
         let result = fetch.await;
+        if history.slash_count > previous_count {
+            self.history_checkpoint = Some((checkpoint.index, checkpoint.compute_digest()));
+        }
         reported.next_slash_sequence =
             reported.next_slash_sequence.max(history.get_next_sequence());
         metrics.slashes.set(history.slash_count);

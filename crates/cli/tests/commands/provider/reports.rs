@@ -5,15 +5,17 @@ use std::net::TcpListener;
 use std::os::fd::OwnedFd;
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::*;
+use rustix::process::Signal;
 use serde_json::json;
 
 use super::{CHALLENGE_COMMAND, fetch_metric};
-use crate::harness::{assert_contains, wait_until};
+use crate::harness::{WAIT_TIMEOUT, assert_contains, wait_until};
 use crate::network::Network;
-use crate::rewriting_proxy::RewritingProxy;
+use crate::rewriting_proxy::{Request, RewritingProxy, omit_items};
 
 const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
 const STATUS_COMMAND: &str = "provider status --provider 0";
@@ -44,6 +46,57 @@ fn slashes_and_evictions_during_an_outage_are_reported() {
     assert!(fetch_metric(&agent, "missed_obligations_total") >= 6);
     directory.assert_output(STATUS_COMMAND, &format!("{slash_count}, which took {amount}"));
     directory.assert_output(STATUS_COMMAND, "evicted slots    0, 1, 2");
+}
+
+/// No period ends, so only a challenge to slot 1, whose file is gone, causes a slash.
+fn start_network_with_lost_file() -> Network {
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 36_000);
+    std::fs::remove_file(network.directory.get_path("slots-0/1")).unwrap();
+    network
+}
+
+#[test]
+fn slash_is_reported_although_the_list_lagged_behind_the_status() {
+    let network = start_network_with_lost_file();
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let (sender, lagging_lists) = std::sync::mpsc::channel();
+    let forward_request = |request: &Request| match request.path.contains("stream") {
+        true => (404, Vec::new()),
+        false => request.forward(),
+    };
+    proxy.set_rewrite(move |request| match request.path.starts_with("/v1/slashes") {
+        true => (sender.send(()), omit_items(request)).1,
+        false => forward_request(request),
+    });
+    let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis proxied.json"));
+    agent.wait_for_output("period opened");
+    network.directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 1 --no-wait"));
+    agent.wait_for_output("collateral fell");
+    lagging_lists.recv_timeout(WAIT_TIMEOUT).unwrap();
+    wait_until(|| lagging_lists.recv_timeout(Duration::from_secs(2)).is_err());
+    assert_eq!(fetch_metric(&agent, "slashes"), 0);
+    proxy.set_rewrite(forward_request);
+    wait_until(|| fetch_metric(&agent, "slashes") == 1);
+}
+
+/// The daemon is paused until the new history is the longer one, so it sees no round fall.
+#[test]
+fn slash_of_an_abandoned_history_is_forgotten() {
+    let mut network = start_network_with_lost_file();
+    network.restart_all(|validator| validator.back_up_data("early"));
+    let mut agent = network.start_agent(0, METRICS_OPTION);
+    agent.wait_for_output("period opened");
+    network.directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 1 --no-wait"));
+    wait_until(|| fetch_metric(&agent, "slashes") == 1);
+    agent.send_signal(Signal::STOP);
+    let round = network.directory.query_json(STATUS_COMMAND)["round"].as_u64().unwrap();
+    // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
+    network.restart_all(|validator| validator.roll_back_data("early"));
+    network.wait_for_round(Round(round + 20));
+    agent.send_signal(Signal::CONT);
+    let names = ["slashes", "slashed_amount", "recently_slashed"];
+    wait_until(|| names.map(|name| fetch_metric(&agent, name)) == [0; 3]);
 }
 
 #[test]
@@ -211,6 +264,6 @@ fn blocked_standard_error_does_not_stop_proofs() {
         network.directory.try_command(STATUS_COMMAND).is_ok_and(|text| text.contains("3 confirmed"))
     });
     // A second daemon is refused, and must exit although it cannot print why.
-    assert_eq!(spawn_agent().stop_with_signal(rustix::process::Signal::CONT).code(), Some(1));
-    assert!(agent.stop_with_signal(rustix::process::Signal::TERM).success());
+    assert_eq!(spawn_agent().stop_with_signal(Signal::CONT).code(), Some(1));
+    assert!(agent.stop_with_signal(Signal::TERM).success());
 }
