@@ -33,7 +33,9 @@ catalog record is lost before its file is removed. A slot directory that hangs c
 | No directory is writable, and the 256 MiB for summaries are full | Another 256 MiB hold summaries three levels higher, for 88,000 more files of 1.5 GB. Their samples read eight times as much, and run as long jobs to bound the memory | `file_without_room_for_its_summary_anywhere_is_proved_from_a_coarse_one` |
 | Unconfirmed receipts exceed 64 MiB while the state disk hangs or is full | From 32 MiB on they are also appended to a log in a slot directory, and then count as evictable. They stay queued, so the state directory still gets all that fit | `unconfirmed_receipts_overflow_into_a_slot_directory_while_the_state_disk_fails` |
 
-The tests' helper `prove_without_state` now waits for the background check of the copies before it removes the state directory, because that check makes the coarse summary. A state directory that is lost in between still costs a hash.
+A background check of the copies makes the coarse summary, so a state directory that is lost between a restart and that check still costs a hash. For a while the helper `prove_without_state` waited for the check in every test.
+Now only the test of the coarse summary does. The others pass without the wait, and `proof_needs_no_full_hash_before_the_coarse_summary_is_made` is an expected failure. Making the summary before the proof would only
+move the start of that gap, and delay each first proof.
 
 **Cost.** During an outage of the state disk, a slot directory can get receipts up to the same size limits. `explain` must be pointed there; the log names the directory.
 

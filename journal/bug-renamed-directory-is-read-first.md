@@ -25,7 +25,10 @@ files and for 64 reads, so that challenges to a lost file cannot starve the proo
 A third model then showed that this missed a renamed directory of 12,000 files, where each scan examined the same 4,096, and files that take cataloged names. So a listing now reports inodes, and an entry with that of a challenged file
 always has this rank. The test covers a cataloged name too.
 
-**Rejected.** With the challenge's own deadline, thousands of reads would delay later challenges to intact files.
+A model then noticed by reading that the 4,096 can all be unrelated files, or other copies, so that a copy which had kept its name still waited for the proofs. Entries now count against separate limits, by
+how many trailing path components (0 to 3) they share with a challenged file. `challenged_copy_with_its_old_name_is_found_among_many_uncataloged_files` failed first. At worst, where thousands of files share a name, a scan examines four times as many.
+
+**Rejected.** Each scan could take the next 4,096. Challenges to one lost file would then put the metadata of every uncataloged file ahead of the proofs. With the challenge's own deadline, thousands of reads would delay later challenges to intact files.
 
 **Still open.** Files of one size that get new inodes and new names at once differ only in their contents, so a challenge can wait for a read of each (`copy_with_a_new_name_is_a_candidate_before_it_is_read`). Beyond the limits above, those
 reads also wait for the proofs of their directory.

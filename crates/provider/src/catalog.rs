@@ -1,4 +1,5 @@
-//! The catalog: one JSON line for each version of a file that was hashed.
+//! The catalog: one JSON line for each version of a file that was hashed, or that gave
+//! evidence without a hash.
 //!
 //! `provider index` and the daemon append to it concurrently. It is a cache, so appends are not
 //! synced and damaged lines are skipped.
@@ -56,13 +57,20 @@ impl FileVersion {
     pub fn without_ctime(self) -> Self {
         Self { ctime: (0, 0), ..self }
     }
+
+    /// Converts between the version of a file and that of its *location record*, whose nanoseconds are
+    /// negative. No file has those, so no release takes such a record for the result of a hash.
+    pub fn toggle_location_mark(self) -> Self {
+        Self { mtime: (self.mtime.0, !self.mtime.1), ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 pub struct FileRecord {
     #[serde(serialize_with = "serialize_path", deserialize_with = "deserialize_path")]
     pub path: WirePath,
-    /// The file's BLAKE3 digest, which is its commitment under `merkle` and `token`.
+    /// The file's BLAKE3 digest, which is its commitment under `merkle` and `token`. A location record
+    /// may have the `compact` [`ContentKey`] instead.
     pub commitment: Digest,
     pub version: FileVersion,
     /// Whether `commitment` is known to come from a read of this version. Earlier releases lack this
@@ -88,6 +96,20 @@ impl FileRecord {
     /// `commitment` is the result of hashing `version` of the file.
     pub fn new(path: WirePath, commitment: Digest, version: FileVersion) -> Self {
         Self { path, commitment, version, is_hashed: true }
+    }
+
+    /// `version` of the file has given evidence for `commitment`, which shows only some of its chunks.
+    pub fn new_location(path: WirePath, commitment: Digest, version: FileVersion) -> Self {
+        Self { path, commitment, version: version.toggle_location_mark(), is_hashed: false }
+    }
+
+    pub fn is_location(&self) -> bool {
+        self.version.mtime.1 < 0
+    }
+
+    /// Returns the version that the file had.
+    pub fn get_file_version(&self) -> FileVersion {
+        if self.is_location() { self.version.toggle_location_mark() } else { self.version }
     }
 
     /// Returns the digest and the size of the file.

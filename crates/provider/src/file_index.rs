@@ -9,6 +9,7 @@ use proofledger_types::{Digest, SlotContent, SlotId};
 
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
+use crate::disk::WirePath;
 
 /// The most paths that are kept for one content, and for one slot name.
 const MAX_PATH_COUNT: usize = 4;
@@ -31,7 +32,7 @@ pub struct FileIndex {
 }
 
 /// Identifies a file of `size_bytes` by the last component of `path`, and by the last two and three.
-fn hash_suffixes(path: &Path, size_bytes: u64) -> impl Iterator<Item = u64> {
+pub fn hash_suffixes(path: &Path, size_bytes: u64) -> impl Iterator<Item = u64> {
     let mut hasher = DefaultHasher::new();
     size_bytes.hash(&mut hasher);
     path.iter().rev().take(3).map(move |name| {
@@ -63,7 +64,7 @@ impl Extend<FileRecord> for FileIndex {
             for key in record.list_keys() {
                 self.insert_verified_path(key, &path);
             }
-            let entry = self.files_by_version.entry(record.version.without_ctime());
+            let entry = self.files_by_version.entry(record.get_file_version().without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
             *last_commitment = commitment;
             for suffix in hash_suffixes(&path, record.version.size_bytes) {
@@ -71,7 +72,7 @@ impl Extend<FileRecord> for FileIndex {
                 digest.take_if(|digest| *digest != commitment);
             }
             // An earlier release cannot have copied the commitment unless another file had the inode.
-            record.is_hashed |= *first_path == path;
+            record.is_hashed |= *first_path == path && !record.is_location();
             self.latest_records.insert(path, record);
         }
     }
@@ -88,6 +89,28 @@ impl FileIndex {
         self.insert_path(key, path);
         self.verified_paths.insert(key, path.clone());
         self.moved_paths.remove(&key);
+    }
+
+    /// Adds and returns a location record for `version` of `path`, which has given evidence for `key`,
+    /// unless the path has a record of that content or of that version.
+    pub fn insert_location(
+        &mut self,
+        key: ContentKey,
+        path: &Arc<Path>,
+        version: FileVersion,
+    ) -> Option<FileRecord> {
+        let has_key = |record: &&FileRecord| record.list_keys().contains(&key);
+        if self.get_record(path).is_some_and(|it| it.get_file_version() == version || has_key(&it))
+        {
+            return None;
+        }
+        let others = self.get_paths(key).iter().chain(self.verified_paths.get(&key));
+        let known = others.filter_map(|other| self.get_record(other)).find(has_key);
+        // A `compact` key does not yield the digest.
+        let commitment = known.map_or(key.0, |record| record.commitment);
+        let record = FileRecord::new_location(WirePath(path.clone()), commitment, version);
+        self.extend([record.clone()]);
+        Some(record)
     }
 
     /// Records that `path`, or a link to it, is named by the identifier of `slot`. Returns whether

@@ -2,7 +2,8 @@
 //!
 //! A large file is first recognized by its fingerprint, which makes it a candidate that a request
 //! then samples. Every other file of a missing size is hashed: an unknown one at once, and one with a
-//! hint to other content later, because the hint may be wrong. Only a hash writes a catalog record.
+//! hint to other content later, because the hint may be wrong. Only a hash writes a catalog record
+//! that is trusted without a read.
 
 use std::collections::HashMap;
 use std::ffi::OsString;
@@ -107,9 +108,13 @@ impl SearchState {
         let path = &listed.path;
         let record = index.get_record(path).filter(|record| record.version == version);
         let examined = self.examined_files.get(path).filter(|file| file.version == version);
-        let mut matched_keys = examined.into_iter().flat_map(|file| &file.matched_keys);
+        let location =
+            index.get_record(path).filter(|it| it.version == version.toggle_location_mark());
+        let matched_keys = examined.into_iter().flat_map(|file| file.matched_keys.iter().copied());
+        let mut matched_keys =
+            matched_keys.chain(location.into_iter().flat_map(FileRecord::list_keys));
         if record.into_iter().flat_map(FileRecord::list_keys).any(|key| self.is_needed(key))
-            || matched_keys.any(|&key| self.is_serving(index, path, key))
+            || matched_keys.any(|key| self.is_serving(index, path, key))
             || (version.size_bytes > MAX_SMALL_FILE_BYTES
                 && self.is_serving_by_name(index, path, listed.slot))
         {

@@ -20,7 +20,9 @@ use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::is_skipped_name;
 use crate::disk::{Demand, Job, Lease};
-use crate::jobs::{FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource};
+use crate::jobs::{
+    AppendRecord, FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource,
+};
 use crate::summary::Summary;
 use crate::trees::MAX_SMALL_FILE_BYTES;
 
@@ -341,8 +343,16 @@ impl Prover {
         if request.is_proof() {
             search.last_proof_at = Some(Instant::now().into_std());
         }
+        let version = search.examined_files.get(path).map(|file| file.version);
         drop(search);
-        self.index.lock().insert_verified_path(request.key, path);
+        let mut index = self.index.lock();
+        // Without a record, every restart would search for the file again.
+        let record = version.and_then(|version| index.insert_location(request.key, path, version));
+        index.insert_verified_path(request.key, path);
+        drop(index);
+        if let Some(record) = record {
+            self.start_write(0, AppendRecord(record));
+        }
         if request.is_large() {
             self.ensure_summary_copy(request, path);
         }

@@ -26,14 +26,14 @@ use super::request::Request;
 use crate::catalog::{Catalog, CatalogCursor, FileRecord};
 use crate::content_key::ContentKey;
 use crate::disk::Demand;
-use crate::file_index::FileIndex;
+use crate::file_index::{FileIndex, hash_suffixes};
 use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadPath};
 use crate::log_limit::LogLimit;
 use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
-/// The files whose metadata one scan reads ahead of the proofs.
+/// The files whose metadata one scan reads ahead of the proofs, for each of `urgent_file_counts`.
 const MAX_URGENT_FILES: usize = 4096;
 /// Proofs count as in progress for this long after one was built.
 const PROOF_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
@@ -79,7 +79,11 @@ pub(super) struct Scan {
     pub is_full: bool,
     /// Set if a challenge waits for it: the rank of the files that the catalog lacks.
     urgent_round: Option<Round>,
-    urgent_file_count: AtomicUsize,
+    /// By the number of trailing path components that a file shares with a challenged one, so that
+    /// unrelated files do not use up the limit of a copy that has kept its name.
+    urgent_file_counts: [AtomicUsize; 4],
+    /// The results of `hash_suffixes` for the challenged files, with a size of 0.
+    urgent_suffixes: HashSet<u64>,
     /// Those of the challenged files. An entry with one has that rank too, whatever its name.
     urgent_inodes: HashSet<u64>,
     pub urgent_read_count: AtomicUsize,
@@ -217,11 +221,18 @@ impl Prover {
         let (urgent_keys, index) =
             (search.missing.take_urgent_keys(deadlines, now), self.index.lock());
         let paths = urgent_keys.iter().flat_map(|&key| index.get_paths(key));
+        let urgent_suffixes = paths.clone().flat_map(|path| hash_suffixes(path, 0)).collect();
         let urgent_inodes =
             paths.filter_map(|path| Some(index.get_record(path)?.version.inode)).collect();
         let urgent_round = search.proof_deadline.filter(|_| !urgent_keys.is_empty());
         let urgent_round = urgent_round.map(|round| Round(round.0.saturating_sub(1)));
-        Some(Arc::new(Scan { is_full, urgent_round, urgent_inodes, ..Scan::default() }))
+        Some(Arc::new(Scan {
+            is_full,
+            urgent_round,
+            urgent_inodes,
+            urgent_suffixes,
+            ..Scan::default()
+        }))
     }
 
     pub(super) async fn run_scans(self: Arc<Self>) {
@@ -352,7 +363,11 @@ impl Prover {
             let is_known = index.get_record(&path).is_some();
             drop((index, search));
             if !is_skipped {
-                let has_room = || scan.urgent_file_count.fetch_add(1, Relaxed) < MAX_URGENT_FILES;
+                let has_room = || {
+                    let suffixes = hash_suffixes(&path, 0);
+                    let shared = suffixes.take_while(|it| scan.urgent_suffixes.contains(it));
+                    scan.urgent_file_counts[shared.count()].fetch_add(1, Relaxed) < MAX_URGENT_FILES
+                };
                 let step = match scan.urgent_round {
                     _ if entry.is_directory => Step::List,
                     Some(round)

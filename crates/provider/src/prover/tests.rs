@@ -2,7 +2,7 @@ use std::fs;
 use std::io::Cursor;
 use std::os::unix::fs::PermissionsExt;
 
-use proofledger_expected_failure::expect_failure;
+use proofledger_expected_failure::{allow_failure, expect_failure};
 use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -293,6 +293,32 @@ async fn copied_file_is_proved_without_hashing() {
 }
 
 #[tokio::test]
+async fn copy_that_has_given_evidence_needs_no_search_after_a_restart() {
+    for (scheme, is_catalog_lost) in SCHEMES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+        if is_catalog_lost {
+            fs::remove_file(fixture.get_path("state/files-v1.jsonl")).unwrap();
+        }
+        let path: Arc<Path> = fixture.get_path("slots/new-name").into();
+        fs::write(&path, &fixture.contents).unwrap();
+        fs::remove_file(fixture.get_path("slots/7")).unwrap();
+        for period in 1..4 {
+            fixture.prove_period(period).await.unwrap();
+        }
+        fixture.wait_for_stored_state().await;
+        let catalog = fs::read_to_string(fixture.get_path("state/files-v1.jsonl"));
+        assert_eq!(catalog.unwrap_or_default().matches("new-name").count(), 1);
+
+        let prover = start_prover(&fixture.directory, &fixture.parameters);
+        prover.read_catalog().await;
+        let index = prover.index.lock();
+        assert_eq!(index.list_candidates(SLOT, fixture.get_key())[0], path);
+        // Neither `index` nor an acceptance may take the record for a hash.
+        assert_eq!(index.find_hash(&path, (&fs::metadata(&path).unwrap()).into()), None);
+    }
+}
+
+#[tokio::test]
 async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     for scheme in SCHEMES {
         let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
@@ -521,14 +547,21 @@ async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
 
 /// Returns the bytes that are hashed for a proof after the state directory has become unusable.
 async fn prove_without_state(mut fixture: Fixture, has_summary_memory: bool) -> u64 {
+    restart_prover(&mut fixture, has_summary_memory).await;
+    prove_after_state_loss(fixture).await
+}
+
+async fn restart_prover(fixture: &mut Fixture, has_summary_memory: bool) {
     fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
     fixture.block_rebuilds();
     if !has_summary_memory {
         // The summaries of 11,000 other files take it, and this file is proved once.
         fixture.prover.summary_permits.forget_permits(MAX_SUMMARY_BYTES);
         fixture.prove_period(1).await.unwrap();
-        fixture.wait_for_stored_state().await;
     }
+}
+
+async fn prove_after_state_loss(fixture: Fixture) -> u64 {
     fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
     fixture.prove_period(2).await.unwrap();
     fixture.prover.metrics.hashed_bytes.get()
@@ -581,11 +614,14 @@ async fn summary_of_a_read_only_slot_directory_is_copied_to_another() {
 async fn file_without_room_for_its_summary_anywhere_is_proved_from_a_coarse_one() {
     let cases = [(ProofScheme::Merkle, LARGE_BYTES), (ProofScheme::Compact, 40_000_001)];
     for (scheme, size_bytes) in cases {
-        let fixture = Fixture::new(scheme, size_bytes);
+        let mut fixture = Fixture::new(scheme, size_bytes);
         fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
         fixture.prove_period(0).await.unwrap();
         fixture.wait_for_stored_state().await;
-        assert_eq!(prove_without_state(fixture, false).await, 0);
+        restart_prover(&mut fixture, false).await;
+        // The background check of the copies makes the coarse summary.
+        fixture.wait_for_stored_state().await;
+        assert_eq!(prove_after_state_loss(fixture).await, 0);
     }
 }
 
@@ -633,6 +669,21 @@ fn proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too() {
             fixture.prove_period(0).await.unwrap();
             fixture.wait_for_stored_state().await;
             let hashed_bytes = prove_without_state(fixture, true).await;
+            assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
+        });
+    });
+}
+
+/// The same known issue, after the first proof of a restart. The loss races the coarse summary.
+#[test]
+fn proof_needs_no_full_hash_before_the_coarse_summary_is_made() {
+    allow_failure("the proof waited for a full hash", || {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let fixture = Fixture::new(ProofScheme::Merkle, LARGE_BYTES);
+            fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
+            fixture.prove_period(0).await.unwrap();
+            fixture.wait_for_stored_state().await;
+            let hashed_bytes = prove_without_state(fixture, false).await;
             assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
         });
     });

@@ -448,6 +448,27 @@ fn search_for_a_challenged_file_overtakes_a_backlog_of_proofs() {
     assert!(fetch_metric(&agent, "proved_slots") < 2500);
 }
 
+/// The backlog takes 75 s, as above. The copy is listed after more uncataloged files than a scan examines
+/// ahead of the proofs.
+#[test]
+fn challenged_copy_with_its_old_name_is_found_among_many_uncataloged_files() {
+    let network = start_network_with(3001, 3000, ProofScheme::Token, |parameters| {
+        (parameters.period_rounds, parameters.response_window_rounds) = (36_000, 2400);
+        parameters.merkle_sample_count = 32;
+    });
+    index_files(&network);
+    let directory = &network.directory;
+    (0..4200).for_each(|index| directory.write_file(&format!("slots-0/faulty/{index}.log"), ""));
+    directory.write_file("slow", "");
+    let agent = start_agent(&network);
+    wait_until(|| fetch_metric(&agent, "queued_disk_tasks") > 2000);
+    let name = "slots-0/faulty/2999.dat";
+    directory.write_file("slots-0/faulty/a/b/2999.dat", directory.read_file(name));
+    fs::remove_file(directory.get_path(name)).unwrap();
+    wait_for_responses(&network, &[2999]);
+    assert!(fetch_metric(&agent, "proved_slots") < 2500);
+}
+
 /// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.
 #[test]
 #[ignore = "takes 20 periods with 60,000 files"]

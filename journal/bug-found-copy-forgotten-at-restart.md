@@ -1,0 +1,16 @@
+# A restart forgot where the daemon had found its files
+
+**Found by** a model that wrote none of the product, with a script against real processes.
+
+**How it showed.** 4,000 files of one size were copied to new names on a hard disk, and all were proved from there. After a restart, 7 of 10 challenges were missed.
+
+**Cause.** Since [a guess became a false commitment](bug-reused-inode-names-another-file.md), only a hash wrote a catalog record. A copy that its fingerprint identifies is never hashed, so every start repeated the whole search, and only after a request had failed.
+
+**Fix.** When a file that the search has examined gives evidence, the catalog gets a *location record*. Its mtime has negative nanoseconds, so it equals the version of no file: `index`, an acceptance and earlier releases
+all use it as a path to try, and none as a hash. If the catalog was lost, the digest of a `compact` file is unknown, and the record has the content's key instead.
+
+**Test.** `copy_that_has_given_evidence_needs_no_search_after_a_restart`, for every scheme, with and without a catalog. The script passes, with and without its control.
+
+**Cost.** One more line in the catalog for each moved file. A file that was proved from its inode or name before any content of its size was missing gets no record; a scan finds it again without a read.
+
+**Rejected.** A record with only `is_hashed: false` is trusted for the first path of an inode, and by earlier releases. Hashing each copy in the background takes hours, in which a restart still loses the rest.
