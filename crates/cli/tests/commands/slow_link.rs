@@ -4,25 +4,33 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use proofledger_types::{ProofScheme, ProviderId, files};
+use proofledger_expected_failure::expect_failure;
+use proofledger_types::{ProofScheme, ProviderId, Stake, files};
+use tokio::runtime::Runtime;
 
 use crate::challenges::proxy::Link;
 use crate::harness::wait_until;
 use crate::network::Network;
 use crate::rewriting_proxy::{RewritingProxy, get_api_address};
 
+/// Writes `proxied.json`, a genesis file in which each validator is behind its entry of `links`.
+fn start_proxies(network: &Network, links: &[Arc<Link>]) -> Runtime {
+    let (runtime, mut genesis) =
+        (Runtime::new().unwrap(), network.devnet.chain().genesis().clone());
+    for (validator, link) in links.iter().enumerate() {
+        let proxy = link.clone().start_proxy(get_api_address(&genesis, validator));
+        genesis.validators[validator].api_url = format!("http://{}", runtime.block_on(proxy));
+    }
+    files::write_json(&network.directory.get_path("proxied.json"), &genesis).unwrap();
+    runtime
+}
+
 #[test]
 fn market_file_is_applied_over_a_slow_uplink() {
     const ROW_COUNT: u64 = 2048;
     let network =
         Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
-    let (runtime, link) = (tokio::runtime::Runtime::new().unwrap(), Link::new(200_000));
-    let mut genesis = network.devnet.chain().genesis().clone();
-    for validator in 0..genesis.validators.len() {
-        let proxy = link.clone().start_proxy(get_api_address(&genesis, validator));
-        genesis.validators[validator].api_url = format!("http://{}", runtime.block_on(proxy));
-    }
-    files::write_json(&network.directory.get_path("proxied.json"), &genesis).unwrap();
+    let _runtime = start_proxies(&network, &vec![Link::new(200_000); 4]);
     let rows = "0,1\n".repeat(ROW_COUNT as usize);
     network.directory.write_file("deposits.csv", format!("provider,amount\n{rows}"));
     let command = "market add-collateral --from-csv deposits.csv --genesis proxied.json";
@@ -63,4 +71,25 @@ fn pages_of_slashes_are_fetched_one_at_a_time() {
     let requests = &requests.lock().unwrap().0;
     assert!(!requests.contains(&(false, false)), "a later page competed with the first");
     assert!(requests.contains(&(false, true)), "{requests:?}");
+}
+
+#[test]
+fn known_issue_slow_list_is_not_fetched_from_every_validator() {
+    const VALIDATOR_COUNT: usize = 7;
+    let files = (0..3000).map(|_| (ProviderId(0), "file".to_owned(), vec![0]));
+    let network = Network::start_with_files(ProofScheme::Token, files, |config| {
+        config.parameters.period_rounds = 72_000;
+        config.stakes = vec![Stake(1); VALIDATOR_COUNT];
+    });
+    let links = [(); VALIDATOR_COUNT].map(|()| Link::new(1_000_000));
+    let _runtime = start_proxies(&network, &links);
+    let rows = format!("provider,commitment,size_bytes\n0,{},1000\n", "ab".repeat(32));
+    network.directory.write_file("slots.csv", rows);
+    network.directory.run_command("market assign --from-csv slots.csv --genesis proxied.json");
+    // The list has 600 kB, and three copies are needed. A stall of one may add another.
+    let byte_counts = links.map(|link| link.download.byte_count());
+    let copy_count = byte_counts.iter().filter(|&&byte_count| byte_count > 100_000).count();
+    expect_failure("too many copies", || {
+        assert!(copy_count <= 4, "too many copies: {byte_counts:?}");
+    });
 }
