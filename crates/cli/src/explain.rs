@@ -16,7 +16,9 @@ use crate::connection::Connection;
 use crate::output::print_json;
 use crate::query::QueryOptions;
 use crate::slashes::{CertifiedSlashReader, wait_for_slashes};
-use crate::verify::{EvidenceFile, Verifier, check_slash, find_broken_receipts, read_receipt};
+use crate::verify::{
+    EvidenceFile, Finding, Verifier, check_slash, find_broken_receipts, read_receipt,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -189,8 +191,9 @@ pub async fn report_verdict(
     let evidence = EvidenceFile { version, proof: info.proof, receipts };
     let mut verifier = Verifier::new(chain);
     verifier.verify_evidence(&evidence)?;
-    let broken_receipts = find_broken_receipts(&verifier.findings);
+    let mut broken_receipts = find_broken_receipts(&verifier.findings, &verifier.segments);
     sentences.extend(broken_receipts.iter().map(|finding| finding.describe(chain)));
+    broken_receipts.retain(|finding| matches!(finding, Finding::BrokenReceipt { .. }));
     if let Some(path) = &evidence_path {
         files::write_json(path, &evidence)?;
     }

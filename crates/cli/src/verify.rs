@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 
 pub use self::document::Verifier;
-use self::finding::Finding;
-pub use self::finding::find_broken_receipts;
+
+pub use self::finding::{Finding, find_broken_receipts};
 use self::fork::find_fork;
 pub use self::slash::check_slash;
 use crate::network::GenesisOption;
@@ -82,7 +82,9 @@ impl VerifyArguments {
                 findings.push(fork);
                 errors.push("the files prove a fork, so none of their verdicts is final".into());
             }
-            None if errors.is_empty() => findings.extend(find_broken_receipts(&findings)),
+            None if errors.is_empty() => {
+                findings.extend(find_broken_receipts(&findings, &segments))
+            }
             None => bail!(errors.join("\nerror: ")),
         }
         if self.json {

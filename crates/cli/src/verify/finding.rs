@@ -4,10 +4,12 @@ use std::collections::HashSet;
 
 use proofledger_types::api::format_time;
 use proofledger_types::{
-    Chain, ChallengeId, Checkpoint, CheckpointIndex, FragmentHeader, Obligation, ProviderId, Slash,
-    SlotId, Stake, ValidatorId, ValidatorIndex, Verdict,
+    Chain, ChallengeId, Checkpoint, CheckpointIndex, FragmentHeader, Obligation, ProviderId, Round,
+    Slash, SlotId, Stake, ValidatorId, ValidatorIndex, Verdict,
 };
 use serde::Serialize;
+
+use super::fork::CertifiedSegment;
 
 /// A fact that a signature check has established, or a field that none covers.
 #[derive(Serialize)]
@@ -52,6 +54,12 @@ pub enum Finding {
         validator: ValidatorId,
         obligation: Obligation,
     },
+    /// A broken receipt, unless it was signed before the recovery. A receipt has no time.
+    UndatedReceipt {
+        validator: ValidatorId,
+        obligation: Obligation,
+        recovery_round: Round,
+    },
     Fork {
         files: [String; 2],
         cause: String,
@@ -64,7 +72,10 @@ pub enum Finding {
 }
 
 /// Returns a finding for each receipt that lists an obligation with the verdict `Missing`.
-pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
+pub fn find_broken_receipts(findings: &[Finding], segments: &[CertifiedSegment]) -> Vec<Finding> {
+    let checkpoints = segments.iter().flat_map(|segment| &segment.checkpoints);
+    let recovery_points = checkpoints.flat_map(Checkpoint::get_recovery_points);
+    let recovery_round = recovery_points.map(|point| point.commit_round).max();
     let missing = findings.iter().filter_map(|finding| match finding {
         Finding::Verdict { obligation, verdict: Verdict::Missing, .. } => Some(*obligation),
         Finding::SharedOpening { first_challenge, .. } => {
@@ -76,7 +87,12 @@ pub fn find_broken_receipts(findings: &[Finding]) -> Vec<Finding> {
     for finding in findings {
         let &Finding::Receipt { validator, ref obligations } = finding else { continue };
         let listed = obligations.iter().filter(|obligation| missing.contains(obligation));
-        broken.extend(listed.map(|&obligation| Finding::BrokenReceipt { validator, obligation }));
+        broken.extend(listed.map(|&obligation| match recovery_round {
+            Some(recovery_round) => {
+                Finding::UndatedReceipt { validator, obligation, recovery_round }
+            }
+            None => Finding::BrokenReceipt { validator, obligation },
+        }));
     }
     broken
 }
@@ -148,7 +164,14 @@ impl Finding {
             }
             Self::BrokenReceipt { validator, obligation } => format!(
                 "PROOF AGAINST {}: it signed a receipt for {obligation}, which is certified as \
-                 missing. An honest validator never does that.",
+                 missing. An honest validator never does that, unless `recover` has voided the \
+                 receipt.",
+                format_validator(validator)
+            ),
+            Self::UndatedReceipt { validator, obligation, recovery_round } => format!(
+                "UNDATED RECEIPT: {} signed for {obligation}, which is certified as missing. That \
+                 is a fault only if it signed after the recovery at round {recovery_round}, which \
+                 the receipt does not show.",
                 format_validator(validator)
             ),
         }

@@ -58,6 +58,14 @@ fn build_history(closing_index: u64) -> Vec<Checkpoint> {
 
 /// Writes genesis, and returns the evidence for `slot` in a period in which slot 1 is missing.
 fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
+    build_extended_evidence(directory, slot, None)
+}
+
+fn build_extended_evidence(
+    directory: &WorkingDirectory,
+    slot: u32,
+    extension: Option<CheckpointExtension>,
+) -> Value {
     let chain = &*CHAIN;
     files::write_json(&directory.get_path("genesis.json"), chain.genesis()).unwrap();
     let missing = MissingSet { slots: vec![SlotId(1)], challenges: Vec::new() };
@@ -66,9 +74,11 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
         index: CheckpointIndex(9),
         closed_period: Some(ClosedPeriod { period: 0, is_void: false, slot_count: 4 }),
         missing_proof_count: 1,
+        extension,
         ..Default::default()
     };
     checkpoint.missing_root = missing.build_tree(&checkpoint).root();
+    let version = checkpoint.get_protocol_version();
     let obligation = Obligation::Proof { slot: SlotId(slot), period: 0 };
     let proof = VerdictProof {
         obligation,
@@ -83,7 +93,7 @@ fn build_evidence(directory: &WorkingDirectory, slot: u32) -> Value {
         &derive_keys(2).signing_key,
         vec![obligation],
     );
-    json!({"version": 1, "proof": proof, "receipts": [receipt]})
+    json!({"version": version, "proof": proof, "receipts": [receipt]})
 }
 
 #[test]
@@ -106,6 +116,22 @@ fn every_kind_of_file_is_recognized() {
     directory.assert_output("verify response verdict", "PROOF AGAINST validator 2");
     directory.assert_error("verify genesis.json", "expected a certificate, a verdict");
     directory.assert_error("verify proof --genesis absent.json", "set --genesis");
+}
+
+#[test]
+fn receipt_beside_a_recovery_accuses_nobody() {
+    let directory = WorkingDirectory::new();
+    let point = RecoveryPoint { commit_round: Round(0), commit_time_ms: 0 };
+    for (recovery_points, kind) in [(vec![], "broken_receipt"), (vec![point], "undated_receipt")] {
+        let is_recovered = !recovery_points.is_empty();
+        let extension =
+            CheckpointExtension { protocol_version: 4, recovery_points, ..Default::default() };
+        let evidence = build_extended_evidence(&directory, 1, Some(extension));
+        directory.write_file("evidence", evidence.to_string());
+        let output = directory.run_command("verify evidence");
+        assert_eq!(output.contains("PROOF AGAINST"), !is_recovered, "{output}");
+        directory.assert_output("verify evidence --json", kind);
+    }
 }
 
 #[test]
