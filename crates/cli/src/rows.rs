@@ -10,6 +10,9 @@ use proofledger_types::{
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
 use crate::table::Row;
 
+/// If it is 1, `market assign` also applies a row whose file has a slot with another commitment.
+pub const REPLACEMENT_COLUMN: &str = "replaces_slot";
+
 /// A registry record with a CSV form.
 pub trait CsvRecord: Sized {
     /// The first column holds the identifier.
@@ -74,6 +77,16 @@ pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotReco
         record.content.commitment = Digest(row.parse_field(column, parse_hex)?);
     }
     Ok(record)
+}
+
+/// Returns the slots that the file of `row` may have from an earlier scheme or protocol version,
+/// unless the row is meant to replace them.
+pub fn list_other_records(row: &Row, commitment_columns: &[&str]) -> Result<Vec<SlotRecord>> {
+    if row.has_value(REPLACEMENT_COLUMN) && row.parse_integer::<u64>(REPLACEMENT_COLUMN)? != 0 {
+        return Ok(Vec::new());
+    }
+    let suffixes = (1..=commitment_columns.len()).map(|start| &commitment_columns[start..]);
+    Ok(suffixes.filter_map(|columns| parse_slot_row(row, columns).ok()).collect())
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

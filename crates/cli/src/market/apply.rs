@@ -8,7 +8,7 @@ use serde_json::json;
 use super::request::{Request, RequestRow};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
-use crate::rows::{list_commitment_columns, parse_slot_row};
+use crate::rows::{list_commitment_columns, list_other_records};
 use crate::table::Table;
 
 impl MarketArguments {
@@ -71,20 +71,12 @@ impl<T: OperationOptions> Input<T> {
             };
             let has_identifier =
                 !matches!(operation, MarketOperation::AssignSlot { .. }) || row.has_value("slot");
-            let other_record = match operation {
-                MarketOperation::AssignSlot { record, .. } => {
-                    let other_columns = commitment_columns.get(1..).unwrap_or_default();
-                    let has_other = other_columns.iter().any(|column| row.has_value(column));
-                    parse_slot_row(row, other_columns).ok().filter(|&it| has_other && it != record)
-                }
-                _ => None,
+            let other_records = match operation {
+                MarketOperation::AssignSlot { .. } => list_other_records(row, commitment_columns)?,
+                _ => Vec::new(),
             };
-            Ok(Some(RequestRow {
-                operation,
-                number: Some(row.number),
-                has_identifier,
-                other_record,
-            }))
+            let number = Some(row.number);
+            Ok(Some(RequestRow { operation, number, has_identifier, other_records }))
         })?;
         let rows = rows.into_iter().flatten().collect();
         let request = Request::new(rows, Some((path, table.compute_digest())));

@@ -36,6 +36,15 @@ pub async fn plan_operations(
         Ok(PlannedOperation { operation, sequence, row_number, row_index, row_digest })
     });
     let mut plan = plan.collect::<Result<Vec<_>>>()?;
+    for planned in &plan {
+        if let MarketOperation::ScheduleUpgrade { protocol_version, .. } = planned.operation {
+            ensure!(
+                protocol_version == state.version + 1,
+                "--protocol-version {protocol_version} is not the successor of the active version {}",
+                state.version
+            );
+        }
+    }
     check_new_keys(connection, &plan).await?;
     check_deposits(connection, &plan).await?;
     check_offers(connection, &plan, &state).await?;
@@ -77,7 +86,7 @@ async fn skip_assigned_rows(
         assigned.fetch_providers(providers.clone()).await?;
         // An applied row takes its slot first, so that a second row with that content gets its own.
         for (index, record) in records.clone() {
-            for record in [record].into_iter().chain(&rows[index].other_record) {
+            for record in [record].into_iter().chain(&rows[index].other_records) {
                 if providers.contains(&record.provider) && assigned.match_slot(record).await? {
                     indexes.push(index);
                     break;

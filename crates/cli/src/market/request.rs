@@ -13,8 +13,8 @@ pub struct RequestRow {
     pub number: Option<u64>,
     /// If false, the plan replaces the identifier that `operation` creates, which is 0.
     pub has_identifier: bool,
-    /// The slot that an `assign` row gives in the other protocol versions, if that differs.
-    pub other_record: Option<SlotRecord>,
+    /// The slots that an `assign` row gives under other schemes and protocol versions.
+    pub other_records: Vec<SlotRecord>,
 }
 
 impl RequestRow {
@@ -59,7 +59,12 @@ impl Request {
 
     pub fn from_operation(operation: MarketOperation) -> Self {
         Self::new(
-            vec![RequestRow { operation, number: None, has_identifier: false, other_record: None }],
+            vec![RequestRow {
+                operation,
+                number: None,
+                has_identifier: false,
+                other_records: Vec::new(),
+            }],
             None,
         )
     }

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use clap::{Args, value_parser};
-use proofledger_types::{CompactAdoption, MAX_SAMPLE_COUNT, MarketOperation, Period};
+use proofledger_types::{CompactAdoption, MAX_SAMPLE_COUNT, MarketOperation, Period, ProofScheme};
 use serde_json::json;
 
 use super::MarketArguments;
@@ -30,14 +30,21 @@ impl MarketArguments {
         let mut session = self.open_session().await?;
         let operation = MarketOperation::AdoptCompactScheme(adoption);
         session.apply_request(Request::from_operation(operation)).await?;
-        let state = session.fetch_state().await;
-        let adoption = state.ok().and_then(|state| state.compact_adoption).context(
+        let state = session.fetch_state().await.ok();
+        let state = state.filter(|state| {
+            state.compact_adoption.is_some() || state.proof_scheme == ProofScheme::Compact
+        });
+        let state = state.context(
             "the operation was applied, but its period is unknown; see `proofledger status`",
         )?;
+        let adoption = state.compact_adoption;
         let sequence = session.journal.get_newest_run().first_sequence;
-        session.report_success(&match self.json {
-            true => format!("{:#}", json!({ "sequence": sequence, "compact_adoption": adoption })),
-            false => format!(
+        session.report_success(&match (self.json, adoption) {
+            (true, _) => {
+                format!("{:#}", json!({ "sequence": sequence, "compact_adoption": adoption }))
+            }
+            (false, None) => "New slots need `compact` commitments.".into(),
+            (false, Some(adoption)) => format!(
                 "Slots that are assigned in period {} or later need `compact` commitments. Earlier \
                  slots keep their scheme.",
                 adoption.first_period

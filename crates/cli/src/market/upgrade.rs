@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
@@ -103,13 +103,10 @@ impl MarketArguments {
     pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
         let mut session = self.open_session().await?;
         let state = session.fetch_state().await?;
-        if let MarketOperation::ScheduleUpgrade { protocol_version, .. } = operation {
-            ensure!(
-                protocol_version == state.version + 1,
-                "--protocol-version {protocol_version} is not the successor of the active version {}",
-                state.version
-            );
-        }
+        let requested_version = match operation {
+            MarketOperation::ScheduleUpgrade { protocol_version, .. } => Some(protocol_version),
+            _ => None,
+        };
         let shortfalls = match operation {
             MarketOperation::CancelUpgrade => Vec::new(),
             _ => (session.connection)
@@ -118,7 +115,7 @@ impl MarketArguments {
                 .context("cannot check the providers' collateral")?,
         };
         session.apply_request(Request::from_operation(operation)).await?;
-        let MarketState { scheduled_upgrade, .. } = session.fetch_state().await.context(
+        let MarketState { scheduled_upgrade, version, .. } = session.fetch_state().await.context(
             "the operation was applied, but its schedule is unknown; see `proofledger status`",
         )?;
         if !shortfalls.is_empty() {
@@ -131,6 +128,9 @@ impl MarketArguments {
                 "collateral_shortfalls": shortfalls,
             });
             return session.report_success(&format!("{result:#}"));
+        }
+        if let Some(started) = requested_version.filter(|&requested| requested <= version) {
+            return session.report_success(&format!("Protocol version {started} has started."));
         }
         let Some(ScheduledUpgrade { protocol_version, first_period }) = scheduled_upgrade else {
             return session.report_success("No upgrade is scheduled any more.");

@@ -24,6 +24,7 @@ use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument};
 use crate::market::AssignedContents;
 use crate::network::NetworkOptions;
 use crate::output::{Stdout, format_path_field};
+use crate::rows::REPLACEMENT_COLUMN;
 
 /// Hash files and print CSV rows for `genesis --slots` or `market assign --from-csv`
 ///
@@ -262,7 +263,10 @@ impl IndexArguments {
         let mut writer = csv::Writer::from_writer(Stdout);
         let columns = ["slot", "provider", "commitment", "size_bytes", "file"].into_iter();
         let compact_columns = compact_commitments.map(|_| [COMPACT_COLUMN, KEYED_COLUMN]);
-        writer.write_record(columns.chain(compact_columns.into_iter().flatten()))?;
+        let replaces_slots =
+            compact_commitments.is_some() && self.all && self.proof_scheme.is_some();
+        let columns = columns.chain(compact_columns.into_iter().flatten());
+        writer.write_record(columns.chain(replaces_slots.then_some(REPLACEMENT_COLUMN)))?;
         for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
             let name = format_path_field(&file.name);
             let compact = compact_commitments.map_or(&[][..], |by_path| &by_path[&*file.path]);
@@ -273,6 +277,7 @@ impl IndexArguments {
                 size_bytes,
                 name,
                 compact,
+                replaces_slots.then_some(1).as_slice(),
             ))?;
         }
         Ok(writer.flush()?)

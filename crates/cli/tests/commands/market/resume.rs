@@ -494,3 +494,35 @@ fn first_row_after_the_applied_part_of_a_batch_cancels_nothing() {
     directory.run_command(&format!("{DEPOSIT_COMMAND} --first-row 3"));
     assert_eq!((get_deposit(&network, 0), get_sequence()), (111, 3.into()));
 }
+
+#[test]
+fn commands_are_repeated_after_the_epoch_has_changed() {
+    let network = Network::start_with(ProofScheme::Merkle, |config| {
+        (config.protocol_version, config.parameters.period_rounds) = (3, 40);
+    });
+    let directory = &network.directory;
+    let [digest, unkeyed, keyed] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+    let header = "provider,commitment,size_bytes,compact_commitment,keyed_commitment";
+    directory.write_file("slots.csv", format!("{header}\n0,{digest},9,{unkeyed},{keyed}\n"));
+    let named_assignment = "market assign --from-csv slots.csv --idempotency-key slots";
+    directory.assert_output(named_assignment, "Assigned slot 6");
+    for (command, status, expected) in [
+        ("adopt-compact", "new slots are compact", "New slots need `compact` commitments"),
+        (
+            "schedule-upgrade --protocol-version 4 --first-period 0",
+            "version 4 (epoch",
+            "Protocol version 4 has started",
+        ),
+    ] {
+        let named_command = format!("market {command} --idempotency-key {}", &command[..5]);
+        directory.run_command(&named_command);
+        wait_until(|| directory.run_command("status").contains(status));
+        directory.assert_output(&named_command, expected);
+    }
+    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 3);
+    directory.assert_output("market assign --from-csv slots.csv", "Applied 0 operations");
+    // A known issue: the row now stands for another commitment.
+    proofledger_expected_failure::expect_failure("has been used for other operations", || {
+        directory.run_command(named_assignment);
+    });
+}

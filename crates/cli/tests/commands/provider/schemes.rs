@@ -143,6 +143,16 @@ fn index_without_an_answer_gives_no_file_a_second_slot() {
         directory.write_file("rows.csv", rows);
         directory.assert_output("market assign --from-csv rows.csv", expected);
     }
+    directory.write_file("slots-0/other", "old too");
+    let owner_table = directory.run_command("commitment slots-0/other");
+    let unkeyed = owner_table.trim().rsplit(',').next().unwrap();
+    directory
+        .run_command(&format!("market assign --provider 0 --commitment {unkeyed} --size-bytes 7"));
+    let options = "--all --proof-scheme compact --genesis absent.json";
+    let rows = directory.run_command(&format!("provider index slots-0 --provider 0 {options}"));
+    assert_contains(&rows, unkeyed);
+    directory.write_file("rows.csv", rows);
+    directory.assert_output("market assign --from-csv rows.csv", "Assigned slot 9");
 }
 
 /// A row with the `compact` commitment of a file that has a `merkle` slot would give it a second one.
