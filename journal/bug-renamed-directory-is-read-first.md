@@ -27,6 +27,7 @@ always has this rank. The test covers a cataloged name too.
 
 A model then noticed by reading that the 4,096 can all be unrelated files, or other copies, so that a copy which had kept its name still waited for the proofs. Entries now count against separate limits, by
 how many trailing path components (0 to 3) they share with a challenged file. `challenged_copy_with_its_old_name_is_found_among_many_uncataloged_files` failed first. At worst, where thousands of files share a name, a scan examines four times as many.
+Another model showed the same with 20,000 files that were moved to another disk under their names, where 8 of 10 challenges were missed. Its script now misses none, whether the originals go before or during the proofs.
 
 **Rejected.** Each scan could take the next 4,096. Challenges to one lost file would then put the metadata of every uncataloged file ahead of the proofs. With the challenge's own deadline, thousands of reads would delay later challenges to intact files.
 

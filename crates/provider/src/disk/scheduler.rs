@@ -1,5 +1,7 @@
 //! Lends workers to jobs, and kills those whose calls time out.
 
+mod blocked_retries;
+
 use std::collections::HashMap;
 use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
@@ -12,8 +14,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::Round;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 
+use self::blocked_retries::RetryPermits;
 use super::latency::{MIN_TIMEOUT, MountLatency};
 use super::mounts::MountTable;
 use super::queue::{FairQueue, Rank};
@@ -224,6 +227,7 @@ pub struct Scheduler {
     /// Notified while a job waits for a further worker.
     shortage: Notify,
     lease_parked: Notify,
+    retry_permits: RetryPermits,
 }
 
 impl Scheduler {
@@ -346,6 +350,7 @@ impl Scheduler {
             biased;
             lease = regular => lease,
             lease = promoted => lease,
+            lease = Box::pin(self.acquire_beside_dead_mount(path, demand, first_lane)) => lease,
         }
     }
 
@@ -390,6 +395,7 @@ impl Scheduler {
             receiver,
             worker: None,
             min_timeout,
+            retry_permit: None,
         };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
@@ -527,6 +533,8 @@ pub struct Lease {
     worker: Option<Worker>,
     /// Applies to the next call only.
     pub min_timeout: Duration,
+    /// Held by a retry that runs in a lane of first attempts.
+    retry_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Lease {

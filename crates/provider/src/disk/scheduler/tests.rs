@@ -223,7 +223,7 @@ async fn hold_workers(
     let max_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2);
     wait_until(|| {
         let state = scheduler.state.lock();
-        state.next_sequence == queued_count && state.worker_count == max_count
+        state.next_sequence >= queued_count && state.worker_count == max_count
     })
     .await;
     tasks
@@ -256,6 +256,23 @@ async fn retries_leave_workers_for_first_attempts() {
     let demands: Vec<_> = lanes.map(|lane| Demand { lane, ..SHORT }).collect();
     let _retries = hold_workers(&scheduler, "/srv", &demands).await;
     assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+}
+
+/// The probes of the dead mount have left only the workers that are reserved for first attempts.
+#[tokio::test]
+async fn retries_of_an_intact_mount_run_beside_a_dead_one_and_take_few_workers() {
+    let scheduler = start_scheduler();
+    scheduler.simulate_dead_mount(Path::new("/dead"), RETRY_RESERVE);
+    let lanes = (0..LANES.len()).filter(|lane| !FIRST_LANES.contains(lane));
+    let demands: Vec<_> = lanes.map(|lane| Demand { lane, ..SHORT }).collect();
+    let _probes = hold_workers(&scheduler, "/dead", &demands).await;
+    for &demand in &demands {
+        assert_jobs_finish(&scheduler, "/srv", demand).await;
+    }
+    let _retries = hold_workers(&scheduler, "/srv", &demands).await;
+    wait_until(|| scheduler.state.lock().running_counts.iter().sum::<usize>() == 3).await;
+    assert_jobs_finish(&scheduler, "/srv", SHORT).await;
+    assert_eq!(scheduler.state.lock().running_counts.iter().sum::<usize>(), 3);
 }
 
 #[tokio::test]
