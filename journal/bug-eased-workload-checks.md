@@ -12,3 +12,13 @@
 | Keyed commitments | The load generator used unkeyed ones, so no workload ran the default scheme | They are keyed from a genesis of version 4 on. Half of the forgeries change a leaf, and half the signature |
 
 **Cost.** A `compact` workload now signs and verifies one more signature per proof.
+
+## No proof of `receipts` raced a deadline
+
+The late proof had been dropped because a busy machine moved the deadlines. But they move in every run, also with 0.3.0 and on tmpfs: proofs near a deadline are delayed, and moved each by about 100 rounds.
+The stampede had long ended by then. With 0.3.0 no proof was late, and with the held submissions two were, so the assertion of before cannot pass on the load of before.
+
+The proofs that a negative margin puts after the deadline now follow that deadline. A tenth of those that remain starts in each round from five before it, and the rest after the close.
+In four traced runs, 120 or 131 started before the generator saw each close, and about 345 of a run were late. Beside 60 busy loops on one core, 63 and 108 did. The assertion is unchanged, and holds on any machine because at least one proof waits for the close.
+
+**Still missing.** The faults have fixed rounds. The second covers the first close, and none covers the second close.

@@ -248,6 +248,12 @@ impl Workload {
         self.get_min_duration(end - start)
     }
 
+    /// Returns the fraction of a stampede that a negative margin puts after the deadline.
+    pub(crate) fn get_late_stampede_fraction(&self) -> f64 {
+        let (start, end) = self.get_stampede_offsets();
+        end.saturating_sub(self.protocol.period_rounds.max(start)) as f64 / (end - start) as f64
+    }
+
     pub(crate) fn get_last_deadline_round(&self) -> Round {
         self.get_opening_round(self.load.periods)
     }

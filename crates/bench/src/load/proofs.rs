@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use proofledger_client::ProviderSession;
-use proofledger_types::{Obligation, Period, ProviderId, SlotId};
+use proofledger_types::{Obligation, Period, ProviderId, Round, SlotId};
 use rand::seq::SliceRandom;
 
 use super::wait_for_arrival;
@@ -17,6 +17,8 @@ use crate::random::{SeededRng, iter_arrival_times};
 const PROTECTED_MARGIN_ROUNDS: u64 = 20;
 /// The same margin while a Byzantine fault is active.
 const BYZANTINE_MARGIN_ROUNDS: u64 = 100;
+/// A proof that starts this many rounds before its deadline can be in time or too late.
+const RACE_LEAD_ROUNDS: u64 = 5;
 /// The cooperative budget of a tokio task.
 const PROOFS_PER_YIELD: usize = 128;
 
@@ -60,24 +62,45 @@ impl Worker {
             self.offer_batches(&sessions, period, early_batches, Instant::now(), early_duration);
         tokio::join!(early, async {
             let start = *context.stampede_starts[period as usize].wait().await;
-            let late_count = usize::from(workload.load.deadline_margin_rounds < 0);
-            let (stampede_batches, late_batches) =
-                stampede_batches.split_at(stampede_batches.len().saturating_sub(late_count));
-            self.offer_batches(
-                &sessions,
-                period,
-                stampede_batches,
-                start,
-                workload.get_stampede_duration(),
-            )
-            .await;
-            // With a negative margin the load crosses the deadline, however far that has moved.
-            if !late_batches.is_empty() {
-                wait_until(|| monitor.has_period_opened(period + 1)).await;
-                self.offer_batches(&sessions, period, late_batches, Instant::now(), Duration::ZERO)
-                    .await;
-            }
+            let late_fraction = workload.get_late_stampede_fraction();
+            let late_count = (stampede_batches.len() as f64 * late_fraction).ceil() as usize;
+            let (timely_batches, late_batches) =
+                stampede_batches.split_at(stampede_batches.len() - late_count);
+            let duration = workload.get_stampede_duration().mul_f64(1.0 - late_fraction);
+            self.offer_batches(&sessions, period, timely_batches, start, duration).await;
+            self.offer_across_deadline(&sessions, period, late_batches).await;
         });
+    }
+
+    /// Offers the `batches` that a negative margin puts after the deadline. They follow the rounds and
+    /// the moves of that deadline, so that some race the close and the others follow it.
+    async fn offer_across_deadline(
+        self: &Arc<Self>,
+        sessions: &[ProviderSession],
+        period: Period,
+        mut batches: &[Batch],
+    ) {
+        let (monitor, workload) = (&self.context.monitor, &self.scenario().workload);
+        let late_rounds = workload.load.deadline_margin_rounds.unsigned_abs();
+        let is_closed = || monitor.has_period_opened(period + 1);
+        let mut next_round = Round(0);
+        while !batches.is_empty() {
+            let is_due = || {
+                let round = monitor.get_round();
+                round >= next_round
+                    && round + RACE_LEAD_ROUNDS >= monitor.get_deadline_round(period)
+            };
+            wait_until(|| is_closed() || batches.len() > 1 && is_due()).await;
+            next_round = monitor.get_round() + 1;
+            let (count, round_count) = match is_closed() {
+                true => (batches.len(), late_rounds.into()),
+                false => (batches.len().div_ceil(late_rounds.max(2) as usize), 1),
+            };
+            let (current, remaining) = batches.split_at(count);
+            let duration = workload.get_min_duration(round_count);
+            self.offer_batches(sessions, period, current, Instant::now(), duration).await;
+            batches = remaining;
+        }
     }
 
     fn create_period_rng(&self, purpose: &str, period: Period) -> SeededRng {

@@ -82,8 +82,10 @@ fn stampede_may_cross_the_deadline_but_never_precedes_its_period() {
     let crossing =
         Workload::parse("load = { stampede_rounds = 50, deadline_margin_rounds = -10 }").unwrap();
     assert_eq!(crossing.get_stampede_round(0), 560);
+    assert_eq!(crossing.get_late_stampede_fraction(), 0.2);
     let too_long = Workload::parse("protocol.period_rounds = 80").unwrap();
     assert_eq!(too_long.get_stampede_round(1), 80);
+    assert_eq!(too_long.get_late_stampede_fraction(), 0.0);
     assert_eq!(too_long.get_stampede_duration(), Duration::from_secs(6));
 }
 
