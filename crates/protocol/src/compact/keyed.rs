@@ -86,3 +86,41 @@ impl FileKeys {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proofledger_expected_failure::expect_failure;
+
+    use super::*;
+    use crate::ed25519::CHECK_COUNT;
+
+    /// Returns the signature checks for 200 key proofs, of which the first `invalid_count` sign another token.
+    fn count_signature_checks(invalid_count: u8) -> usize {
+        let (keys, _) = FileKeys::derive(&b"file"[..]).unwrap();
+        let claims = Vec::from_iter((0..200).map(|index| {
+            let token = Digest([index; 32]);
+            let signed_token = if index < invalid_count { Digest([u8::MAX; 32]) } else { token };
+            (keys.build_key_proof(Digest::default(), signed_token), token)
+        }));
+        CHECK_COUNT.set(0);
+        let results = KeyProof::verify_signatures(&claims);
+        assert_eq!(results, Vec::from_iter((0..200).map(|index| index >= invalid_count)));
+        CHECK_COUNT.get()
+    }
+
+    #[test]
+    fn valid_key_proofs_share_one_signature_check() {
+        assert_eq!(count_signature_checks(0), 1);
+    }
+
+    /// A single check takes five times as long as a signature in a batch. The limit allows a bisection.
+    #[test]
+    fn known_issue_invalid_key_proofs_cause_a_single_check_of_every_signature() {
+        for invalid_count in [1, 200] {
+            let check_count = count_signature_checks(invalid_count);
+            expect_failure("signature checks", || {
+                assert!(check_count <= 20, "200 key proofs take {check_count} signature checks");
+            });
+        }
+    }
+}
