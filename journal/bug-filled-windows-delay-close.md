@@ -35,6 +35,7 @@ and 532 KiB of counted ones has one signature. So a close can need 33 × 67 wind
 That also rules out two designs, which were therefore not built: listing a foreign fragment without a second copy, and handing the evidence to peers that broadcast it.
 
 `known_issue_forwarding_of_unlisted_evidence_delays_the_close` shows what remains. Its first form also measured the 20 rounds after the start in which nothing is cleared, so no fix could have passed it.
+Its four runs are 42, 34, 32 and 19 rounds late. The two of `known_issue_forwarding_by_a_sole_witness_delays_the_close` are 142 and 63 rounds late. Each run has its own assertion, so that a maximum hides none.
 
 ## A moved deadline
 

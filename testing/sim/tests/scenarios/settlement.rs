@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use std::ops::Range;
+
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Round, Stake};
@@ -151,12 +153,12 @@ fn witnesses_divide_the_forwarding_of_unlisted_evidence() {
     assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late");
 }
 
-/// The Byzantine validator has valid proofs promised, never lists them, and clears nothing. So the
-/// close needs every witness, and they must first forward those proofs over their limited links. In
-/// the last two runs, only one witness has them.
-#[test]
-fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
-    let reports = run_variants(6, |schedule| {
+/// The Byzantine validator has valid proofs promised by `audience`, never lists them, and clears
+/// nothing. So the close needs every witness, and they must first forward those proofs over their
+/// limited links. Returns the closing lag for each of `seeds`.
+fn measure_forwarding_lags(seeds: Range<u64>, audience: Audience) -> Vec<u64> {
+    let reports = run_variants(seeds.end - seeds.start, |schedule| {
+        schedule.seed += seeds.start;
         use_long_deadlines(schedule, 45, 45);
         schedule.max_heap_bytes = 16 << 20;
         schedule.load = Load {
@@ -168,14 +170,23 @@ fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
         };
         let rate = [35_000, 40_000, 45_000, 50_000][schedule.seed as usize % 4];
         let links = Fault::new(FaultKind::LimitedLinks(rate), 1..4, Round(10));
-        let audiences = vec![[Audience::Everyone, Audience::Minority][schedule.seed as usize / 4]];
-        let streams = StreamStrategy { audiences, ..build_idle_witness() };
+        let streams = StreamStrategy { audiences: vec![audience], ..build_idle_witness() };
         schedule.faults = vec![build_stream_attack([0], streams), links.with_duration_ms(100_000)];
     });
-    for max_lag in reports.chunks(4).map(find_max_closing_lag) {
-        expect_failure("rounds late", || {
-            assert!(max_lag <= 10, "a deadline would pass {max_lag} rounds late")
-        });
+    reports.chunks(1).map(find_max_closing_lag).collect()
+}
+
+#[test]
+fn known_issue_forwarding_of_unlisted_evidence_delays_the_close() {
+    for lag in measure_forwarding_lags(0..4, Audience::Everyone) {
+        expect_failure("rounds late", || assert!(lag <= 10, "a deadline is {lag} rounds late"));
+    }
+}
+
+#[test]
+fn known_issue_forwarding_by_a_sole_witness_delays_the_close() {
+    for lag in measure_forwarding_lags(4..6, Audience::Minority) {
+        expect_failure("rounds late", || assert!(lag <= 10, "a deadline is {lag} rounds late"));
     }
 }
 
