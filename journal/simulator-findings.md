@@ -137,5 +137,15 @@ The check is meant to restart its clock at every temporary fault. But it sampled
 ## Seed 8101208: memory during a long catch-up (open)
 
 A validator that lost its disk held 5.0 MB, where the schedule allows 2.9 MB. It was catching up on about 1,030 commits of nine validators, with snapshots disabled and the default limits. The failure is the same at cf09d10.
-The probable cause is a batch of commits that awaits evaluation, which the product limits to 48 MiB and the generator's allowance ignores. That was not measured, and the allowance is unchanged.
-`known_issue_long_catch_up_exceeds_the_memory_allowance` is the expected failure.
+It crashed in the middle of that catch-up, which is when the heap is measured. Dropping its parts one by one under the counting allocator gave these sizes.
+
+| Part | Bytes | The product's limit, in encoded bytes |
+| --- | --- | --- |
+| Downloaded commits that await their turn | 3,084,228 | Eight ranges of 2 MiB |
+| 236 commits that await evaluation | 1,241,277, for 899,973 encoded | 48 MiB |
+| Consensus | 352,105 | |
+| The rest | 292,048 | |
+
+So nothing leaks, and the first guess, the evaluator's backlog, explains only a quarter. The allowance of 256 KiB per validator omits both buffers, which few schedules fill and then crash.
+Raising it by their limits of 64 MiB would hide real leaks, and smaller buffers in the product would slow every catch-up. So both are unchanged.
+`known_issue_long_catch_up_exceeds_the_memory_allowance` is the expected failure. It also shows that the same schedule keeps the same allowance with smaller buffers.

@@ -141,9 +141,16 @@ fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
     run_checked(&generate_regression_schedule(8_044_191));
 }
 
+/// A validator crashes with about 750 fetched commits that are not evaluated yet. The default limits
+/// permit 64 MiB of those, which `max_heap_bytes` does not include. With lower limits it is enough.
 #[test]
 fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
-    expect_failure("but max_heap_bytes is", || _ = run_checked(&generate_schedule(8_101_208)));
+    let schedule = generate_schedule(8_101_208);
+    expect_failure("but max_heap_bytes is", || _ = run_checked(&schedule));
+    let mut limits = Limits { catch_up_items: 64, catch_up_ranges: 2, ..schedule.limits };
+    (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (512 << 10, 512 << 10);
+    let report = run_checked(&Schedule { limits, ..schedule });
+    assert!(report.counters.get(Counter::FetchedCommits) > 512);
 }
 
 /// The first three sends of a response go to small validators, and the window has 40 rounds of 50 ms.
