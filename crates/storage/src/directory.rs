@@ -336,6 +336,12 @@ impl Directory {
         Ok(all_paths.filter_map(|path| Some(path.symlink_metadata().ok()?.len())).sum())
     }
 
+    /// Returns the bytes that the volume has free for an unprivileged user.
+    pub fn measure_free_bytes(&self) -> Result<u64> {
+        let volume = access_path(&self.path, || Ok(rustix::fs::fstatvfs(&self.lock.0)?))?;
+        Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
+    }
+
     pub fn contains_file(&self, name: &str) -> Result<bool> {
         access_path(&self.path, || self.path.join(name).try_exists())
     }

@@ -14,6 +14,9 @@ use crate::record_file::{HEADER_BYTES, RecordWriter};
 
 /// The previous snapshot is kept too, so that a download can start after its checkpoint was sent.
 const RETAINED_COUNT: usize = 2;
+/// One save removes at most this many snapshots, and later saves the rest. Each removal can take
+/// seconds, and faulty peers can release all their pins at once.
+const MAX_REMOVAL_COUNT: usize = 5;
 const CHUNK_BYTES: usize = 256 << 10;
 /// A chunk is encoded with its length.
 const CHUNK_RECORD_BYTES: usize = HEADER_BYTES + size_of::<u32>() + CHUNK_BYTES;
@@ -73,6 +76,8 @@ impl Snapshots {
             self.directory.add_written_bytes(writer.get_offset());
             Ok(())
         })?;
+        // Free space only raises the limit on pins, so a failure to measure it must not stop the node.
+        let free_bytes = self.directory.measure_free_bytes().unwrap_or(0) as usize;
         let obsolete: Vec<_> = {
             let mut stored = self.stored.write();
             stored.push(snapshot.certified.clone());
@@ -80,11 +85,15 @@ impl Snapshots {
             stored.sort_by_key(|certified| certified.checkpoint.index);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
             let mut pins = self.pins.lock();
-            pins.record_save(stored[obsolete_count].checkpoint.index, snapshot.bytes.len());
+            pins.record_save(
+                stored[obsolete_count].checkpoint.index,
+                snapshot.bytes.len(),
+                free_bytes,
+            );
             let obsolete = stored.extract_if(..obsolete_count, |certified| {
                 !pins.is_pinned(certified.checkpoint.index)
             });
-            obsolete.map(|certified| certified.checkpoint.index).collect()
+            obsolete.take(MAX_REMOVAL_COUNT).map(|certified| certified.checkpoint.index).collect()
         };
         obsolete
             .into_iter()

@@ -264,6 +264,7 @@ impl Disk {
             pins.record_save(
                 previous.map_or(index, |old| old.certified.checkpoint.index),
                 byte_count,
+                0,
             );
             self.pinned_snapshots.retain(|old| pins.is_pinned(old.certified.checkpoint.index));
         }

@@ -70,6 +70,24 @@ fn snapshot_is_kept_until_its_download_ends() {
 }
 
 #[test]
+fn snapshots_whose_pins_are_released_at_once_are_removed_over_several_saves() {
+    let directory = DataDirectory::new();
+    let storage = directory.open_storage().unwrap().0;
+    let save_snapshot = |index| {
+        let snapshot = build_snapshot_at(Round(index), 100);
+        storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
+        directory.list_files("snapshot").len()
+    };
+    for peer in 1..=12 {
+        assert_eq!(save_snapshot(peer.into()), usize::from(peer));
+        storage.set_snapshot_pin(ValidatorIndex(peer), Some(CheckpointIndex(peer.into())));
+    }
+    (1..=12).for_each(|peer| storage.set_snapshot_pin(ValidatorIndex(peer), None));
+    assert_eq!([13, 14, 15, 16].map(save_snapshot), [8, 4, 2, 2]);
+    assert_eq!(storage.read_snapshot_checkpoint().unwrap().unwrap().checkpoint.index, 16);
+}
+
+#[test]
 fn any_range_of_a_snapshot_can_be_read() {
     let (directory, snapshot) = (DataDirectory::new(), build_snapshot_at(Round(1), 600_000));
     let storage = directory.open_storage().unwrap().0;

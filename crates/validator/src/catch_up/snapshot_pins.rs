@@ -11,8 +11,8 @@ use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex, encode};
 
 /// A pin expires once this many snapshots have been saved since its peer's last request.
 const MAX_IDLE_SAVE_COUNT: u32 = 64;
-/// The snapshots that only pins retain. It covers a pin by each of 33 faulty peers and by an honest
-/// one, up to 120 MiB a snapshot.
+/// The snapshots that only pins retain, unless the volume has room for more. It covers a pin by each
+/// of 33 faulty peers and by an honest one, up to 120 MiB a snapshot.
 const MAX_PINNED_BYTES: usize = 4 << 30;
 /// This many snapshots can be pinned whatever their size.
 const LEVEL_COUNT: usize = 4;
@@ -40,9 +40,16 @@ impl SnapshotPins {
 
     /// Call it for each new snapshot, to remove the expired and the excess pins. The store retains
     /// the snapshots from `first_retained` on without a pin. Each counts as `snapshot_bytes`, the size
-    /// of the new one.
-    pub fn record_save(&mut self, first_retained: CheckpointIndex, snapshot_bytes: usize) {
-        let max_count = LEVEL_COUNT.max(MAX_PINNED_BYTES / snapshot_bytes.max(1));
+    /// of the new one. Pins may retain half as much as the volume's `free_bytes`, which is a third of
+    /// what would be free without them.
+    pub fn record_save(
+        &mut self,
+        first_retained: CheckpointIndex,
+        snapshot_bytes: usize,
+        free_bytes: usize,
+    ) {
+        let max_bytes = MAX_PINNED_BYTES.max(free_bytes / 2);
+        let max_count = LEVEL_COUNT.max(max_bytes / snapshot_bytes.max(1));
         self.pins.retain(|_, (_, save_count)| {
             *save_count += 1;
             *save_count < MAX_IDLE_SAVE_COUNT
@@ -91,26 +98,30 @@ mod tests {
         for _ in 0..MAX_IDLE_SAVE_COUNT {
             assert!(pins.is_pinned(CheckpointIndex(1)));
             pins.set_pin(ValidatorIndex(1), Some(CheckpointIndex(2)));
-            pins.record_save(CheckpointIndex(3), 1);
+            pins.record_save(CheckpointIndex(3), 1, 0);
         }
         assert_eq!([1, 2].map(|index| pins.is_pinned(CheckpointIndex(index))), [false, true]);
     }
 
     /// Returns the number of saves until a download that lasts for `download_save_count` saves ends.
     /// Each new snapshot is also pinned by one of 33 faulty peers, which renew their pins.
+    /// `volume_bytes` is the free space without the pinned snapshots.
     fn count_saves_under_attack(
         secret_seed: u64,
         download_save_count: u64,
         snapshot_bytes: usize,
+        volume_bytes: usize,
     ) -> u64 {
         let (mut pins, honest_peer) = (SnapshotPins::new(secret_seed), ValidatorIndex(33));
-        let mut download_index = CheckpointIndex(0);
+        let (mut download_index, mut pinned_count) = (CheckpointIndex(0), 0);
         for latest in (1..10_000).map(CheckpointIndex) {
-            pins.record_save(latest - 1, snapshot_bytes);
+            // The snapshot that this save displaces from the newest two is still stored.
+            let free_bytes = volume_bytes.saturating_sub((pinned_count + 1) * snapshot_bytes);
+            pins.record_save(latest - 1, snapshot_bytes, free_bytes);
             let old_indexes = (latest.0.saturating_sub(1000)..latest.0 - 1).map(CheckpointIndex);
-            let pinned_count = old_indexes.filter(|&index| pins.is_pinned(index)).count();
+            pinned_count = old_indexes.filter(|&index| pins.is_pinned(index)).count();
             assert!(
-                pinned_count * snapshot_bytes <= MAX_PINNED_BYTES,
+                pinned_count * snapshot_bytes <= MAX_PINNED_BYTES.max(volume_bytes / 3),
                 "{pinned_count} old snapshots are pinned"
             );
             if !pins.is_pinned(download_index) {
@@ -128,14 +139,29 @@ mod tests {
     #[test]
     fn faulty_peers_do_not_restart_a_long_download_by_pinning_other_snapshots() {
         for seed in 0..10 {
-            assert_eq!(count_saves_under_attack(seed, 48, LARGE_SNAPSHOT_BYTES), 1 + 48);
+            assert_eq!(count_saves_under_attack(seed, 48, LARGE_SNAPSHOT_BYTES, 0), 1 + 48);
         }
     }
 
     #[test]
-    fn known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte() {
+    fn faulty_peers_do_not_restart_a_long_download_of_a_gibibyte_if_the_volume_has_room() {
+        for seed in 0..10 {
+            assert_eq!(count_saves_under_attack(seed, 48, 1 << 30, (3 * 34) << 30), 1 + 48);
+        }
+    }
+
+    #[test]
+    fn faulty_peers_pin_at_most_a_third_of_the_free_space() {
+        for volume_gibibytes in [15, 30, 60] {
+            let save_count = count_saves_under_attack(0, 48, 1 << 30, volume_gibibytes << 30);
+            assert!(save_count > 1 + 48, "nothing is evicted from {volume_gibibytes} GiB");
+        }
+    }
+
+    #[test]
+    fn known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte_from_a_full_volume() {
         let mean_count =
-            (0..10).map(|seed| count_saves_under_attack(seed, 48, 1 << 30)).sum::<u64>() / 10;
+            (0..10).map(|seed| count_saves_under_attack(seed, 48, 1 << 30, 0)).sum::<u64>() / 10;
         proofledger_expected_failure::expect_failure("a download of 48 saves takes", || {
             assert!(mean_count <= 2 * 48, "a download of 48 saves takes {mean_count}");
         });
@@ -145,7 +171,7 @@ mod tests {
     fn faulty_peers_neither_exceed_the_limit_nor_prevent_a_long_download() {
         for (download_save_count, max_mean) in [(4, 20), (16, 160), (48, 800)] {
             let total: u64 = (0..50)
-                .map(|seed| count_saves_under_attack(seed, download_save_count, 1 << 30))
+                .map(|seed| count_saves_under_attack(seed, download_save_count, 1 << 30, 0))
                 .sum();
             println!("{download_save_count} saves take {} on average", total / 50);
             assert!(total / 50 <= max_mean, "{download_save_count} saves take {}", total / 50);
