@@ -140,16 +140,18 @@ fn backfill_completes_if_no_peer_has_certificates() {
     assert!(count > Limits::default().backfill_checkpoints, "the evidence has {count} successors");
 }
 
-/// No peer has certificates, so validator 3 asks all of them for each batch. Returns how long that
-/// takes if the checkpoints from validator 0 are late by `delay`.
-fn measure_backfill(delay: Duration) -> Duration {
+/// Validator 3 asks every peer for each batch that `omitting_peers` send without certificates. Returns
+/// how long that takes if the checkpoints from validator 0 are late by `delay`, and the cluster.
+fn measure_backfill(delay: Duration, omitting_peers: Range<usize>) -> (Duration, Cluster) {
     let mut cluster = start_cluster(1);
     cluster.run_until_checkpoint(0, 121);
     cluster.restart_with_empty_disk(3);
     let (started_at, mut delayed) = (cluster.now, Vec::new());
     cluster.run_until(|cluster| {
         let now = cluster.now;
-        cluster.packets.iter_mut().for_each(|packet| omit_certificates(&mut packet.message));
+        let packets =
+            cluster.packets.iter_mut().filter(|packet| omitting_peers.contains(&packet.from));
+        packets.for_each(|packet| omit_certificates(&mut packet.message));
         let late = cluster.packets.extract_if(.., |packet| {
             let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, .. }) = packet.message
             else {
@@ -162,13 +164,22 @@ fn measure_backfill(delay: Duration) -> Duration {
         cluster.packets.extend(due.map(|(_, packet)| packet));
         cluster.get_readiness(3).1 == 0 && cluster.has_record(3, 1)
     });
-    cluster.now - started_at
+    (cluster.now - started_at, cluster)
+}
+
+/// Until it has answered, this peer cannot be told from the faulty one of the next test.
+#[test]
+fn backfill_waits_for_a_slow_peer_that_alone_has_the_certificates() {
+    let (_, mut cluster) = measure_backfill(Duration::from_millis(1400), 1..3);
+    let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
+    let info = cluster.get_validator(3).storage.history().get_verdict(obligation).unwrap().unwrap();
+    assert_eq!(info.proof.certified.successors.len(), 0);
 }
 
 #[test]
 fn known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill() {
     let delay = Duration::from_millis(1400);
-    let [usual, attacked] = [Duration::ZERO, delay].map(measure_backfill);
+    let [usual, attacked] = [Duration::ZERO, delay].map(|delay| measure_backfill(delay, 0..3).0);
     expect_failure("the backfill took", || {
         assert!(
             attacked <= usual + 2 * delay,
