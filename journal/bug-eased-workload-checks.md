@@ -15,7 +15,7 @@
 
 ## No proof of `receipts` raced a deadline
 
-The late proof had been dropped because a busy machine moved the deadlines. But they move in every run, also with 0.3.0 and on tmpfs: proofs near a deadline are delayed, and moved each by about 100 rounds.
+The late proof had been dropped because a busy machine moved the deadlines. But they moved in all six runs without competing load, also with 0.3.0 and on tmpfs: proofs near a deadline are delayed, and moved each by about 100 rounds.
 The stampede had long ended by then. With 0.3.0 no proof was late, and with the held submissions two were, so the assertion of before cannot pass on the load of before.
 
 The proofs that a negative margin puts after the deadline now follow that deadline. A tenth of those that remain starts in each round from five before it, and the rest after the close.

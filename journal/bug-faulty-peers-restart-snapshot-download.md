@@ -21,7 +21,7 @@ and any lower limit must evict an honest one at times. That argument holds, but 
 **Fix.** Each save measures the volume's free space, and pins may also take a third of it. The limit falls again as the log and the history grow.
 Removing a large file takes 2 s of pauses, so 33 pins that are released at once would have held the archive thread for a minute. A save now removes at most five, as many as before with large snapshots.
 
-**Tests.** With 102 GiB free, `faulty_peers_do_not_restart_a_long_download_of_a_gibibyte_if_the_volume_has_room` needs 49 saves instead of about 410. `faulty_peers_pin_at_most_a_third_of_the_free_space` checks the limit,
+**Tests.** With 102 GiB free, `faulty_peers_do_not_restart_a_long_download_of_a_gibibyte_if_the_volume_has_room` needs 49 saves, and 280 without the fix. `faulty_peers_pin_at_most_a_third_of_the_free_space` checks the limit,
 and `snapshots_whose_pins_are_released_at_once_are_removed_over_several_saves` the removals. No test stores 4 GiB, so none reaches the new limit on a real volume.
 
 **Cost.** Faulty peers can occupy a third of the free space, with at most one snapshot per key. A quota that the volume does not report is ignored.

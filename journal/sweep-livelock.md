@@ -63,3 +63,10 @@ The [budget of a peer](peer-budget.md) is not charged. That would stop reading f
 Consensus still reads no clock. `sweep_that_takes_400_ms_is_followed_by_as_long_a_pause` shows it.
 
 `hundred_validators_catch_up_after_a_partition` runs the partition in the simulator. It passes without these changes too, because virtual time stands still during a sweep.
+
+## What the tests cover
+
+A later check planted both causes again. `burst_of_messages_causes_one_sweep_however_long_it_takes` fails with a sweep after each message, and `sweep_that_takes_400_ms_is_followed_by_as_long_a_pause` with an estimated pause.
+The node calls `advance` once per poll of its connections, and reports its end, but no test would notice the loss of that report. The first fix does not depend on it.
+
+So the livelock is covered. What stays open is whether the failed run had another cause too, because its log is lost and one machine cannot carry its load. There is no failure to expect, and so no expected failure.
