@@ -53,7 +53,9 @@ impl FairQueue {
     }
 
     fn get_priority(&self) -> Option<Priority> {
-        let rank = self.tasks.first().copied().or(self.get_next_task().map(|(rank, _)| rank))?;
+        // A directory can have a task of its own, which must not hide the earlier ones below it.
+        let child_rank = self.get_next_task().map(|(rank, _)| rank);
+        let rank = self.tasks.first().copied().into_iter().chain(child_rank).min()?;
         let used_count =
             self.worker_count + self.timeout_count.min(MAX_COUNTED_TIMEOUTS) + self.cooldown_count;
         Some((used_count / FAIR_SHARE_WORKERS, rank.deadline_round, self.worker_count, rank))
@@ -81,6 +83,11 @@ impl FairQueue {
         self.update_nodes(path, &mut |node, _| {
             node.cooldown_count = node.cooldown_count.strict_add_signed(delta);
         });
+    }
+
+    pub fn has_tasks_below(&self, path: &Path) -> bool {
+        let node = path.iter().try_fold(self, |node, name| Some(&**node.children.get(name)?));
+        node.is_some_and(|node| !node.ready_children.is_empty())
     }
 
     pub fn count_timeouts(&self) -> usize {

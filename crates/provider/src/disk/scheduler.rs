@@ -481,6 +481,12 @@ impl Scheduler {
         state.is_at_limit && get_count().is_some_and(|&count| count >= MIN_STARVED_WORKERS)
     }
 
+    /// Returns whether the first attempt of a short job waits below `path`, which is then a directory.
+    pub fn has_jobs_below(&self, path: &Path) -> bool {
+        let state = self.state.lock();
+        state.queues[FIRST_LANES[0]].has_tasks_below(&state.build_key(path))
+    }
+
     pub fn has_killed_workers(&self, path: &Path) -> bool {
         self.state.lock().find_killed_workers(path).is_some()
     }

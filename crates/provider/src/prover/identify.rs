@@ -205,7 +205,10 @@ impl Prover {
         let path = &listed.path;
         let is_likely = !self.search.lock().unlikely_paths.contains(path);
         let round = if is_likely { METADATA_ROUND } else { Round::MAX };
-        let demand = Demand::new_short(urgent_round.unwrap_or(round));
+        // A link to a directory ranks as a listing does, and not after the proofs of that directory.
+        let is_directory = listed.name != *path && self.scheduler.has_jobs_below(path);
+        let round = if is_directory { Round(0) } else { urgent_round.unwrap_or(round) };
+        let demand = Demand::new_short(round);
         let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
             PathKind::File(version) => version,
             PathKind::Directory(..) => {

@@ -341,7 +341,7 @@ impl Prover {
             return Ok(());
         }
         for entry in entries {
-            let (path, slot) = (entry.path.0, entry.slot);
+            let (path, slot) = (entry.path.0, entry.slot.filter(|_| !entry.is_directory));
             let (mut search, mut index) = (self.search.lock(), self.index.lock());
             if let Some(slot) = slot
                 && index.insert_name(slot, &path)

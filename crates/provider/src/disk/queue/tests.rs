@@ -71,6 +71,21 @@ fn earliest_deadline_overtakes_a_backlog() {
 }
 
 #[test]
+fn task_of_a_directory_hides_no_earlier_task_below_it() {
+    let mut fixture = Fixture::new();
+    for (path, round) in [("/a", 4), ("/a/file", 2), ("/b", 1), ("/b/file", 5), ("/c/file", 3)] {
+        fixture.push_task(path, Round(round), 0);
+    }
+    let paths = ["/a", "/a/file", "/d"].map(Path::new);
+    assert_eq!(paths.map(|path| fixture.queue.has_tasks_below(path)), [true, false, false]);
+    for expected in 1..=5 {
+        let (path, deadline_round) = fixture.start_task().unwrap();
+        assert_eq!(deadline_round, expected);
+        fixture.release_worker(&path);
+    }
+}
+
+#[test]
 fn hung_file_with_earlier_deadlines_blocks_no_other_and_its_queue_can_be_cancelled() {
     let mut fixture = Fixture::new();
     let ranks: Vec<_> =
