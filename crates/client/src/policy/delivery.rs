@@ -50,6 +50,11 @@ impl Delivery {
         self.attempts.len()
     }
 
+    /// Iterates over the validators that it was sent to.
+    pub fn iter_tried(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.attempts.iter().map(|attempt| attempt.0)
+    }
+
     fn iter_validators(&self, state: AttemptState) -> impl Iterator<Item = ValidatorIndex> {
         self.attempts.iter().filter(move |attempt| attempt.1 == state).map(|attempt| attempt.0)
     }

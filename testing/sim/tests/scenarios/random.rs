@@ -153,8 +153,10 @@ fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
     assert!(report.counters.get(Counter::FetchedCommits) > 512);
 }
 
-/// The first three sends of a response go to small validators, and the window has 40 rounds of 50 ms.
+/// In a window of 2 s, small validators refuse just before each timeout, or report a busy network.
 #[test]
-fn known_issue_response_reaches_a_third_of_stake_too_late_in_a_short_window() {
-    expect_failure("the SDK missed", || _ = run_checked(&generate_schedule(10_016_097)));
+fn slow_refusals_and_false_tables_cause_no_miss_in_a_short_window() {
+    for seed in [10_016_097, 312, 1167] {
+        run_checked(&Schedule { seed, ..generate_regression_schedule(10_016_097) });
+    }
 }

@@ -57,8 +57,12 @@ impl Sender {
                     }
                     sender.copies.remove_batch(id);
                     let retry_at = sender.limit_timeout(context, transfer, retry_at);
+                    let retry_at = sender.limit_backoff(context, id, transfer, retry_at);
                     sender.uplink.defer_probe(retry_at);
                     sender.set_step(id, transfer, Step::Backoff, retry_at);
+                }
+                _ if sender.is_wide_send_due(context, transfer) => {
+                    sender.send_by_stake(context, id, transfer, usize::MAX, result);
                 }
                 _ => {
                     let limit = transfer.delivery.count_validators().max(RETRY_TARGET_COUNT);
@@ -138,6 +142,44 @@ impl Sender {
         })
     }
 
+    /// Returns whether the last load table lets an urgent batch go to more than 1/3 of stake at once.
+    fn allows_wide_send(&self, context: Context, transfer: &Transfer) -> bool {
+        self.is_reported_urgent(context, transfer) && self.load.is_network_idle(context)
+    }
+
+    fn is_wide_send_due(&self, context: Context, transfer: &Transfer) -> bool {
+        context.now >= self.get_urgent_time(context, transfer)
+            && self.allows_wide_send(context, transfer)
+    }
+
+    /// Returns the end of a backoff until `retry_at`. While all validators that were tried can be faulty,
+    /// their refusals delay the wide send no longer than their silence would.
+    fn limit_backoff(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &Transfer,
+        retry_at: Duration,
+    ) -> Duration {
+        let urgent_at = self.get_urgent_time(context, transfer);
+        if retry_at < urgent_at || context.view.exceeds_one_third(transfer.delivery.iter_tried()) {
+            return retry_at;
+        }
+        if self.allows_wide_send(context, transfer) {
+            return retry_at.min(transfer.step_end.max(urgent_at));
+        }
+        // The last table can be false.
+        if context.view.config().uses_streams {
+            self.start_urgent_check(id);
+        }
+        retry_at
+    }
+
+    fn start_urgent_check(&mut self, id: BatchId) {
+        self.urgent_checks.insert(id);
+        self.needs_wide_query = true;
+    }
+
     pub(super) fn get_time_before(
         &self,
         context: Context,
@@ -199,10 +241,7 @@ impl Sender {
     pub(super) fn select_retry_targets(&self, context: Context, id: BatchId) -> Option<Targets> {
         let (Transfer { batch, delivery, .. }, view) = (&*self.transfers[&id], context.view);
         let order = self.route.iter_by_stake(view, id);
-        if context.now >= self.get_urgent_time(context, &self.transfers[&id])
-            && self.is_reported_urgent(context, &self.transfers[&id])
-            && self.load.is_network_idle(context)
-        {
+        if self.is_wide_send_due(context, &self.transfers[&id]) {
             return Some(delivery.select_targets(view, order, usize::MAX, ItemResult::Receipted));
         }
         let mut targets = delivery.iter_targets(view, order).peekable();
@@ -240,8 +279,7 @@ impl Sender {
         let timeout = timeout * transfer.check_count.div_ceil(2).min(16);
         // `source` may never answer, so a wait that ends after the urgent time needs other sources.
         if now + timeout >= self.get_urgent_time(context, transfer) {
-            self.urgent_checks.insert(id);
-            self.needs_wide_query = true;
+            self.start_urgent_check(id);
         }
         self.set_step(id, transfer, Step::Checking(source), now + timeout);
     }
@@ -276,11 +314,14 @@ impl Sender {
         let is_holding = transfer.receipted_at.is_some()
             || transfer.delivery.iter_in_flight().next().is_some()
             || transfer.check_count < 4;
+        let urgent_at = self.get_urgent_time(context, transfer);
         if is_busy && !is_network_idle && is_holding {
             let interval = CHECK_INTERVAL * (1 << (transfer.check_count.clamp(1, 5) - 1));
-            return self.set_step(id, transfer, Step::Sent, now + interval);
+            // The table can be false, and only a check from the urgent time on asks wide.
+            let check_at =
+                if now < urgent_at { urgent_at.min(now + interval) } else { now + interval };
+            return self.set_step(id, transfer, Step::Sent, check_at);
         }
-        let urgent_at = self.get_urgent_time(context, transfer);
         let is_urgent = now >= urgent_at && is_reported_urgent;
         if !(is_urgent && is_network_idle || self.copies.try_enter(id)) {
             let check_at = urgent_at.max(now + CHECK_INTERVAL * transfer.check_count.min(16));

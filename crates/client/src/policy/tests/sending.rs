@@ -311,6 +311,56 @@ fn refusals_of_the_whole_network_leave_one_batch_in_flight() {
     assert!((1..=60).contains(&late_send_count), "{late_send_count} sends in 30 s");
 }
 
+/// Each validator that gets the proof is silent, or gives `rejection` just before the send's timeout.
+/// Load tables report `false_delay_ms` for every validator, unless more than 1/3 of stake is asked.
+fn check_time_of_wide_send(rejection: Option<Rejection>, false_delay_ms: u64) {
+    const STEP: Duration = Duration::from_millis(10);
+    for lead_time in (1..200).map(|step_count| STEP * step_count) {
+        let mut script = Script::new(4, 0, 1);
+        script.now += ROUND_INTERVAL * 860;
+        script.serve_status(&build_checkpoint(script.get_round()));
+        // The session's estimate is 4 rounds ahead of the checkpoint.
+        let urgent_at = script.now + ROUND_INTERVAL * 20;
+        script.advance_time(urgent_at - lead_time - script.now);
+        script.load_sources.push(NEARBY[0]);
+        script.serve_load_tables(|_| false_delay_ms);
+        let (mut attempts, mut answer_count) = (script.request_proofs(0..1), 0);
+        while collect_validators(&attempts).len() <= VALIDATOR_COUNT / 3 {
+            assert!(script.now < urgent_at + TIMEOUT, "{rejection:?}, lead_time={lead_time:?}");
+            script.advance_time(STEP);
+            while let Some((reason, attempt)) = rejection.zip(attempts.get(answer_count))
+                && script.now >= attempt.sent_at + Duration::from_millis(340)
+            {
+                let answer = Answer::from_rejection(reason, 1);
+                script.update_session(|session, context| {
+                    session.handle_answer(context, attempt, answer)
+                });
+                answer_count += 1;
+            }
+            let is_wide = script.load_sources.len() > VALIDATOR_COUNT / 3;
+            script.serve_load_tables(|_| if is_wide { 0 } else { false_delay_ms });
+            attempts.extend(script.take_attempts());
+        }
+    }
+}
+
+#[test]
+fn slow_rejections_delay_the_wide_send_by_at_most_one_timeout() {
+    for reason in [Rejection::Overloaded, Rejection::FuturePeriod, Rejection::InvalidEvidence] {
+        check_time_of_wide_send(Some(reason), 0);
+    }
+}
+
+#[test]
+fn false_table_and_slow_refusals_delay_the_wide_send_by_at_most_one_timeout() {
+    check_time_of_wide_send(Some(Rejection::Overloaded), 100);
+}
+
+#[test]
+fn false_table_and_silence_delay_the_wide_send_by_at_most_one_timeout() {
+    check_time_of_wide_send(None, 100);
+}
+
 #[test]
 fn no_fallback_starts_while_a_quorum_reports_that_rounds_stand_still() {
     let mut script = Script::new(3, 0, 1);
