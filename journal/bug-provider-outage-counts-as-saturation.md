@@ -27,10 +27,11 @@ for most of a minute. The doubt now lasts while providers with over 1/3 of the s
 - A validator that restarted during or just before an outage had no provider, and so never probed. With two of four, no quorum reported the outage, and every slot was missed. A validator without a healthy provider now probes
   when it starts, and while any other reports saturation. Its script then missed nothing, with two or four restarts before the outage and two during it. The name server's gave 0 saturated rounds.
 
-**Two faults of the second version,** found by a further model, are open. Each has an expected failure in `validator_probe.rs`.
+**Two faults of the second version,** found by a further model.
 
-- Validators that restart in an outage which includes their name server have no address to probe, and 10 of 10 proofs were missed. Counting that as late would bring back the slow name server's fault. Probing the address of the peer connection was not tried.
-- With a round trip of 550 ms, or a firewall that drops the probes, a healthy network was saturated for its first 650 rounds or more. That delays verdicts and slashes nobody, so the fix stays.
+- Validators that restart in an outage which includes their name server had no address to probe. That is [fixed](bug-outage-without-late-samples.md).
+- With a round trip of 550 ms, or a firewall that drops the probes, a healthy network was saturated for its first 650 rounds or more. That delays verdicts and slashes nobody, so it stays open: a prober sees the same timeouts as in an outage,
+  and a longer timeout would miss a full queue. `known_issue_distant_api_is_not_late` and `known_issue_api_behind_a_dropping_firewall_is_not_late` are the expected failures. The first one used real time and could pass either way, so it now simulates the link.
 
 **Rejected.** The HTTP library cannot ping on demand. A TCP keep-alive probe can, but its packets are small enough to pass a full byte queue, and two lost ones end the connection.
 
@@ -42,7 +43,7 @@ Saturation begins after 6 to 12 s. Two providers with 47% of the slots that with
 200 daemons on links that their load fills to 60% got no slash from a restart of all validators, and their traffic was back at its level 40 s later. The scripts of the earlier fix still pass: 150 daemons on half-filled links, and answers that are lost only to providers.
 
 **Cost.** In doubt, one short connection to each validator every 2 s. 40,000 daemons send each validator 333 pings a second, which replace as many keep-alive pings. If a fault spares the probes, saturation
-starts only when 2/3 of the connected slots have asked that validator, instead of 1/3. If a firewall drops the probes, a validator believes any late majority of its active providers, and without a provider it is saturated for 10 minutes after its start.
+starts only when 2/3 of the connected slots have asked that validator, instead of 1/3. If a firewall drops the probes, a validator believes any late majority of its active providers, and without a provider it is saturated after its start, up to the [silence timeout](bug-saturation-ends-before-the-outage.md).
 
 **Remains.** Providers with over 2/3 of the connected slots can still cause saturation, by an outage or on purpose. A failure of the only path to them, which spares the paths between validators, gives the validators
 exactly the same packets. One of the two must be judged wrongly, and a moved deadline costs less than an honest slash. `known_issue_providers_with_two_thirds_of_the_slots_can_claim_saturation` is the expected failure.

@@ -21,7 +21,7 @@ mod work_queue;
 pub use authentication::{Authenticator, read_handshake_credential};
 pub use client::Client;
 pub use cpu_scheduler::{CURRENT_CONNECTION, CpuScheduler};
-pub use delivery_meter::{Delivery, MAX_SILENT_DURATION};
+pub use delivery_meter::Delivery;
 pub use resources::{Connection, Reservation, Resource, ResourceTable};
 pub use sequencer_throttle::SequencerThrottle;
 pub use work_queue::WorkQueue;

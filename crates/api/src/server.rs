@@ -32,11 +32,9 @@ use crate::config::to_duration;
 use crate::connection::{
     ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
 };
-use crate::isolation::{
-    Connection, CpuScheduler, MAX_SILENT_DURATION, ResourceTable, read_handshake_credential,
-};
+use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
-use crate::validator_probe::ValidatorProbe;
+use crate::validator_probe::{ProbeResult, ValidatorProbe};
 use crate::{Api, ApiConfig};
 
 /// Connections that wait to be accepted. Linux lowers it to `net.core.somaxconn`.
@@ -191,6 +189,8 @@ impl Server {
             let count_slots = |provider| {
                 context.ledger.read().get_provider(provider).map_or(0, |account| account.owed_count)
             };
+            let round = context.sequencing.get_consensus_status().round;
+            table.delivery_meter.record_round(context.chain.latest_epoch().config(), round);
             let is_saturated =
                 table.delivery_meter.update_saturation(owed_count, count_slots, now.into());
             if std::mem::replace(&mut was_saturated, is_saturated) == is_saturated {
@@ -207,11 +207,10 @@ impl Server {
         }
     }
 
-    /// Probes the other validators while the providers' samples are inconclusive. A validator without a
-    /// healthy provider also does so when it has started, and while another reports saturation.
+    /// Probes the other validators while the providers' samples are inconclusive or missing.
     async fn run_probes(self: Arc<Self>, table: Arc<ResourceTable>) {
         let (context, meter) = (&self.api.state.context, &table.delivery_meter);
-        let (mut probe, mut was_timely, mut late_since) = (ValidatorProbe::new(), false, None);
+        let mut probe = ValidatorProbe::new();
         let is_saturated = |peer: &PeerStatus| {
             peer.is_connected
                 && peer.validator != context.validator
@@ -220,19 +219,22 @@ impl Server {
         loop {
             probe.update_addresses(&context.chain, context.validator);
             sleep(SATURATION_CHECK_INTERVAL).await;
-            let has_healthy_provider = meter.has_healthy_provider(Instant::now().into());
-            late_since = late_since.filter(|_| !has_healthy_provider);
-            let is_unobserved = !has_healthy_provider
-                // Probes that a firewall drops must not keep it saturated for good.
-                && late_since.is_none_or(|time: Instant| time.elapsed() < MAX_SILENT_DURATION)
-                && context.sequencing.get_consensus_status().phase == NodePhase::Ready
-                && (!was_timely || context.sequencing.get_peer_statuses().iter().any(is_saturated));
-            if is_unobserved || meter.needs_probes() {
-                was_timely = !probe.probe_validators(&context.chain, context.validator).await;
-                late_since = (!was_timely).then(|| late_since.unwrap_or_else(Instant::now));
-                if !was_timely {
-                    meter.record_late_probes(Instant::now().into());
-                }
+            let peers = context.sequencing.get_peer_statuses();
+            let is_due = meter
+                .are_probes_due(peers.iter().any(is_saturated), Instant::now().into())
+                && context.sequencing.get_consensus_status().phase == NodePhase::Ready;
+            if !is_due && !meter.needs_probes() {
+                continue;
+            }
+            // Once a provider has had an answer, a dead name server is not taken for a full uplink.
+            let is_unresolved_late = !meter.has_timely_sample();
+            match probe
+                .probe_validators(&context.chain, context.validator, &peers, is_unresolved_late)
+                .await
+            {
+                ProbeResult::Late => meter.record_late_probes(Instant::now().into()),
+                ProbeResult::Timely => meter.record_timely_probes(Instant::now().into()),
+                ProbeResult::Inconclusive => {}
             }
         }
     }

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use proofledger_types::ProviderId;
 use proofledger_types::api::Account;
+use proofledger_types::{MAX_POSTPONED_WINDOWS, ProtocolConfig, ProviderId, Round};
 
 use super::Resource;
 use super::client::{Client, ClientId};
@@ -25,9 +25,8 @@ const LATE_SLOTS_DURATION: Duration = Duration::from_secs(60);
 const FAILURE_DURATION: Duration = Duration::from_secs(1);
 /// One client's slow link looks the same as a full uplink.
 const MIN_LATE_CLIENTS: usize = 2;
-/// The longest saturation without a timely sample after the last one that the samples have shown.
-/// An uplink that delivers nothing ends all connections, and with them the samples.
-pub const MAX_SILENT_DURATION: Duration = Duration::from_secs(600);
+/// A saturation without any samples can last this long even if the round jumps, as in a catch-up.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What became of an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,19 +62,53 @@ impl ClientRecord {
     }
 }
 
+fn is_recent(time: Option<Instant>, now: Instant) -> bool {
+    time.is_some_and(|time| now < time + ACTIVE_DURATION)
+}
+
+#[derive(Clone, Copy)]
+struct Timestamp {
+    time: Instant,
+    round: Round,
+}
+
+/// Limits a saturation during which no provider gets an answer. An uplink that delivers nothing ends
+/// all connections, and with them the samples. But so does the end of all providers.
+#[derive(Clone, Copy, Default)]
+struct SilenceTimeout {
+    current_round: Round,
+    round_count: u64,
+}
+
+impl SilenceTimeout {
+    fn create_timestamp(self, time: Instant) -> Timestamp {
+        Timestamp { time, round: self.current_round }
+    }
+
+    fn has_expired(self, start: Timestamp, now: Instant) -> bool {
+        now >= start.time + MIN_SILENCE_TIMEOUT
+            && self.current_round.saturating_sub(start.round) >= self.round_count
+    }
+}
+
 #[derive(Default)]
 struct State {
     records: HashMap<ClientId, ClientRecord>,
     /// When any client last acknowledged an answer in time.
     timely_at: Option<Instant>,
     /// When the samples last showed a saturation that has not ended.
-    saturated_at: Option<Instant>,
+    saturated_at: Option<Timestamp>,
     /// The same for samples that show it only together with late probes.
-    suspected_at: Option<Instant>,
+    suspected_at: Option<Timestamp>,
     /// When the probes of the other validators were last late.
     late_probes_at: Option<Instant>,
+    /// The first late probes since the last timely ones.
+    late_probes_since: Option<Timestamp>,
+    /// When the probes were last timely. Behind a firewall that drops them, they never are.
+    timely_probes_at: Option<Instant>,
     /// When a total limit last refused a provider.
     refused_at: Option<Instant>,
+    silence_timeout: SilenceTimeout,
 }
 
 #[derive(Default)]
@@ -106,7 +139,25 @@ impl DeliveryMeter {
 
     /// Records that most other validators have not answered a probe in time.
     pub fn record_late_probes(&self, now: Instant) {
-        self.0.lock().late_probes_at = Some(now);
+        let state = &mut *self.0.lock();
+        state.late_probes_at = Some(now);
+        state.late_probes_since.get_or_insert(state.silence_timeout.create_timestamp(now));
+    }
+
+    pub fn record_timely_probes(&self, now: Instant) {
+        let state = &mut *self.0.lock();
+        (state.late_probes_since, state.timely_probes_at) = (None, Some(now));
+    }
+
+    /// Records the validator's round. A saturation without samples lasts while the ledger can postpone
+    /// the first deadline that an outage endangers: if all proofs have counted, that of the next period.
+    pub fn record_round(&self, config: &ProtocolConfig, current_round: Round) {
+        let parameters = &config.parameters;
+        let period_rounds = parameters.period_rounds.saturating_add(config.postponement_rounds);
+        let round_count = (parameters.response_window_rounds)
+            .saturating_mul(MAX_POSTPONED_WINDOWS + 1)
+            .saturating_add(period_rounds.saturating_mul(2));
+        self.0.lock().silence_timeout = SilenceTimeout { current_round, round_count };
     }
 
     /// Returns whether the result of probes would decide the saturation.
@@ -115,9 +166,18 @@ impl DeliveryMeter {
         state.suspected_at.is_some() && state.saturated_at.is_none()
     }
 
-    /// Without one, as after a restart, a full uplink may give no sample at all.
-    pub fn has_healthy_provider(&self, now: Instant) -> bool {
-        self.0.lock().records.values().any(|record| record.is_healthy(now))
+    /// Returns whether to probe whatever the samples show. An outage gives none to a validator that has
+    /// restarted. If it also stops the requests, an idle connection has none until its next ping.
+    pub fn are_probes_due(&self, is_peer_saturated: bool, now: Instant) -> bool {
+        let state = self.0.lock();
+        state.timely_probes_at.is_none()
+            || state.late_probes_since.is_some()
+            || is_peer_saturated && !is_recent(state.timely_probes_at, now)
+    }
+
+    /// Returns whether any provider has got an answer in time since the start.
+    pub fn has_timely_sample(&self) -> bool {
+        self.0.lock().timely_at.is_some()
     }
 
     /// Returns the numbers of active clients whose last sample was late and timely.
@@ -145,6 +205,23 @@ impl DeliveryMeter {
         providers
     }
 
+    /// Returns whether the late probes count without late samples. `has_unserved_third` says whether
+    /// providers with over 1/3 of the slots have had no timely sample since the given time.
+    fn are_late_probes_unrefuted(
+        &self,
+        has_unserved_third: impl FnOnce(Instant) -> bool,
+        now: Instant,
+    ) -> bool {
+        let State { timely_at, late_probes_since, timely_probes_at, silence_timeout, .. } =
+            *self.0.lock();
+        match late_probes_since.filter(|&start| !silence_timeout.has_expired(start, now)) {
+            None => false,
+            Some(start) if timely_probes_at.is_some() => has_unserved_third(start.time),
+            // A firewall may drop all probes, so one timely sample refutes them.
+            Some(_) => timely_at.is_none(),
+        }
+    }
+
     /// Returns whether the API is saturated. All providers together owe `total_slot_count` slots now,
     /// and `count_slots` gives those of one.
     pub fn update_saturation(
@@ -156,34 +233,39 @@ impl DeliveryMeter {
         let sum_slots = |predicate: &dyn Fn(&ClientRecord) -> bool| -> u64 {
             self.list_providers(predicate).into_iter().map(&count_slots).map(u64::from).sum()
         };
-        let is_recent =
-            |time: Option<Instant>| time.is_some_and(|time| now < time + ACTIVE_DURATION);
         let (late_count, timely_count) = self.count_active_clients(now);
-        let has_refused = is_recent(self.0.lock().refused_at);
+        let has_refused = is_recent(self.0.lock().refused_at, now);
         let late_slots = sum_slots(&|record| record.was_late_within(LATE_SLOTS_DURATION, now));
         let has_late_third = 3 * late_slots > u64::from(total_slot_count);
         let is_shown = has_late_third
             && late_count >= MIN_LATE_CLIENTS.max(timely_count + 1)
             && (has_refused || late_slots > 2 * sum_slots(&|record| record.is_healthy(now)));
-        let has_healthy_provider = self.has_healthy_provider(now);
-        let State { timely_at, saturated_at, suspected_at, late_probes_at, .. } =
-            &mut *self.0.lock();
+        let has_unserved_third = |start: Instant| {
+            let served_slots =
+                sum_slots(&|record| record.is_healthy(now) && record.sample.1 >= start);
+            3 * served_slots < 2 * u64::from(total_slot_count)
+        };
+        let is_unrefuted = self.are_late_probes_unrefuted(has_unserved_third, now);
+        let State {
+            timely_at, saturated_at, suspected_at, late_probes_at, silence_timeout, ..
+        } = &mut *self.0.lock();
         // A link that loses most packets still delivers some of the few answers to a large provider.
         let is_suspected = has_late_third || late_count >= timely_count.max(1);
         for (shown_at, is_shown) in
             [(&mut *saturated_at, is_shown), (&mut *suspected_at, is_suspected)]
         {
             if is_shown {
-                *shown_at = Some(now);
+                *shown_at = Some(silence_timeout.create_timestamp(now));
             }
-            shown_at.take_if(|&mut time| {
-                let is_silent =
-                    timely_at.is_none_or(|timely_at| timely_at + ACTIVE_DURATION < time);
-                now >= time + if is_silent { MAX_SILENT_DURATION } else { ACTIVE_DURATION }
+            shown_at.take_if(|&mut start| {
+                match timely_at.is_none_or(|timely_at| timely_at + ACTIVE_DURATION < start.time) {
+                    true => silence_timeout.has_expired(start, now),
+                    false => now >= start.time + ACTIVE_DURATION,
+                }
             });
         }
         saturated_at.is_some()
-            || (suspected_at.is_some() || !has_healthy_provider) && is_recent(*late_probes_at)
+            || (suspected_at.is_some() || is_unrefuted) && is_recent(*late_probes_at, now)
     }
 }
 
@@ -192,8 +274,10 @@ mod tests {
     use std::net::Ipv4Addr;
     use std::sync::atomic::Ordering::Relaxed;
 
+    use itertools::Itertools;
     use proofledger_expected_failure::expect_failure;
-    use proofledger_types::CustomerId;
+    use proofledger_types::testnet::TestnetSeed;
+    use proofledger_types::{Chain, CustomerId, Parameters, Registry, Stake};
 
     use super::Delivery::{Failed, Late, Refused, Timely};
     use super::*;
@@ -334,7 +418,7 @@ mod tests {
     fn saturation_lasts_until_an_answer_arrives_or_the_silence_exceeds_its_limit() {
         let (providers, start) = ([0, 1].map(create_provider), Instant::now());
         for (delivery, timely_at_ms, expected_seconds) in [
-            (Late, None, 4 + MAX_SILENT_DURATION.as_secs()),
+            (Late, None, 4 + MIN_SILENCE_TIMEOUT.as_secs()),
             (Late, Some(500), 5),
             (Failed, Some(500), 9),
             (Failed, Some(1000), 5),
@@ -351,6 +435,109 @@ mod tests {
                 !meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT / 2, now)
             });
             assert_eq!(end_seconds, Some(expected_seconds), "{delivery:?}, {timely_at_ms:?}");
+        }
+    }
+
+    /// Runs one step of the server's loops, in which every probe is late. Returns the saturation.
+    fn update_with_late_probes(
+        meter: &DeliveryMeter,
+        is_peer_saturated: bool,
+        now: Instant,
+    ) -> bool {
+        if meter.are_probes_due(is_peer_saturated, now) || meter.needs_probes() {
+            meter.record_late_probes(now);
+        }
+        meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT / 2, now)
+    }
+
+    /// Without a provider, the validator has restarted, or a firewall drops its probes.
+    #[test]
+    fn outage_saturates_for_two_periods_and_33_windows_however_slow_the_rounds_are() {
+        const EXPECTED_ROUNDS: u64 = 2 * (36_000 + 96) + 33 * 600;
+        let genesis =
+            TestnetSeed(1).build_genesis(Parameters::default(), &[Stake(1)], &Registry::default());
+        let chain = Chain::new(genesis).unwrap();
+        for (provider_count, rounds_per_second) in [(0, 10), (1, 10), (2, 10), (0, 4), (2, 4)] {
+            let (meter, start) = (DeliveryMeter::default(), Instant::now());
+            for index in 0..provider_count {
+                meter.record_sample(&create_provider(index), Late, start);
+            }
+            let is_saturated_after = |seconds: u64| {
+                let round = Round(1_000_000 + seconds * rounds_per_second);
+                meter.record_round(chain.latest_epoch().config(), round);
+                update_with_late_probes(&meter, true, start + Duration::from_secs(seconds))
+            };
+            // The last late sample counts for 60 s.
+            let min_seconds = EXPECTED_ROUNDS / rounds_per_second;
+            for seconds in 0..min_seconds + 1000 {
+                let actual = is_saturated_after(seconds);
+                assert!(
+                    actual == (seconds <= min_seconds)
+                        || (min_seconds..min_seconds + 70).contains(&seconds),
+                    "provider_count={provider_count}: is_saturated={actual} after {seconds} s"
+                );
+            }
+        }
+    }
+
+    /// Provider `i` owes `slot_counts[i]` slots. The outage spares provider 0. It stops the requests of the
+    /// others, so their idle connections have no late sample. Returns whether it saturates.
+    fn run_outage_beside_served_provider(slot_counts: [u32; 2], is_restarted: bool) -> bool {
+        let (meter, providers) = (DeliveryMeter::default(), [0, 1].map(create_provider));
+        let start = Instant::now();
+        if !is_restarted {
+            meter.record_sample(&providers[1], Timely, start);
+            meter.record_timely_probes(start);
+        }
+        let mut saturations = (10..600).map(|seconds| {
+            let now = start + Duration::from_secs(seconds);
+            meter.record_sample(&providers[0], Timely, now);
+            assert!(meter.are_probes_due(true, now));
+            meter.record_late_probes(now);
+            meter.update_saturation(SLOT_COUNT, |provider| slot_counts[provider.to_usize()], now)
+        });
+        saturations.all_equal_value().expect("the saturation does not change")
+    }
+
+    #[test]
+    fn only_providers_with_two_thirds_of_the_slots_refute_probes_that_have_become_late() {
+        assert!(run_outage_beside_served_provider([1, 899], false));
+        assert!(run_outage_beside_served_provider([599, 301], false));
+        assert!(!run_outage_beside_served_provider([600, 300], false));
+    }
+
+    /// The validator cannot tell that from a firewall that drops its probes, and a dead provider.
+    #[test]
+    fn known_issue_restarted_validator_detects_an_outage_that_spares_one_provider() {
+        let is_saturated = run_outage_beside_served_provider([1, 899], true);
+        expect_failure("is not detected", || assert!(is_saturated, "the outage is not detected"));
+    }
+
+    #[test]
+    fn late_probes_outweigh_an_idle_provider_in_each_outage_that_a_peer_reports() {
+        let (meter, provider) = (DeliveryMeter::default(), create_provider(0));
+        let first_start = Instant::now();
+        for start in [first_start, first_start + Duration::from_secs(40)] {
+            let get_time = |seconds| start + Duration::from_secs(seconds);
+            meter.record_sample(&provider, Timely, start);
+            meter.record_timely_probes(start);
+            assert!(!update_with_late_probes(&meter, true, get_time(4)));
+            assert!(!update_with_late_probes(&meter, false, get_time(8)));
+            assert!(update_with_late_probes(&meter, true, get_time(10)));
+            assert!(update_with_late_probes(&meter, false, get_time(30)));
+        }
+    }
+
+    #[test]
+    fn one_timely_answer_ends_the_saturation_behind_a_firewall_for_good() {
+        let (meter, provider, start) =
+            (DeliveryMeter::default(), create_provider(0), Instant::now());
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        assert!(update_with_late_probes(&meter, false, start));
+        meter.record_sample(&provider, Timely, get_time(10));
+        for (seconds, connection_count) in [(10, 1), (20, 1), (30, 0), (1000, 0)] {
+            provider.usage[Resource::Connections as usize].store(connection_count, Relaxed);
+            assert!(!update_with_late_probes(&meter, true, get_time(seconds)), "{seconds} s");
         }
     }
 }
