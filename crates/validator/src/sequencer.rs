@@ -95,6 +95,8 @@ pub struct Sequencer<Ticket> {
     stall_delay: QueueDelay,
     /// The API's answers do not reach the providers in time.
     is_api_saturated: bool,
+    /// After a planned recovery, the time by which clients have polled their statuses.
+    status_polls_end: Option<Duration>,
     /// The memory of the records that await the archive.
     archive_bytes: usize,
     /// The log sync of the last installed snapshot. Backfilled records wait for it, because a
@@ -181,6 +183,7 @@ impl<Ticket> Sequencer<Ticket> {
             log: LogBacklog::default(),
             stall_delay: QueueDelay::default(),
             is_api_saturated: false,
+            status_polls_end: None,
             archive_bytes: 0,
             snapshot_sync_number: 0,
             phase: NodePhase::Starting,

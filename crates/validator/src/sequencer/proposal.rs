@@ -18,12 +18,27 @@ impl<Ticket> Sequencer<Ticket> {
         };
         let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
         self.pacing.record_proposal(now);
-        self.mempool.record_block(self.phase.admits_evidence());
+        let awaits_polls = self.awaits_status_polls(now);
+        self.mempool.record_block(self.phase.admits_evidence() && !awaits_polls);
         self.core.recovery.record_proposal(envelope.block.reference());
         self.append_block(envelope);
         self.join_tick_to_proposal(now);
         self.start_sync(now, true);
         self.start_signature_check(round);
+    }
+
+    /// A planned recovery can abandon confirmed evidence, and only its next status shows that to a client.
+    /// So the time for resubmissions starts two of the SDK's poll intervals after the first own block.
+    fn awaits_status_polls(&mut self, now: Duration) -> bool {
+        if self.core.recovery.has_completed_plan() {
+            let parameters = self.core.epoch.parameters();
+            let rounds = (parameters.response_window_rounds / 2).min(parameters.period_rounds / 4);
+            let wait = parameters
+                .min_round_interval()
+                .saturating_mul(rounds.try_into().unwrap_or(u32::MAX));
+            self.status_polls_end.get_or_insert(now.saturating_add(wait));
+        }
+        self.status_polls_end.is_some_and(|end| now < end)
     }
 
     /// Returns the payload of the own block at `round`, or `None` if that block would not count. The

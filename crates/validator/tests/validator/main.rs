@@ -20,6 +20,7 @@ mod prefixes;
 mod promises;
 mod readiness;
 mod recovery;
+mod resubmission;
 mod slow_link;
 mod starvation;
 mod submissions;
