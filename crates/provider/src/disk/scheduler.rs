@@ -1,6 +1,6 @@
 //! Lends workers to jobs, and kills those whose calls time out.
 
-mod blocked_retries;
+mod overtaking;
 
 use std::collections::HashMap;
 use std::io::{Error, ErrorKind, Result};
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use proofledger_types::Round;
 use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
 
-use self::blocked_retries::RetryPermits;
+use self::overtaking::OvertakingPermits;
 use super::latency::{MIN_TIMEOUT, MountLatency};
 use super::mounts::MountTable;
 use super::queue::{FairQueue, Rank};
@@ -61,12 +61,20 @@ pub struct Demand {
     min_timeout: Duration,
     /// Then it waits while parked leases fill its lane.
     pub is_proof: bool,
+    /// Then it can overtake the backlogs of other directories.
+    pub is_response: bool,
 }
 
 impl Demand {
     /// The job reads a few chunks, a small file or a directory.
     pub const fn new_short(deadline_round: Round) -> Self {
-        Self { lane: FIRST_LANES[0], deadline_round, min_timeout: Duration::ZERO, is_proof: false }
+        Self {
+            lane: FIRST_LANES[0],
+            deadline_round,
+            min_timeout: Duration::ZERO,
+            is_proof: false,
+            is_response: false,
+        }
     }
 
     /// The job reads all of a large file.
@@ -160,6 +168,11 @@ impl State {
         self.killed_counts.retain(|_, count| *count > 0);
     }
 
+    fn is_starved(&self, path: &Path) -> bool {
+        let get_count = || self.killed_counts.get(&self.mounts.find_mount(path));
+        self.is_at_limit && get_count().is_some_and(|&count| count >= MIN_STARVED_WORKERS)
+    }
+
     fn get_job_duration(&self, path: &Path) -> Duration {
         self.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration)
     }
@@ -227,7 +240,7 @@ pub struct Scheduler {
     /// Notified while a job waits for a further worker.
     shortage: Notify,
     lease_parked: Notify,
-    retry_permits: RetryPermits,
+    overtaking_permits: OvertakingPermits,
 }
 
 impl Scheduler {
@@ -331,8 +344,14 @@ impl Scheduler {
     pub async fn acquire_worker(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
         let first_lane = FIRST_LANES[usize::from(demand.lane >= FIRST_LANES[1])];
         let regular = self.acquire_regular_or_spare(path, demand);
+        let overtaking =
+            async { Box::pin(self.acquire_by_overtaking(path, demand, first_lane)).await };
         if demand.lane == first_lane {
-            return regular.await;
+            return tokio::select! {
+                biased;
+                lease = regular => lease,
+                lease = overtaking, if demand.is_response => lease,
+            };
         }
         let promoted = async {
             let (latency, failed_timeout) = {
@@ -350,7 +369,7 @@ impl Scheduler {
             biased;
             lease = regular => lease,
             lease = promoted => lease,
-            lease = Box::pin(self.acquire_beside_dead_mount(path, demand, first_lane)) => lease,
+            lease = overtaking => lease,
         }
     }
 
@@ -374,10 +393,21 @@ impl Scheduler {
     }
 
     async fn acquire_in_lane(self: &Arc<Self>, path: &Path, demand: Demand, lane: usize) -> Lease {
+        self.acquire_with_key(path, None, demand, lane).await
+    }
+
+    /// Without a `key`, the job is queued under that of `path`.
+    async fn acquire_with_key(
+        self: &Arc<Self>,
+        path: &Path,
+        key: Option<Arc<Path>>,
+        demand: Demand,
+        lane: usize,
+    ) -> Lease {
         let Demand { deadline_round, min_timeout, .. } = demand;
         let (sender, receiver) = oneshot::channel();
         let (key, rank) = self.update_state(|state| {
-            let key = state.build_key(path);
+            let key = key.unwrap_or_else(|| state.build_key(path));
             let duration = state.get_job_duration(path);
             let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
             state.next_sequence += 1;
@@ -395,7 +425,7 @@ impl Scheduler {
             receiver,
             worker: None,
             min_timeout,
-            retry_permit: None,
+            overtaking_permit: None,
         };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
@@ -476,9 +506,7 @@ impl Scheduler {
 
     /// Returns whether a job on `path` may wait for as long as its mount is dead.
     pub fn is_starved(&self, path: &Path) -> bool {
-        let state = self.state.lock();
-        let get_count = || state.killed_counts.get(&state.mounts.find_mount(path));
-        state.is_at_limit && get_count().is_some_and(|&count| count >= MIN_STARVED_WORKERS)
+        self.state.lock().is_starved(path)
     }
 
     /// Returns whether the first attempt of a short job waits below `path`, which is then a directory.
@@ -539,8 +567,8 @@ pub struct Lease {
     worker: Option<Worker>,
     /// Applies to the next call only.
     pub min_timeout: Duration,
-    /// Held by a retry that runs in a lane of first attempts.
-    retry_permit: Option<OwnedSemaphorePermit>,
+    /// Held by a job of [`overtaking`].
+    overtaking_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Lease {
@@ -564,19 +592,23 @@ impl Lease {
         result
     }
 
+    /// Makes the worker count for `path`.
+    fn move_worker(&mut self, state: &mut State, path: &Path) {
+        let previous_key = std::mem::replace(&mut self.key, state.build_key(path));
+        state.queues[self.lane].update_task(&previous_key, self.rank, false, -1);
+        state.queues[self.lane].update_task(&self.key, self.rank, false, 1);
+    }
+
     /// The worker then counts for `path`, which may be on another disk than that of the lease.
     fn record_timeout(&mut self, path: &Arc<Path>, limit: Duration) {
         let (scheduler, lane) = (self.scheduler.clone(), self.lane);
-        let key = scheduler.update_state(|state| {
-            let key = state.build_key(path);
+        scheduler.update_state(|state| {
             state.slow_paths.entry(path.clone()).or_default().failed_timeout = Some(limit);
-            state.queues[lane].update_task(&self.key, self.rank, false, -1);
-            state.queues[lane].update_task(&key, self.rank, false, 1);
-            state.queues[lane].update_timeouts(&key, 1);
-            state.queues[lane].update_cooldowns(&key, 1);
-            key
+            self.move_worker(state, path);
+            state.queues[lane].update_timeouts(&self.key, 1);
+            state.queues[lane].update_cooldowns(&self.key, 1);
         });
-        self.key = key.clone();
+        let key = self.key.clone();
         tokio::spawn(async move {
             tokio::time::sleep(TIMEOUT_COOLDOWN).await;
             scheduler.update_state(|state| state.queues[lane].update_cooldowns(&key, -1));

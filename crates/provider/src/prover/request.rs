@@ -137,6 +137,7 @@ impl Prover {
         let mut changes = self.search.lock().watch_content(request.key);
         let mut first_demand = Demand::new_short(request.deadline_round);
         first_demand.is_proof = request.is_proof();
+        first_demand.is_response = !request.is_proof() && !request.is_acceptance;
         let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
         // The outer value is `None` until the last sources before a hash were tried.
         let mut summary_copy = None;

@@ -275,6 +275,37 @@ async fn retries_of_an_intact_mount_run_beside_a_dead_one_and_take_few_workers()
     assert_eq!(scheduler.state.lock().running_counts.iter().sum::<usize>(), 3);
 }
 
+/// Four workers cannot exit in `/srv/0`, and each of 24 other directories or mounts holds fewer.
+#[tokio::test]
+async fn response_beside_hung_files_overtakes_the_backlogs_of_other_directories() {
+    let directories = Vec::from_iter((0..25).map(|index| format!("/srv/{index}")));
+    let directories = Vec::from_iter(directories.iter().map(String::as_str));
+    for mount_points in [&[][..], &directories] {
+        let scheduler = start_limited_scheduler(200, mount_points);
+        scheduler.update_state(|state| {
+            let rank = Rank { deadline_round: Round(0), duration: Duration::ZERO, sequence: 0 };
+            let key = state.build_key(Path::new("/srv/0/hung"));
+            state.queues[0].update_task(&key, rank, false, 4);
+        });
+        let paths = (0..200).map(|index| PathBuf::from(format!("/srv/{}/{index}", 1 + index % 24)));
+        let paths = Vec::from_iter(paths);
+        let acquire_worker = |path| scheduler.acquire_worker(path, Demand::new_short(Round(2)));
+        let (running, queued) = paths.split_at(LANES[0].0);
+        let mut leases = join_all(running.iter().map(|path| acquire_worker(path))).await;
+        let mut backlog = Box::pin(join_all(queued.iter().map(|path| acquire_worker(path))));
+        let demand = Demand { is_response: true, ..SHORT };
+        let mut response = Box::pin(scheduler.acquire_worker(Path::new("/srv/0/intact"), demand));
+        tokio::select! {
+            _ = &mut backlog => panic!("the lane is not full"),
+            _ = &mut response => panic!("the lane is not full"),
+            () = wait_until(|| scheduler.state.lock().waiters.len() == queued.len() + 2) => {}
+        }
+        leases.pop();
+        let lease = tokio::time::timeout(Duration::from_secs(120), response).await.unwrap();
+        assert!(lease.key.ends_with("srv/0/intact"));
+    }
+}
+
 #[tokio::test]
 async fn parked_proofs_stop_further_proofs_and_no_other_job() {
     let (scheduler, proof) = (start_limited_scheduler(3, &[]), Demand { is_proof: true, ..SHORT });
