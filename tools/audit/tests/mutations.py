@@ -260,8 +260,9 @@ def insert_outage(record, validators, saturated_rounds, unpaid_rounds):
     record.possibly_saturated_rounds = {index: {closing.round} for index in validators}
     timing = closing.extension.timing
     timing.saturated_rounds = opening.get_timing().saturated_rounds + saturated_rounds
-    paid_rounds = 96 + closing.closed_period.slot_count
-    timing.closed_period_deadline = opening.round + 200 + paid_rounds + unpaid_rounds
+    timing.closed_period_deadline += (
+        96 + closing.closed_period.slot_count + unpaid_rounds
+    )
 
 
 @register_mutation("postponement")
