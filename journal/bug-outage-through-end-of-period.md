@@ -20,3 +20,17 @@ which is what a challenge gets, and the total limit of 32 periods and 96 rounds 
 
 **Cost.** Whoever can make a quorum report a [saturated API](../docs/mempool.md#a-saturated-api) can delay a period's verdicts by 32 windows, which is 32 minutes by default, instead of 96 rounds. That takes
 providers with most of the slots, and their loss of power has the same effect while it is reported. Snapshot format 4 grows by 16 bytes.
+
+## Restarts during an outage used up the margin
+
+**Found by** a model that wrote none of the product, with real processes. One of four validators is stopped, the API uplinks deliver nothing, and the others restart in turn.
+The rounds left until the deadline fell from 96 to 76, 55, 34 and 13, and the fifth restart slashed all 40 slots.
+
+**Cause.** A restarted validator reports the outage only after about 21 rounds, and no quorum reports it meanwhile. An outage added one round per round, so it never restored what such a gap had cost.
+
+**Fix.** It adds up to two rounds per round, still to at most 96 rounds ahead and within the same 32 windows. So the deadline waits while a quorum reports the outage at least half of the time, with gaps below 96 rounds.
+Restoring the margin at once was rejected for the reason in the table above.
+
+**Tests.** `restarts_during_an_outage_do_not_shorten_its_postponement` failed without the fix. `short_outages_postpone_a_period_by_at_most_twice_their_rounds` has the limit. SCRIPT_RESULT
+
+**Cost.** Whoever can make a quorum report an outage needs to do that only half of the time for the same postponement, whose limit is unchanged. The audit's bound follows the rule.

@@ -88,7 +88,7 @@ The two looser checks of c4e3390 and 52eb58c were then tightened, by a model tha
 
 | Check | Now | Shown to fail by |
 | --- | --- | --- |
-| Audit: a period's postponement for an outage | It is allowed only for as many rounds as were saturated, and only if the monitor saw validators with a quorum saturated or unreachable in that period. Byzantine ones always count. Checkpoints do not certify the saturated stake, and polls are not simultaneous, so the validators need not be seen in the same round | `postpone_beyond_saturated_rounds`, `postpone_beyond_32_response_windows` and `postpone_for_outage_without_quorum`. A record exactly at the limit passes |
+| Audit: a period's postponement for an outage | It is allowed only for two rounds per saturated one, as the rule has it, and only if the monitor saw validators with a quorum saturated or unreachable in that period. Byzantine ones always count. Checkpoints do not certify the saturated stake, and polls are not simultaneous, so the validators need not be seen in the same round | `postpone_beyond_saturated_rounds`, `postpone_beyond_32_response_windows` and `postpone_for_outage_without_quorum`. A record exactly at the limit passes |
 | Simulator: a period's progress | `short_restarts_count_as_faults_for_the_progress_of_a_period` runs seed 8044191 | The mutant `restart_holds_deadlines_indefinitely`, with which that seed fails this check |
 
 `only_intact_disks_make_a_validator_discard_its_data` had lost the case of a quorum, which is now `quorum_with_lost_disks_makes_a_validator_discard_its_data`. `abandoned_handover_is_refused` offers the handover that no test offered. Both have mutants.

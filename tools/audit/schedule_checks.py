@@ -127,8 +127,8 @@ def bound_overload_rounds(
     elif closing.get_extension().protocol_version >= 4 and is_outage_possible(
         record, chain, range(opening.round, closing.commit_round + 1)
     ):
-        # Each unpaid round of an outage is a saturated one.
-        unpaid_rounds = min(saturated_rounds, 32 * window_rounds)
+        # A round of an outage is a saturated one, and adds at most two unpaid rounds.
+        unpaid_rounds = min(2 * saturated_rounds, 32 * window_rounds)
         earned_rounds = min(32 * period_rounds, earned_rounds + unpaid_rounds)
     return OVERLOAD_BALANCE_ROUNDS + earned_rounds
 

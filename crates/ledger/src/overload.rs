@@ -24,6 +24,9 @@ const DELAY_MARGIN_ROUNDS: u64 = 10;
 const DRAIN_DOUBLING_ROUNDS: u64 = 5;
 /// It doubles this many times, to about 100 items a round.
 const MAX_DRAIN_DOUBLINGS: u64 = 10;
+/// Each round of an outage adds up to this many to a period's deadline. The excess restores the margin
+/// that was lost while no quorum reported the outage, as after a validator's restart.
+const OUTAGE_CREDIT: u64 = 2;
 /// The fraction of the limit on openings, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: u64 = 4;
 
@@ -213,7 +216,7 @@ impl Ledger {
             let backlog = &mut self.state.overload.response_backlog;
             backlog.record_responses(commit.leader_round, evidence.urgent_response_count);
         }
-        let outage_rounds = if self.is_outage(commit) { round_count } else { 0 };
+        let outage_rounds = if self.is_outage(commit) { OUTAGE_CREDIT * round_count } else { 0 };
         self.postpone_overloaded_period(evidence, outage_rounds);
     }
 

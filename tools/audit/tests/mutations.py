@@ -267,7 +267,7 @@ def insert_outage(record, validators, saturated_rounds, unpaid_rounds):
 
 @register_mutation("postponement")
 def postpone_beyond_saturated_rounds(record):
-    insert_outage(record, range(5), 10, 10 + 20)
+    insert_outage(record, range(5), 10, 2 * 10 + 20)
 
 
 @register_mutation("postponement")

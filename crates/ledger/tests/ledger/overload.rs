@@ -96,6 +96,33 @@ fn full_uplinks_through_the_end_of_a_period_cost_no_proof() {
     assert_eq!(harness.list_missing_slots(0), [0; 0]);
 }
 
+/// Returns the round that closes period 0 if a quorum reports saturation in `quorum_rounds` of every
+/// 100 rounds, 5 of 10 stake do in the others, and no proof arrives.
+fn close_during_intermittent_outage(quorum_rounds: u64) -> Round {
+    let mut harness = start_period_with_window(4, 10, 40);
+    let is_closed_at = |&round: &Round| {
+        harness.streams.saturated_stake = Stake(if round.0 % 100 < quorum_rounds { 7 } else { 5 });
+        commit_and_restore(&mut harness, round, &[]);
+        harness.get_status().period == 1
+    };
+    Round::iter(12..10_000).find(is_closed_at).unwrap()
+}
+
+/// A validator that the quorum needs reports no saturation for about 21 rounds after each start.
+#[test]
+fn restarts_during_an_outage_do_not_shorten_its_postponement() {
+    for quorum_rounds in [79, 50] {
+        assert_eq!(close_during_intermittent_outage(quorum_rounds), 200 + 96 + 32 * 40);
+    }
+}
+
+/// The balance is spent at round 200. The next 9 rounds keep the deadline 96 rounds away, and rounds
+/// 300 to 309 add two each.
+#[test]
+fn short_outages_postpone_a_period_by_at_most_twice_their_rounds() {
+    assert_eq!(close_during_intermittent_outage(10), 200 + 96 + 9 + 2 * 10);
+}
+
 #[test]
 fn outage_of_a_quorum_postpones_a_period_by_at_most_32_windows_or_periods() {
     assert_eq!(close_during_outage(4, 7, 20), 200 + 96 + 32 * 20);

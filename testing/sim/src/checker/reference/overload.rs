@@ -122,7 +122,7 @@ impl ReferenceLedger {
                 && has_unproved_slot
                 && 32 * recent.map(|&(_, count)| count).sum::<u64>() < 10 * round_cost
             {
-                outage_rounds = leader_round - previous_round;
+                outage_rounds = 2 * (leader_round - previous_round);
             }
             max_added_rounds = 32 * self.epoch.parameters().period_rounds + POSTPONEMENT_ROUNDS;
         }
