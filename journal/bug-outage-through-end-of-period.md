@@ -31,6 +31,7 @@ The rounds left until the deadline fell from 96 to 76, 55, 34 and 13, and the fi
 **Fix.** It adds up to two rounds per round, still to at most 96 rounds ahead and within the same 32 windows. So the deadline waits while a quorum reports the outage at least half of the time, with gaps below 96 rounds.
 Restoring the margin at once was rejected for the reason in the table above.
 
-**Tests.** `restarts_during_an_outage_do_not_shorten_its_postponement` failed without the fix. `short_outages_postpone_a_period_by_at_most_twice_their_rounds` has the limit. SCRIPT_RESULT
+**Tests.** `restarts_during_an_outage_do_not_shorten_its_postponement` failed without the fix. `short_outages_postpone_a_period_by_at_most_twice_their_rounds` has the limit.
+The finder's script now keeps 96 rounds through six restarts and ends without a slash, as does its control.
 
 **Cost.** Whoever can make a quorum report an outage needs to do that only half of the time for the same postponement, whose limit is unchanged. The audit's bound follows the rule.

@@ -23,3 +23,11 @@ With the faults of seed 7002391 and 20 other timings, 12 runs failed before the 
 
 **Cost.** Once a supporter has lagged shortly before a due deadline, a real stop is noticed later: after up to 14 rounds, as in release 0.3.0.
 A first false positive can still delay an upgrade by a period, because until the supporter returns it equals a stop.
+
+**The first false positive remains (open).** It failed one of 30,000 later schedules, seed 11008482, and 2 of 30 other timings of it. The first due deadline is round 752, and the checker allows no further period.
+A coalition that announces no version lets rounds advance without a needed supporter. When another supporter proposes in round 752, it holds no block of that one after round 749, so it withholds its support.
+No fix was tried, because up to that proposal the run equals one in which the supporter has stopped, and then the upgrade would halt the chain.
+The checker would accept the run if it noticed a restart of 103 ms in round 767, as its check of periods does. It was left as it is, because that restart is not the cause.
+`known_issue_supporter_that_lags_at_the_deadline_delays_the_upgrade_by_a_period` is an expected failure.
+
+`known_issue_upgrade_starts_without_a_supporter_that_lagged_and_then_stopped` shows the longer timeout after a lag, beside a control without the lag.

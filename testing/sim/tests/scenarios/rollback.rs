@@ -79,3 +79,19 @@ fn known_issue_upgrade_starts_without_a_supporter_that_lagged_and_then_stopped()
         assert!(!is_unnoticed, "the version started without its supporter");
     });
 }
+
+/// Validator 2 is needed as above, and pauses for 1 s. Until it returns, that equals a stop.
+#[test]
+fn known_issue_supporter_that_lags_at_the_deadline_delays_the_upgrade_by_a_period() {
+    let reports = run_variants(1, |schedule| {
+        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        schedule.faults = vec![
+            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(FaultKind::Pause, [2], CLOSE - 4).with_duration_ms(1_000),
+        ];
+    });
+    let mut checkpoints = reports[0].records.iter().map(|record| &record.checkpoint);
+    let close = checkpoints.find(|checkpoint| checkpoint.get_next_epoch_digest().is_some());
+    let close_round = close.unwrap().round;
+    expect_failure("the upgrade is late", || assert_eq!(close_round, CLOSE, "the upgrade is late"));
+}
