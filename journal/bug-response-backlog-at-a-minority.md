@@ -31,4 +31,6 @@ would hand it to the smallest Byzantine validator. Nothing moves either while no
 **A slow disk gets no postponement.** Another model found that a daemon which reaches only one of four validators, whose syncs take 400 ms, loses about 1,300 of 1,449 challenges. That validator tells clients of its stall,
 so the SDK sends about one response a second, but its blocks report only the empty mempool. We tried adding the stall to its blocks: 1,102 were still slashed, and no deadline moved. The validator is at times `isolated`,
 so its blocks are probably too late to count. At that rate the backlog would also need 70 windows, so the throughput must be fixed first. The attempt was reverted, because it would also let slow syncs saturate a whole network.
+A second attempt ignored the reported delay in the session's window, which bounds what any change of that window can give. On unlimited links nothing was slashed, but on links of 10 Mbit/s about 8 responses a second counted,
+1,219 were slashed, and no deadline moved (one run each). It was dropped, because that window also protects saturated validators.
 `known_issue_slow_disk_at_a_quarter_of_stake_causes_misses` shows the misses with syncs of 1 s, since the simulator's plain clients ignore the stall.
