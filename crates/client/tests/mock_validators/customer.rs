@@ -327,6 +327,29 @@ async fn challenge_that_one_validator_may_commit_is_not_reported_as_rejected() {
     }
 }
 
+/// The validators stay at sequence 3, as after a recovery that has abandoned the first operation.
+#[tokio::test]
+async fn market_sequence_follows_the_validators_again_after_a_recovery() {
+    let (network, _) =
+        Network::start(|request| match request.submissions.first().map(|first| &first.body) {
+            None => request.answer_status(3),
+            Some(SubmissionBody::Market { sequence: 3, .. }) => {
+                request.answer_items(ItemResult::Applied)
+            }
+            Some(_) => {
+                request.answer_items(ItemResult::Rejected { reason: Rejection::FutureSequence })
+            }
+        })
+        .await;
+    let (client, key) = (create_client_with_short_timeout(&network), derive_client_key());
+    let release_slot =
+        |slot| client.apply_market_operation(&key, MarketOperation::ReleaseSlot { slot });
+    assert_eq!(release_slot(SlotId(0)).await.unwrap(), 3);
+    let message = release_slot(SlotId(1)).await.unwrap_err().to_string();
+    assert!(message.contains("another one uses sequence 4"), "{message}");
+    assert_eq!(release_slot(SlotId(2)).await.unwrap(), 3);
+}
+
 #[tokio::test]
 async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
     for (reason, later_sequence, is_final) in [
