@@ -331,6 +331,19 @@ fn known_issue_slow_disk_at_a_quarter_of_stake_causes_misses() {
     });
 }
 
+/// Validators report the stalls of their syncs to the sessions, which then send one submission at a
+/// time. The mempools stay empty, so the blocks report no saturation.
+#[test]
+fn known_issue_slow_disks_at_all_validators_cause_misses_beside_many_challenges() {
+    let mut schedule = Schedule::new(0, 4);
+    start_stampede(&mut schedule, UNLIMITED, 2);
+    schedule.parameters.response_window_rounds = 100;
+    (schedule.load.slot_count, schedule.load.challenges_per_round) = (30_000, 180);
+    let slow_disks = FaultKind::SlowDisk(Duration::from_millis(800));
+    schedule.faults = vec![Fault::new(slow_disks, 0..4, Round(1))];
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+}
+
 /// The most that overload adds to a deadline before any proof has counted.
 const INITIAL_BALANCE_ROUNDS: u64 = 96;
 /// The rounds that seeding and announcing a challenge, and rounding its deadline, may take.
