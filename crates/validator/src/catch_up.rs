@@ -190,6 +190,14 @@ impl CatchUp {
         self.backfill.handle_synced();
     }
 
+    /// Forgets the claims, commits and snapshot that peers have sent, which a new cutoff may abandon.
+    pub fn forget_network_state(&mut self) {
+        self.claims.fill(PeerClaims::default());
+        self.network = PeerClaims::default();
+        self.commits = CommitFetch::new(self.epoch.clone());
+        self.snapshot = SnapshotFetch::default();
+    }
+
     pub fn inherit_backfill(&mut self, previous: Self) {
         self.backfill = previous.backfill;
         self.backfill.cancel_search();

@@ -273,6 +273,22 @@ impl Cutoffs {
         pending.map_or(Ok(()), |validator| Err(RecoveryWait::Answer { validator }))
     }
 
+    /// Returns the highest round of an own block that this validator or one of `participants` has accepted,
+    /// if all have reported and [`Self::poll_agreement`] requires a cutoff, which abandons any later one.
+    pub fn find_surviving_round(
+        &self,
+        consensus: &Consensus,
+        participants: &[ValidatorIndex],
+    ) -> Option<Round> {
+        let mut round = consensus.get_accepted_round(self.own_index);
+        for peer in participants {
+            round = round.max(*self.reports.get(peer)?.held_rounds.get(self.own_index.to_usize())?);
+        }
+        let lost = participants.iter().copied().filter(|peer| self.reports[peer].is_disk_lost);
+        (self.proposal.is_some() || self.exceeds_one_third(lost.chain([self.own_index])))
+            .then_some(round)
+    }
+
     /// Returns the round through which the latest cutoff, if it is of this epoch, keeps own blocks valid.
     pub fn get_own_last_round(&self) -> Option<Round> {
         let cutoff = self.adopted.last().filter(|cutoff| cutoff.epoch == self.epoch.index())?;

@@ -71,6 +71,8 @@ pub(crate) struct Recovery {
     /// The highest round that the disk or a peer shows to be signed, or the signing floor.
     /// It leaves out `proposals`.
     known_round: Round,
+    /// While a plan awaits a cutoff, the last round of an own block that a participant has accepted.
+    surviving_round: Option<Round>,
     /// The blocks that this process has signed in its last [`get_horizon`] rounds.
     proposals: VecDeque<BlockRef>,
     /// The latest answer of each peer, without its block.
@@ -101,6 +103,7 @@ impl Recovery {
             has_dropped_plan: false,
             is_plan_changed: false,
             known_round: epoch.descriptor().first_round - 1,
+            surviving_round: None,
             proposals: VecDeque::new(),
             answers: BTreeMap::new(),
             commit_indexes: BTreeMap::new(),
@@ -171,13 +174,31 @@ impl Recovery {
         self.wait
     }
 
-    pub fn needs_answer(&self, peer: ValidatorIndex) -> bool {
+    pub fn is_excluded(&self, peer: ValidatorIndex) -> bool {
         let id = self.epoch.get_member(peer).id;
-        let is_excluded =
-            self.plan.as_ref().is_some_and(|plan| plan.excluded_validators.contains(&id));
+        self.plan.as_ref().is_some_and(|plan| plan.excluded_validators.contains(&id))
+    }
+
+    /// Returns the peers that must agree on a cutoff.
+    pub fn list_participants(&self) -> Vec<ValidatorIndex> {
+        self.epoch.committee().iter_validators().filter(|&peer| self.needs_answer(peer)).collect()
+    }
+
+    /// Call it before [`Self::poll_signing_floor`], with the reports that the cutoff is polled with.
+    pub fn set_surviving_round(&mut self, round: Option<Round>) {
+        self.surviving_round = round;
+    }
+
+    /// Limits the `round` of an own block to those that the pending cutoff keeps. The parents of a later
+    /// one may be lost, so a wait for it would never end.
+    fn limit_to_surviving_round(&self, round: Round) -> Round {
+        self.surviving_round.filter(|_| self.needs_cutoff()).map_or(round, |last| round.min(last))
+    }
+
+    pub fn needs_answer(&self, peer: ValidatorIndex) -> bool {
         // A peer can finish its own recovery, or find its own disk stale.
         let is_settled = !self.is_active() && self.answers.contains_key(&peer);
-        peer != self.own_index && !is_excluded && !is_settled
+        peer != self.own_index && !self.is_excluded(peer) && !is_settled
     }
 
     pub fn is_peer_lost(&self, peer: ValidatorIndex) -> bool {
@@ -235,8 +256,9 @@ impl Recovery {
             );
             self.disk_state = DiskState::Lost;
         }
+        let surviving_round = self.limit_to_surviving_round(round);
         if let Some(plan) = &mut self.plan {
-            plan.check.take_if(|check| round > check.own_round);
+            plan.check.take_if(|check| surviving_round > check.own_round);
         }
         self.known_round = self.known_round.max(round);
         is_first_evidence
@@ -257,17 +279,24 @@ impl Recovery {
     ) -> Option<Round> {
         let mut outcome =
             self.find_signing_floor(now, consensus, settled_round, incomplete_index, is_connected);
-        if outcome.is_ok() && self.needs_cutoff() {
-            let peers = self.epoch.committee().iter_validators();
-            let participants: Vec<_> = peers.filter(|&peer| self.needs_answer(peer)).collect();
+        if let Ok(floor) = outcome
+            && self.needs_cutoff()
+        {
+            let participants = self.list_participants();
             let plan = self.plan.as_mut().expect("needs_cutoff implies a plan");
             self.is_plan_changed |= plan.check.is_none();
             let check = plan.check.get_or_insert(PlanCheck {
                 epoch: self.epoch.index(),
-                own_round: self.known_round,
+                own_round: floor,
                 commit_time_ms: consensus.commit_state().time_ms(),
             });
             outcome = poll_cutoff(&participants, check.commit_time_ms).and(outcome);
+            // The cutoff must have abandoned every later own block in a round that may be signed again.
+            let (round, leader_round) =
+                (consensus.own_round(), consensus.commit_state().leader_round());
+            if floor < self.known_round && round > floor && round >= leader_round {
+                outcome = outcome.and(Err(RecoveryWait::History { round }));
+            }
         }
         self.wait = outcome.err();
         match outcome {
@@ -391,7 +420,7 @@ impl Recovery {
         {
             return Err(RecoveryWait::Answer { validator });
         }
-        Ok(self.known_round)
+        Ok(self.limit_to_surviving_round(self.known_round))
     }
 
     /// Returns an upper bound on the rounds that the validator signed or accepted before this start.
@@ -439,7 +468,7 @@ impl Recovery {
         // Consensus proposes nothing within the securing distance of an unaccepted own block.
         let expired_round = state.leader_round().saturating_sub(get_securing_distance(&self.epoch));
         let held_round = consensus.get_accepted_round(self.own_index).max(expired_round);
-        match self.known_round {
+        match self.limit_to_surviving_round(self.known_round) {
             round if round > held_round => Err(RecoveryWait::History { round }),
             _ => Ok(()),
         }

@@ -141,6 +141,9 @@ impl<Ticket> Sequencer<Ticket> {
                 }
             }
             PeerMessage::Consensus(_) if self.is_backlog_full() => {}
+            // The operators have given up whatever only an excluded validator holds.
+            PeerMessage::Consensus(Message::Block(_) | Message::FetchResponse(_))
+                if self.core.recovery.is_excluded(from) => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::Replication(_) => {}
             PeerMessage::Stream(message) => self.handle_stream_message(now, from, message),

@@ -133,9 +133,14 @@ impl<Ticket> Sequencer<Ticket> {
 
     pub(super) fn answer_recovery_query(&mut self, peer: ValidatorIndex) {
         self.send_adopted_cutoffs(peer);
+        // A lost disk knows its own round only from a peer, and the parents of that block may be lost.
+        let own_round = match self.core.recovery.is_disk_lost() {
+            true => Round(0),
+            false => self.core.consensus.own_round(),
+        };
         let answer = RecoveryAnswer {
             disk_state: self.core.recovery.disk_state(),
-            round: self.core.consensus.highest_round().max(self.core.consensus.own_round()),
+            round: self.core.consensus.highest_round().max(own_round),
             commit_index: self.core.consensus.commit_state().index(),
             latest_block: self.core.consensus.get_latest_block(peer).cloned(),
             fragments: Vec::new(),
@@ -195,6 +200,7 @@ impl<Ticket> Sequencer<Ticket> {
                 self.log.request_sync();
                 self.broadcast_message(self.build_cutoff_message(false));
                 self.promise_surviving_fragments();
+                self.core.catch_up.forget_network_state();
             }
             Err(error) => self.effects.push_back(Effect::Stop(error)),
         }
@@ -240,6 +246,11 @@ impl<Ticket> Sequencer<Ticket> {
         let needs_stored_floor = self.core.recovery.needs_stored_floor();
         let has_imported_data =
             needs_stored_floor && self.core.recovery.disk_state() != DiskState::Lost;
+        let EpochCore { consensus, cutoffs, recovery, .. } = &mut self.core;
+        if recovery.needs_cutoff() {
+            let participants = recovery.list_participants();
+            recovery.set_surviving_round(cutoffs.find_surviving_round(consensus, &participants));
+        }
         let floor = self.core.recovery.poll_signing_floor(
             now,
             &self.core.consensus,

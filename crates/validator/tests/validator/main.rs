@@ -13,6 +13,7 @@ mod fetching;
 mod floor_deadlock;
 mod inactive_kinds;
 mod late_announcement;
+mod orphan_blocks;
 mod overload;
 mod peer_budget;
 mod peer_messages;
