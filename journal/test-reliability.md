@@ -51,3 +51,7 @@ The scenario that sheds challenges for slow evaluation also passes without the r
 | 1 for all four workloads and 8 loops | 20 | One of `crashes` |
 
 In that run, the seven validators shared a twelfth of a core, and their restart stopped the rounds for about 30 s. 95 challenges reached `retry_timeout`, which the test does not allow. Every verdict was right. Nothing was changed.
+
+That run kept no logs, so the failure was reproduced with them. Four more runs of the last row passed, and so did `crashes` alone beside 45 loops. Beside 110 loops, 455 challenges timed out, again with every verdict right.
+The rounds stopped for about 35 s. About 20 s passed before the killed validators began to restore, the slowest then took 10 s to serve, and a quorum signed 3 s after that.
+So the time went into starting processes with 0.02 cores each, and no protocol timeout explains it. The SDK rightly gives up after its 30 s, and the test rightly requires an answer. It is no bug of the product, and so has no expected failure.
