@@ -16,3 +16,5 @@ A time in the receipt would remove that cost, but changes a signed format that c
 
 **Left.** Checkpoints before version 4 do not show a recovery, so the files are the same as those of a real fault. The accusation then ends with "unless `recover` has voided the receipt".
 No test can tell the two cases apart; `fork_between_distant_checkpoints_is_reported` is the expected failure for the missing recovery points.
+
+Another model showed the same in version 4, with a verdict of the abandoned history beside a receipt of the continued one. Those files show no recovery either, unless a newer certificate is added.

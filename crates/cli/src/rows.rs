@@ -79,14 +79,27 @@ pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotReco
     Ok(record)
 }
 
-/// Returns the slots that the file of `row` may have from an earlier scheme or protocol version,
-/// unless the row is meant to replace them.
-pub fn list_other_records(row: &Row, commitment_columns: &[&str]) -> Result<Vec<SlotRecord>> {
-    if row.has_value(REPLACEMENT_COLUMN) && row.parse_integer::<u64>(REPLACEMENT_COLUMN)? != 0 {
-        return Ok(Vec::new());
+/// The slots that the file of a row may have, beside the one that the row would assign.
+#[derive(Default)]
+pub struct OtherRecords {
+    /// With the `compact` commitment of the other protocol versions.
+    pub compact: Option<SlotRecord>,
+    /// With the commitment from before the adoption of `compact`.
+    pub earlier_scheme: Option<SlotRecord>,
+}
+
+/// Returns none if `row` is meant to replace such slots.
+pub fn parse_other_records(row: &Row, commitment_columns: &[&str]) -> Result<OtherRecords> {
+    let is_replacement =
+        row.has_value(REPLACEMENT_COLUMN) && row.parse_integer::<u64>(REPLACEMENT_COLUMN)? != 0;
+    if is_replacement || !commitment_columns.iter().any(|column| row.has_value(column)) {
+        return Ok(OtherRecords::default());
     }
-    let suffixes = (1..=commitment_columns.len()).map(|start| &commitment_columns[start..]);
-    Ok(suffixes.filter_map(|columns| parse_slot_row(row, columns).ok()).collect())
+    let has_both = commitment_columns.iter().all(|column| row.has_value(column));
+    Ok(OtherRecords {
+        compact: parse_slot_row(row, &commitment_columns[1..]).ok().filter(|_| has_both),
+        earlier_scheme: parse_slot_row(row, &[]).ok(),
+    })
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

@@ -8,7 +8,7 @@ use serde_json::json;
 use super::request::{Request, RequestRow};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
-use crate::rows::{list_commitment_columns, list_other_records};
+use crate::rows::{OtherRecords, list_commitment_columns, parse_other_records};
 use crate::table::Table;
 
 impl MarketArguments {
@@ -72,8 +72,8 @@ impl<T: OperationOptions> Input<T> {
             let has_identifier =
                 !matches!(operation, MarketOperation::AssignSlot { .. }) || row.has_value("slot");
             let other_records = match operation {
-                MarketOperation::AssignSlot { .. } => list_other_records(row, commitment_columns)?,
-                _ => Vec::new(),
+                MarketOperation::AssignSlot { .. } => parse_other_records(row, commitment_columns)?,
+                _ => OtherRecords::default(),
             };
             let number = Some(row.number);
             Ok(Some(RequestRow { operation, number, has_identifier, other_records }))

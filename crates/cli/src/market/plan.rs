@@ -13,6 +13,7 @@ use super::preconditions::{check_deposits, check_new_keys, check_offers};
 use super::request::{Request, RequestRow};
 use super::session::MarketState;
 use crate::connection::Connection;
+use crate::rows::OtherRecords;
 
 pub async fn plan_operations(
     connection: &Connection,
@@ -86,12 +87,18 @@ async fn skip_assigned_rows(
         assigned.fetch_providers(providers.clone()).await?;
         // An applied row takes its slot first, so that a second row with that content gets its own.
         for (index, record) in records.clone() {
-            for record in [record].into_iter().chain(&rows[index].other_records) {
-                if providers.contains(&record.provider) && assigned.match_slot(record).await? {
-                    indexes.push(index);
-                    break;
-                }
+            if !providers.contains(&record.provider) {
+                continue;
             }
+            let OtherRecords { compact, earlier_scheme } = &rows[index].other_records;
+            let mut is_assigned = assigned.match_slot(record).await?;
+            if let Some(record) = compact {
+                is_assigned = is_assigned || assigned.match_slot(record).await?;
+            }
+            if let Some(record) = earlier_scheme {
+                is_assigned = is_assigned || assigned.match_earlier_slot(record).await?;
+            }
+            indexes.extend(is_assigned.then_some(index));
         }
         Ok(indexes)
     };

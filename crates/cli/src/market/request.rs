@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use proofledger_types::{Digest, MarketOperation, SlotRecord};
+use proofledger_types::{Digest, MarketOperation};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
+use crate::rows::OtherRecords;
 
 pub struct RequestRow {
     pub operation: MarketOperation,
@@ -14,7 +15,7 @@ pub struct RequestRow {
     /// If false, the plan replaces the identifier that `operation` creates, which is 0.
     pub has_identifier: bool,
     /// The slots that an `assign` row gives under other schemes and protocol versions.
-    pub other_records: Vec<SlotRecord>,
+    pub other_records: OtherRecords,
 }
 
 impl RequestRow {
@@ -63,7 +64,7 @@ impl Request {
                 operation,
                 number: None,
                 has_identifier: false,
-                other_records: Vec::new(),
+                other_records: OtherRecords::default(),
             }],
             None,
         )

@@ -161,7 +161,7 @@ impl IndexArguments {
         {
             let list_commitments = async |client| {
                 let mut assigned = AssignedContents::new(&client, status.ledger.slot_count);
-                Ok(HashSet::from_iter(assigned.list_commitments(self.provider).await?))
+                Ok(HashSet::from_iter(assigned.list_earlier_commitments(self.provider).await?))
             };
             let result = connection.fetch_confirmed(list_commitments).await;
             // A new client knows only the genesis epoch, and certificates lag behind a new one.

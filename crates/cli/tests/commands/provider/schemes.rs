@@ -199,3 +199,39 @@ fn index_fails_if_the_scheme_of_new_slots_changes_while_it_reads() {
     fs::remove_file(directory.get_path("hang")).unwrap();
     process.wait_for_output(r#"indexed for "merkle", but new slots are "compact""#);
 }
+
+/// An `assign` that is in flight at the adoption makes such an offer too.
+#[test]
+fn offer_with_a_commitment_of_the_earlier_scheme_is_not_the_slot_of_its_file() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
+    let directory = &network.directory;
+    directory.run_command("market adopt-compact");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    directory.write_file("slots-0/new", "new");
+    let index_command = "provider index slots-0 --provider 0";
+    directory.write_file("rows.csv", directory.run_command(&format!("{index_command} --all")));
+    directory.assert_output("market assign --from-csv rows.csv", "Assigned slot 6");
+    // A known issue: `--all` takes the scheme of genesis.
+    let commitment = directory.query_json("slot 6")["content"]["commitment"].take();
+    let owner_table = directory.run_command("commitment slots-0/new");
+    proofledger_expected_failure::expect_failure("nobody can accept", || {
+        assert!(owner_table.contains(commitment.as_str().unwrap()), "nobody can accept the offer");
+    });
+
+    assert_eq!(directory.run_command(index_command).matches("slots-0/").count(), 1);
+    let rows = directory.run_command(&format!("{index_command} --genesis absent.json"));
+    directory.write_file("rows.csv", rows);
+    directory.assert_output("market assign --from-csv rows.csv", "Assigned slot 7");
+    directory.assert_output("market assign --from-csv rows.csv", "Applied 0 operations");
+}
+
+#[test]
+fn known_issue_replacement_rows_of_numbered_files_have_no_used_identifier() {
+    let network = Network::start(ProofScheme::Compact);
+    let command = "provider index slots-0 --provider 0 --all --proof-scheme compact";
+    network.directory.write_file("rows.csv", network.directory.run_command(command));
+    proofledger_expected_failure::expect_failure("but the next unused one is 6", || {
+        network.directory.run_command("market assign --from-csv rows.csv");
+    });
+}
