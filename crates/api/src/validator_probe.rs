@@ -49,11 +49,28 @@ struct Target {
     /// A lookup cannot be cancelled, so there is no new one until it has ended.
     lookup: Option<JoinHandle<LookupResult>>,
     looked_up_at: Option<Instant>,
-    /// Returns whether the probe was late.
-    probe: Option<JoinHandle<bool>>,
+    probe: Option<JoinHandle<Outcome>>,
+    was_reachable: bool,
+}
+
+/// The outcome of one validator's probe.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Outcome {
+    /// No address has a route, or a firewall says so.
+    Unreachable,
+    /// An error such as a refused connection, which says nothing about an uplink.
+    Failed,
+    Late,
+    Answered,
 }
 
 impl Target {
+    /// Returns whether the probe is late. A lost route is too, but a firewall may always report one.
+    fn record_outcome(&mut self, outcome: Outcome) -> bool {
+        self.was_reachable |= matches!(outcome, Outcome::Failed | Outcome::Answered);
+        outcome == Outcome::Late || outcome == Outcome::Unreachable && self.was_reachable
+    }
+
     fn update_addresses(&mut self, look_up: impl FnOnce() -> LookupResult + Send + 'static) {
         let result = self.lookup.take_if(|thread| thread.is_finished()).map(JoinHandle::join);
         if let Some(Ok(Some(addresses))) = result
@@ -132,7 +149,7 @@ impl ValidatorProbe {
                 let addresses = target.addresses.clone().unwrap_or_default();
                 let tls = self.tls.clone();
                 target.probe =
-                    spawn_thread(move || is_api_late(&addresses, &url, &tls, connect_with_timeout));
+                    spawn_thread(move || probe_api(&addresses, &url, &tls, connect_with_timeout));
             }
         }
         tokio::time::sleep(PROBE_DURATION).await;
@@ -140,11 +157,11 @@ impl ValidatorProbe {
         let (mut tally, mut tally_with_unprobed) = (Tally::default(), Tally::default());
         let committee = chain.latest_epoch().committee();
         for (id, validator, _) in iter_others(chain, own_index) {
-            let Target { addresses, probe, .. } = self.targets.entry(id).or_default();
-            let is_late = match probe.take_if(|thread| thread.is_finished()) {
-                _ if addresses.is_none() => is_unresolved_late,
-                Some(thread) => thread.join().unwrap_or(false),
-                None => probe.is_some(),
+            let target = self.targets.entry(id).or_default();
+            let is_late = match target.probe.take_if(|thread| thread.is_finished()) {
+                _ if target.addresses.is_none() => is_unresolved_late,
+                Some(thread) => thread.join().is_ok_and(|outcome| target.record_outcome(outcome)),
+                None => target.probe.is_some(),
             };
             let is_down = peers.get(validator.to_usize()).is_some_and(|peer| !peer.is_connected);
             let stake = committee.get_stake(validator);
@@ -212,26 +229,26 @@ fn connect_with_timeout(address: SocketAddr, timeout: Duration) -> io::Result<Tc
     Ok(stream)
 }
 
-/// Only a timeout is late. An error such as a refused connection says nothing about an uplink.
-fn is_api_late<Stream: Read + Write>(
+/// Tries `addresses` until one answers, and returns the greatest outcome.
+fn probe_api<Stream: Read + Write>(
     addresses: &[IpAddr],
     url: &Uri,
     tls: &Arc<ClientConfig>,
     connect: impl Fn(SocketAddr, Duration) -> io::Result<Stream>,
-) -> bool {
+) -> Outcome {
     let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
-    let (tls, mut is_late) = (uses_tls(url).then_some(tls), false);
+    let (tls, mut outcome) = (uses_tls(url).then_some(tls), Outcome::Unreachable);
     for &address in addresses {
         let stream = connect((address, port).into(), STEP_TIMEOUT);
-        match stream
-            .and_then(|stream| request_status(stream, url, tls))
-            .map_err(|error| error.kind())
-        {
-            Ok(()) | Err(ErrorKind::InvalidData) => return false,
-            Err(kind) => is_late |= matches!(kind, ErrorKind::TimedOut | ErrorKind::WouldBlock),
-        }
+        let result = stream.and_then(|stream| request_status(stream, url, tls));
+        outcome = outcome.max(match result.map_err(|error| error.kind()) {
+            Ok(()) | Err(ErrorKind::InvalidData) => return Outcome::Answered,
+            Err(ErrorKind::TimedOut | ErrorKind::WouldBlock) => Outcome::Late,
+            Err(ErrorKind::NetworkUnreachable | ErrorKind::HostUnreachable) => Outcome::Unreachable,
+            Err(_) => Outcome::Failed,
+        });
     }
-    is_late
+    outcome
 }
 
 /// With `tls`, it fails with [`ErrorKind::InvalidData`] once the certificate has arrived.
@@ -383,7 +400,25 @@ mod tests {
 
     fn is_listener_late(address: SocketAddr, scheme: &str) -> bool {
         let url = format!("{scheme}://{address}/").parse().unwrap();
-        is_api_late(&[address.ip()], &url, &ValidatorProbe::new().tls, connect_with_timeout)
+        probe_api(&[address.ip()], &url, &ValidatorProbe::new().tls, connect_with_timeout)
+            == Outcome::Late
+    }
+
+    #[test]
+    fn unreachable_api_is_late_only_if_it_has_been_reachable() {
+        let (url, tls) = ("http://127.0.0.1/".parse().unwrap(), ValidatorProbe::new().tls);
+        let mut target = Target::default();
+        for (kind, expected) in [
+            (ErrorKind::HostUnreachable, false),
+            (ErrorKind::NetworkUnreachable, false),
+            (ErrorKind::ConnectionRefused, false),
+            (ErrorKind::HostUnreachable, true),
+            (ErrorKind::NetworkUnreachable, true),
+        ] {
+            let connect = |_, _| Err::<io::Empty, _>(kind.into());
+            let outcome = probe_api(&[[127, 0, 0, 1].into()], &url, &tls, connect);
+            assert_eq!(target.record_outcome(outcome), expected, "{kind}");
+        }
     }
 
     /// The simulated link loses nothing, and fails a connection whose timeout is below its round trip.
@@ -395,7 +430,8 @@ mod tests {
                 false => Ok(io::empty()),
             };
             let url = "http://127.0.0.1/".parse().unwrap();
-            is_api_late(&[[127, 0, 0, 1].into()], &url, &ValidatorProbe::new().tls, connect)
+            probe_api(&[[127, 0, 0, 1].into()], &url, &ValidatorProbe::new().tls, connect)
+                == Outcome::Late
         };
         assert!(!is_late(300));
         expect_failure("counts as a full uplink", || {

@@ -104,6 +104,8 @@ struct State {
     late_probes_at: Option<Instant>,
     /// The first late probes since the last timely ones.
     late_probes_since: Option<Timestamp>,
+    /// The providers that had a record at `late_probes_since`, until their samples have refuted the probes.
+    awaited_providers: Option<Vec<ProviderId>>,
     /// When the probes were last timely. Behind a firewall that drops them, they never are.
     timely_probes_at: Option<Instant>,
     /// When a total limit last refused a provider.
@@ -139,9 +141,13 @@ impl DeliveryMeter {
 
     /// Records that most other validators have not answered a probe in time.
     pub fn record_late_probes(&self, now: Instant) {
+        let providers = self.list_providers(|_| true);
         let state = &mut *self.0.lock();
         state.late_probes_at = Some(now);
-        state.late_probes_since.get_or_insert(state.silence_timeout.create_timestamp(now));
+        if state.late_probes_since.is_none() {
+            state.late_probes_since = Some(state.silence_timeout.create_timestamp(now));
+            state.awaited_providers = Some(providers);
+        }
     }
 
     pub fn record_timely_probes(&self, now: Instant) {
@@ -205,21 +211,31 @@ impl DeliveryMeter {
         providers
     }
 
-    /// Returns whether the late probes count without late samples. `has_unserved_third` says whether
-    /// providers with over 1/3 of the slots have had no timely sample since the given time.
+    /// Returns whether the late probes count without late samples. They do until the providers with a timely
+    /// sample since their start owe 2/3 as many slots as the awaited ones. Absent providers are no evidence.
     fn are_late_probes_unrefuted(
         &self,
-        has_unserved_third: impl FnOnce(Instant) -> bool,
+        count_slots: impl Fn(ProviderId) -> u32,
         now: Instant,
     ) -> bool {
         let State { timely_at, late_probes_since, timely_probes_at, silence_timeout, .. } =
             *self.0.lock();
-        match late_probes_since.filter(|&start| !silence_timeout.has_expired(start, now)) {
-            None => false,
-            Some(start) if timely_probes_at.is_some() => has_unserved_third(start.time),
+        let start = late_probes_since.filter(|&start| !silence_timeout.has_expired(start, now));
+        let Some(Timestamp { time: started_at, .. }) = start else { return false };
+        if timely_probes_at.is_none() {
             // A firewall may drop all probes, so one timely sample refutes them.
-            Some(_) => timely_at.is_none(),
+            return timely_at.is_none();
         }
+        let Some(awaited) = self.0.lock().awaited_providers.clone() else { return false };
+        let served =
+            self.list_providers(|record| record.is_healthy(now) && record.sample.1 >= started_at);
+        let [awaited_slots, served_slots] = [&awaited, &served]
+            .map(|providers| providers.iter().map(|&id| u64::from(count_slots(id))).sum::<u64>());
+        let is_refuted = !served.is_empty() && 3 * served_slots >= 2 * awaited_slots;
+        if is_refuted {
+            self.0.lock().awaited_providers = None;
+        }
+        !is_refuted
     }
 
     /// Returns whether the API is saturated. All providers together owe `total_slot_count` slots now,
@@ -240,12 +256,7 @@ impl DeliveryMeter {
         let is_shown = has_late_third
             && late_count >= MIN_LATE_CLIENTS.max(timely_count + 1)
             && (has_refused || late_slots > 2 * sum_slots(&|record| record.is_healthy(now)));
-        let has_unserved_third = |start: Instant| {
-            let served_slots =
-                sum_slots(&|record| record.is_healthy(now) && record.sample.1 >= start);
-            3 * served_slots < 2 * u64::from(total_slot_count)
-        };
-        let is_unrefuted = self.are_late_probes_unrefuted(has_unserved_third, now);
+        let is_unrefuted = self.are_late_probes_unrefuted(&count_slots, now);
         let State {
             timely_at, saturated_at, suspected_at, late_probes_at, silence_timeout, ..
         } = &mut *self.0.lock();
@@ -504,6 +515,27 @@ mod tests {
         assert!(run_outage_beside_served_provider([1, 899], false));
         assert!(run_outage_beside_served_provider([599, 301], false));
         assert!(!run_outage_beside_served_provider([600, 300], false));
+    }
+
+    /// Provider 0 owes 40% of the slots and never connects. Provider 1 later disconnects.
+    #[test]
+    fn absent_providers_do_not_keep_late_probes_unrefuted() {
+        let (meter, providers) = (DeliveryMeter::default(), [1, 2].map(create_provider));
+        let start = Instant::now();
+        let get_time = |seconds| start + Duration::from_secs(seconds);
+        let update = |seconds| {
+            meter.record_late_probes(get_time(seconds));
+            meter.update_saturation(SLOT_COUNT, |_| SLOT_COUNT * 3 / 10, get_time(seconds))
+        };
+        providers.iter().for_each(|provider| meter.record_sample(provider, Timely, start));
+        meter.record_timely_probes(start);
+        assert!(update(10));
+        meter.record_sample(&providers[0], Timely, get_time(11));
+        assert!(update(11));
+        meter.record_sample(&providers[1], Timely, get_time(12));
+        assert!(!update(12));
+        providers[0].usage[Resource::Connections as usize].store(0, Relaxed);
+        assert!(!update(100));
     }
 
     /// The validator cannot tell that from a firewall that drops its probes, and a dead provider.
