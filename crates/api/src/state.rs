@@ -144,6 +144,20 @@ impl ApiState {
         }
     }
 
+    /// Fails if the history lacks the newest checkpoint of a catch-up, which can end before the archive
+    /// thread has stored its records.
+    pub fn check_history_stored(&self) -> ApiResult<()> {
+        let declared_index = self.context.history.get_declared_index();
+        match self.history_head.borrow().index {
+            index if index >= declared_index => Ok(()),
+            index => Err(ErrorCode::NotReady.with_message(format_args!(
+                "validator {} is storing the checkpoints {} to {declared_index}",
+                self.context.validator,
+                index + 1
+            ))),
+        }
+    }
+
     /// Awaits a `query` of the history, but fails with `not_ready` if it is slow during a stall. On a
     /// hung disk it can wait for a read, or for a lock that the archive thread holds.
     pub async fn await_history_query<T>(

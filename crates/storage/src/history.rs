@@ -98,6 +98,12 @@ impl History {
         self.bounds.lock().queued_checkpoint = Some(checkpoint);
     }
 
+    /// Returns the highest checkpoint that a catch-up has found certified. It does not read the disk.
+    pub fn get_declared_index(&self) -> CheckpointIndex {
+        let queued_index = self.bounds.lock().queued_checkpoint.as_ref().map(|queued| queued.index);
+        queued_index.unwrap_or_default().max(self.get_snapshot_index())
+    }
+
     pub(crate) fn get_snapshot_index(&self) -> CheckpointIndex {
         let bounds = self.bounds.lock();
         bounds.snapshot_checkpoint.as_ref().map_or(CheckpointIndex(0), |snapshot| snapshot.index)

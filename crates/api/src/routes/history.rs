@@ -51,6 +51,10 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 )]
 async fn get_latest_certificate(State(state): State<SharedState>, format: Format) -> ApiResult {
     state.check_caught_up()?;
+    // The answer of a validator that is not ready is marked as stale.
+    if state.check_ready().is_ok() {
+        state.check_history_stored()?;
+    }
     let certified = query_history(&state, |history| {
         history.get_latest_checkpoint()?.ok_or_else(|| report_uncertified("checkpoint", 1))
     });

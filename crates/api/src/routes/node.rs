@@ -122,7 +122,7 @@ async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static
     state.check_ready()?;
     // Whoever replaces disks in turn waits for this answer before deleting the next copy.
     match state.context.sequencing.get_consensus_status().backfill_checkpoint_count {
-        0 => Ok("ready\n"),
+        0 => state.check_history_stored().map(|()| "ready\n"),
         count => Err(ErrorCode::NotReady.with_message(format_args!(
             "validator {} is backfilling the verdicts of {count} checkpoints",
             state.context.validator

@@ -162,6 +162,31 @@ async fn a_gap_is_an_error_until_it_is_backfilled() {
 }
 
 #[tokio::test]
+async fn no_old_checkpoint_passes_for_the_latest_while_a_catch_up_is_being_stored() {
+    let mut node = start_market().await;
+    let connection = node.connect().await;
+    node.advance_to_round(Round(20));
+    node.skipped_records = Some(Vec::new());
+    node.advance_to_round(Round(PERIOD_ROUNDS));
+    let queued_records = node.skipped_records.take().unwrap();
+    node.history.set_queued_checkpoint(queued_records.last().unwrap().checkpoint.clone());
+    for path in ["/v1/certificates/latest", "/health/ready"] {
+        connection.send_get(path).await.assert_error(503, "not_ready", "is storing the").await;
+    }
+    node.set_phase(NodePhase::Isolated);
+    assert_eq!(connection.send_get("/v1/certificates/latest").await.0.status(), 200);
+
+    node.set_phase(NodePhase::Ready);
+    node.store_history(&queued_records, None);
+    node.advance_to_round(Round(PERIOD_ROUNDS + 10));
+    let wait_until_ready =
+        async { while connection.send_get("/health/ready").await.0.status() != 200 {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), wait_until_ready).await.unwrap();
+    let latest: CertifiedCheckpoint = connection.get_value("/v1/certificates/latest").await;
+    assert_eq!(latest.checkpoint.index, 11);
+}
+
+#[tokio::test]
 async fn a_validator_that_is_behind_serves_certified_facts_but_not_the_end_of_a_list() {
     let mut node = start_market().await;
     let connection = node.connect().await;

@@ -89,7 +89,7 @@ pub struct TestNode {
     pub skipped_records: Option<Vec<CheckpointRecord>>,
     executor: Executor,
     ledger: SharedLedger,
-    history: Arc<History>,
+    pub history: Arc<History>,
     sequencer: Arc<TestSequencer>,
     unordered_certificate: Option<Certificate>,
     _directory: tempfile::TempDir,
