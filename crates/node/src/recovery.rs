@@ -83,6 +83,12 @@ pub fn recover_directory(
         );
         let (commit_index, own_commit_index) = (source_state.logged, state.logged);
         ensure!(
+            commit_index >= own_commit_index || !has_later_cutoff(&own, &state, &storage)?,
+            "the chain has resumed since {} was copied, so {own_name} needs no recovery; start \
+             `proofledger node`. If more disks have been lost since, copy a survivor's directory again",
+            path.display()
+        );
+        ensure!(
             commit_index >= own_commit_index || request.discards_unevaluated,
             "{} ends at commit {commit_index}, but {own_name} already holds commit \
              {own_commit_index}; omit --from, or copy the survivor's directory again",
@@ -114,6 +120,7 @@ pub fn recover_directory(
     if let Some(obstacle) = &state.obstacle {
         bail!(
             "rounds would not resume from the data directory of validator {owner}: {obstacle}. \
+             If the other validators have resumed, only start `proofledger node`. \
              If another survivor has evaluated more commits, use a copy of its directory. Otherwise \
              stop every node, and let every operator, including the survivors, run this command with \
              --discard-unevaluated and --from the same copy. That continues from commit {}",
@@ -141,8 +148,8 @@ pub fn recover_directory(
     }
     for HistoryGap { first_index, last_index, .. } in storage.read_history_gaps()? {
         description += &format!(
-            ". The verdicts of checkpoints {first_index} to {last_index} are lost, unless another \
-             survivor holds them"
+            ". The verdicts of checkpoints {first_index} to {last_index} are lost, unless other \
+             survivors with more than 1/3 of stake hold them"
         );
     }
     let index = newest.checkpoint.index;
@@ -159,6 +166,14 @@ pub fn recover_directory(
 fn is_abandoned(state: &LogState, other: &Storage) -> Result<bool> {
     let Some(newest) = &state.newest else { return Ok(false) };
     Ok(other.read_cutoffs()?.iter().any(|cutoff| cutoff.abandons_checkpoint(&newest.checkpoint)))
+}
+
+/// Returns whether `storage`, which has `state`, has continued from a cutoff that `other` lacks.
+fn has_later_cutoff(storage: &Storage, state: &LogState, other: &Storage) -> Result<bool> {
+    let Some(newest) = &state.newest else { return Ok(false) };
+    let (cutoffs, other_cutoffs) = (storage.read_cutoffs()?, other.read_cutoffs()?);
+    let used = cutoffs.iter().rfind(|cutoff| cutoff.start_ms <= newest.checkpoint.commit_time_ms);
+    Ok(used > other_cutoffs.last())
 }
 
 fn build_plan(

@@ -320,6 +320,19 @@ fn second_recovery_joins_no_verdict_of_the_history_that_the_first_abandoned() {
 }
 
 #[test]
+fn late_import_is_refused_with_the_advice_to_start_the_node() {
+    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).settled_checkpoint_index > 1);
+    let source = cluster.lose_other_disks();
+    (1..3).for_each(|index| _ = cluster.run_recover(index, &build_request(&source)).unwrap());
+    (0..4).for_each(|index| cluster.start_validator(index));
+    cluster.run_until(|cluster| cluster.get_ledger_status(3).settled_checkpoint_index > 4);
+    cluster.stop_validator(3);
+    let refusal = cluster.run_recover(3, &build_request(&source)).unwrap_err();
+    assert!(refusal.contains("the chain has resumed since"), "{refusal}");
+}
+
+#[test]
 fn survivor_that_discards_its_commits_keeps_its_own_promises() {
     let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
     cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period == 1);
