@@ -16,4 +16,11 @@
 
 That model then found two more regressions, whose scenarios now pass. Counting only intact disks missed a backup during a second recovery (`abandoned_backup_is_marked_during_a_second_recovery`). And a process that had completed one plan reported that in the next recovery too, which froze its first proposal (`plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next`).
 
-**What remains.** If every trace of the first agreement is lost, because the validator that resumed has restarted and the waiting one has run `recover` again before any commit, a second cutoff replaces the first, and readmits the abandoned blocks of the round that the first has signed (`repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed`, an expected failure). Letting every validator that has signed under the cutoff vouch for it was rejected on paper: after a real second loss, a survivor can be in that same state, and the recovery would then get no new cutoff.
+**What remains.** If every trace of the first agreement is lost, because the validator that resumed has restarted and the waiting one has run `recover` again before any commit, a second cutoff replaces the first, and readmits the abandoned blocks of the round that the first has signed (`repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed`, an expected failure).
+
+**Failed attempts at that.** Each made the expected failure pass, and broke a recovery without any faulty validator. No earlier test noticed, so both tests are new.
+
+| Attempt | Result |
+| --- | --- |
+| Every validator that has signed under the cutoff vouches for it | After a real second loss, a survivor can be in that same state. The recovery then gets no new cutoff, and a whole abandoned history stays valid (`second_loss_gets_a_cutoff_although_the_survivor_has_no_commit_after_the_first`) |
+| A new generation keeps the unused cutoff instead of replacing it | The cutoff of an interrupted agreement keeps refusing a survivor's block (`unused_cutoff_of_an_interrupted_agreement_is_replaced`) |

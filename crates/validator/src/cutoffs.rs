@@ -17,6 +17,10 @@ use crate::{CutoffReport, FatalError};
 const MAX_CUTOFF_COUNT: usize = 16;
 /// An unchanged request is repeated at this interval.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
+/// A proposal that this validator has not adopted after this time yields to an earlier adopted one.
+const PROPOSAL_TIMEOUT_MS: u64 = 5000;
+/// Reports that have been unchanged for this time are taken for the peers' current state.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Cutoffs {
     epoch: Arc<Epoch>,
@@ -25,6 +29,8 @@ pub(crate) struct Cutoffs {
     adopted: Vec<Cutoff>,
     /// The own one under a plan. Without a plan, it is the peer's that a lost disk supports.
     proposal: Option<Cutoff>,
+    /// The lowest time that this process has proposed.
+    min_start_ms: u64,
     /// The time of the cutoff under which this process has completed a plan.
     completed_start_ms: Option<u64>,
     /// The latest report of each peer.
@@ -36,6 +42,8 @@ pub(crate) struct Cutoffs {
     /// This validator holds data that a cutoff of more than 1/3 of stake abandons.
     has_conflict: bool,
     next_request_at: Duration,
+    /// Since when no connection, reported proposal or adopted cutoff has changed.
+    unchanged_since: Option<Duration>,
 }
 
 impl Cutoffs {
@@ -44,12 +52,14 @@ impl Cutoffs {
             own_index,
             adopted: Vec::new(),
             proposal: None,
+            min_start_ms: u64::MAX,
             completed_start_ms: None,
             reports: BTreeMap::new(),
             has_contact: vec![false; epoch.committee().size()],
             offered_digests: BTreeMap::new(),
             has_conflict: false,
             next_request_at: Duration::ZERO,
+            unchanged_since: None,
             epoch,
         }
     }
@@ -67,6 +77,7 @@ impl Cutoffs {
     /// A new connection can be from another process, with another disk or plan.
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.reports.remove(&peer);
+        self.unchanged_since = None;
         (self.has_contact[peer.to_usize()], self.next_request_at) = (false, Duration::ZERO);
     }
 
@@ -86,6 +97,10 @@ impl Cutoffs {
             && report.adopted.is_sorted_by(|earlier, later| earlier < later)
             && round_counts.fold(report.held_rounds.len(), usize::max) <= MAX_VALIDATORS
         {
+            let is_unchanged = self.reports.get(&peer).is_some_and(|previous| {
+                (&previous.adopted, &previous.proposal) == (&report.adopted, &report.proposal)
+            });
+            self.unchanged_since = self.unchanged_since.filter(|_| is_unchanged);
             self.reports.insert(peer, report);
         }
     }
@@ -150,10 +165,12 @@ impl Cutoffs {
     /// `closing_checkpoint` is that of the latest known handover.
     pub fn adopt_supported(
         &mut self,
+        now: Duration,
         consensus: &mut Consensus,
         recovery: &Recovery,
         closing_checkpoint: Option<&Checkpoint>,
     ) -> Result<bool, FatalError> {
+        let is_stalled = now >= *self.unchanged_since.get_or_insert(now) + STALL_TIMEOUT;
         let own_report = self.build_report(consensus, recovery);
         let mut supporters = BTreeMap::<&Cutoff, Vec<_>>::new();
         for (&validator, report) in self.reports.iter().chain([(&self.own_index, &own_report)]) {
@@ -182,7 +199,24 @@ impl Cutoffs {
             if self.adopted.iter().any(|other| is_variant(other) && other > cutoff) {
                 continue;
             }
-            if Some(cutoff) < self.adopted.last() && !is_in_use {
+            // A proposal from which no commit has followed can abandon a surviving block.
+            // If only this validator lacks that commit, the peers' reports restore the cutoff.
+            let is_replaceable = |last: &Cutoff| {
+                (is_proposed || last.generation == cutoff.generation)
+                    && !is_in_use
+                    && last.start_ms > own_report.commit_time_ms
+            };
+            // The proposers of a later time withdraw it if they adopt an earlier one first. Before a
+            // stall, delayed reports look the same, and peers may complete their plans under `last`.
+            let is_withdrawn = |last: &Cutoff| {
+                is_stalled
+                    && is_replaceable(last)
+                    && !own_report.has_completed_plan
+                    && !self.is_supported(last)
+            };
+            if !is_in_use
+                && self.adopted.last().is_some_and(|last| cutoff < last && !is_withdrawn(last))
+            {
                 continue;
             }
             if consensus.holds_abandoned_data(cutoff)
@@ -201,13 +235,7 @@ impl Cutoffs {
                 self.has_conflict = true;
                 continue;
             }
-            // An earlier proposal, from which no commit has followed, can abandon a surviving block.
-            // If only this validator lacks that commit, the peers' reports restore the cutoff.
-            self.adopted.pop_if(|earlier| {
-                (is_proposed || earlier.generation == cutoff.generation)
-                    && !is_in_use
-                    && earlier.start_ms > own_report.commit_time_ms
-            });
+            self.adopted.pop_if(|last| is_replaceable(last));
             self.adopted.retain(|earlier| !is_variant(earlier));
             self.adopted.push(cutoff.clone());
             self.adopted.sort();
@@ -217,8 +245,18 @@ impl Cutoffs {
             return Ok(false);
         }
         consensus.set_cutoffs(self.adopted.clone());
-        self.next_request_at = Duration::ZERO;
+        (self.next_request_at, self.unchanged_since) = (Duration::ZERO, None);
         Ok(true)
+    }
+
+    /// Returns whether this validator, and the peers that have adopted or propose the time of `cutoff`,
+    /// exceed 1/3 of stake.
+    fn is_supported(&self, cutoff: &Cutoff) -> bool {
+        let peers = self.reports.iter().filter(|(_, report)| {
+            let mut cutoffs = report.adopted.iter().chain(&report.proposal);
+            cutoffs.any(|other| other.start_ms == cutoff.start_ms)
+        });
+        self.exceeds_one_third(peers.map(|(&peer, _)| peer).chain([self.own_index]))
     }
 
     /// Raises the own proposal to what `participants` hold and propose, and fails until all have adopted
@@ -261,6 +299,7 @@ impl Cutoffs {
             return Err(RecoveryWait::Answer { validator });
         }
         let proposal = self.build_proposal(unix_time_ms, consensus, &reports);
+        self.min_start_ms = self.min_start_ms.min(proposal.start_ms);
         let pending = reports.iter().find(|(_, report)| {
             report.adopted.last() != Some(&proposal)
                 || (report.has_plan && report.proposal.as_ref() != Some(&proposal))
@@ -349,6 +388,15 @@ impl Cutoffs {
             let max_generation = last_generation.saturating_add(MAX_CUTOFF_COUNT as u16);
             proposal.generation = cutoff.generation.min(max_generation).max(proposal.generation);
             round_lists.push(&cutoff.last_rounds);
+        }
+        // Peers that have adopted an earlier time keep it, and may leave too little stake for this one.
+        if current.is_none() && unix_time_ms.saturating_sub(proposal.start_ms) > PROPOSAL_TIMEOUT_MS
+        {
+            let planners = reports.iter().filter(|(_, report)| report.has_plan);
+            let adopted = planners.filter_map(|(_, report)| report.adopted.last());
+            let start_times = adopted.map(|cutoff| cutoff.start_ms);
+            let own_times = start_times.filter(|&start_ms| start_ms >= self.min_start_ms);
+            proposal.start_ms = own_times.fold(proposal.start_ms, u64::min);
         }
         // A validator may sign any round above its own last block, where no abandoned one may stay
         // valid. Only a lost disk without a plan, or an excluded one, skips the claimed rounds.

@@ -132,7 +132,7 @@ impl<Ticket> Sequencer<Ticket> {
             _ if epoch != self.core.epoch.index() && message.is_bound_to_epoch() => {}
             PeerMessage::ClosingVote(vote) => self.handle_closing_vote(from, vote),
             PeerMessage::HandoverRequest(epoch) => self.answer_handover_request(from, epoch),
-            PeerMessage::Cutoffs(report) => self.handle_cutoff_report(from, *report),
+            PeerMessage::Cutoffs(report) => self.handle_cutoff_report(now, from, *report),
             PeerMessage::Handover(handover) => {
                 let EpochCore { consensus, cutoffs, recovery, .. } = &mut self.core;
                 let checkpoint = &handover.certified.checkpoint;

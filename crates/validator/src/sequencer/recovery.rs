@@ -177,20 +177,25 @@ impl<Ticket> Sequencer<Ticket> {
         PeerMessage::Cutoffs(Box::new(CutoffReport { is_request, ..report }))
     }
 
-    pub(super) fn handle_cutoff_report(&mut self, peer: ValidatorIndex, report: CutoffReport) {
+    pub(super) fn handle_cutoff_report(
+        &mut self,
+        now: Duration,
+        peer: ValidatorIndex,
+        report: CutoffReport,
+    ) {
         let is_request = report.is_request;
         self.core.cutoffs.record_report(peer, report);
-        self.adopt_cutoffs();
+        self.adopt_cutoffs(now);
         if is_request {
             self.send_message(peer, self.build_cutoff_message(false));
         }
     }
 
-    fn adopt_cutoffs(&mut self) {
+    fn adopt_cutoffs(&mut self, now: Duration) {
         let EpochCore { cutoffs, consensus, recovery, .. } = &mut self.core;
         let handover = self.config.chain.iter_handovers().next_back();
         let closing_checkpoint = handover.map(|handover| &handover.certified.checkpoint);
-        match cutoffs.adopt_supported(consensus, recovery, closing_checkpoint) {
+        match cutoffs.adopt_supported(now, consensus, recovery, closing_checkpoint) {
             Ok(false) => {}
             Ok(true) => {
                 info!(cutoff = ?cutoffs.adopted().last(), "adopted the cutoff of a recovery");
@@ -224,7 +229,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub(super) fn advance_recovery(&mut self, now: Duration, unix_time_ms: u64) -> bool {
         self.core.cutoffs.update_support(unix_time_ms, &self.core.consensus, &self.core.recovery);
         if self.core.cutoffs.take_due_request(now, self.core.recovery.needs_cutoff()) {
-            self.adopt_cutoffs();
+            self.adopt_cutoffs(now);
             self.broadcast_message(self.build_cutoff_message(true));
         }
         let handover = self.config.chain.iter_handovers().nth(self.core.epoch.index().to_usize());

@@ -1,13 +1,15 @@
 //! Lost and rolled-back disks cause no second block for a round and break no receipt.
 
+use std::time::Duration;
+
 use proofledger_consensus::{BlockEnvelope, Cutoff, MAX_SECURING_ROUNDS, Message};
 use proofledger_expected_failure::expect_failure;
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
 use proofledger_validator::{
-    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, DiskState, FatalError, PeerMessage,
-    RecoveryPlan, Store, serve_request,
+    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, DiskState, FatalError, LogCommand,
+    PeerMessage, RecoveryPlan, Store, serve_request,
 };
 use tempfile::TempDir;
 
@@ -1358,4 +1360,197 @@ fn faulty_participant_cannot_split_two_validators_with_a_plan() {
     let cutoffs = [0, 2].map(|index| cluster.get_validator(index).storage.read_cutoffs().unwrap());
     let is_split = cluster.is_ready(2) && cutoffs[0] != cutoffs[1];
     expect_failure("disagree", || assert!(!is_split, "the validators disagree"));
+}
+
+/// Validator 3 signs under the first cutoff, and stops before any commit follows it. The others continue
+/// without it, and lose their disks again.
+#[test]
+fn second_loss_gets_a_cutoff_although_the_survivor_has_no_commit_after_the_first() {
+    let mut cluster = start_cluster(4);
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 21);
+    let start_ms = cluster.get_validator(3).storage.read_cutoffs().unwrap()[0].start_ms;
+    assert!(cluster.get_consensus(3).commit_state().time_ms() < start_ms);
+    let blocks = recover_and_list_abandoned_blocks(&mut cluster, Round(60));
+    let block = &blocks.last().unwrap().block;
+    assert!((0..4).all(|index| cluster.get_consensus(index).is_abandoned(block)), "it stays valid");
+    cluster.replay_near_blocks(&blocks, Round(80));
+}
+
+#[test]
+fn second_recovery_from_the_same_copy_refuses_a_snapshot_from_clocks_that_were_ahead() {
+    let mut cluster = start_cluster(4);
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    let mut recover_with_clock = |clock_offset_ms, round| {
+        for index in 0..4 {
+            cluster.recover_from(index, &source, &[]);
+            cluster.get_validator(index).clock_offset_ms = clock_offset_ms;
+        }
+        cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > round);
+        (0..4).for_each(|index| cluster.stop_validator(index));
+        cluster.take_backup(0)
+    };
+    let abandoned = recover_with_clock(3_600_000, 300);
+    recover_with_clock(0, 30);
+    (0..4).for_each(|index| cluster.start_validator(index));
+    let is_installed = cluster.offer_snapshot(&abandoned, Round(260));
+    expect_failure("is installed", || assert!(!is_installed, "the snapshot is installed"));
+}
+
+/// Honest validators recover over links with random delays, and with clocks that differ by up to 0.2 s.
+fn assert_agreement_with_random_delays(seed: u64) {
+    let draw_below = |label: (u64, usize, usize), bound: u64| {
+        let digest = Digest::hash_bytes(&encode(&(seed, label)));
+        u64::from_le_bytes(*digest.0.first_chunk().unwrap()) % bound
+    };
+    let count = [4, 4, 5, 7][seed as usize % 4];
+    let plan_count = count / 3 + 1 + draw_below((0, 0, 0), (count - count / 3 - 1) as u64) as usize;
+    let max_skew_ms = [1, 20, 200][draw_below((5, 0, 0), 3) as usize];
+    let max_delay_steps = [3, 10, 30][draw_below((6, 0, 0), 3) as usize];
+    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
+    let mut cluster = Cluster::start(parameters, &vec![Stake(1); count], count);
+    cluster.run_until_round(Round(6));
+    (1..draw_below((4, 0, 0), 8)).for_each(|_| cluster.run_step());
+    (0..count).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(count - 1);
+    for index in 0..count {
+        match index < plan_count {
+            true => cluster.recover_from(index, &source, &[]),
+            false => cluster.start_validator(index),
+        }
+        cluster.get_validator(index).clock_offset_ms = draw_below((1, index, 0), max_skew_ms);
+    }
+    let (mut step, mut in_flight) = (0, Vec::<(u64, Packet)>::new());
+    let has_resumed = cluster.run_with_timeout(30, |cluster| {
+        step += 1;
+        for packet @ Packet { from, to, .. } in cluster.packets.drain(..) {
+            let delay_steps = draw_below((2, from, to), max_delay_steps)
+                + draw_below((step + 10, from, to), max_delay_steps / 2 + 1);
+            // A link keeps the order of its packets.
+            let earlier =
+                in_flight.iter().filter(|(_, other)| (other.from, other.to) == (from, to));
+            let due_step = earlier.map(|&(due, _)| due).fold(step + delay_steps, u64::max);
+            in_flight.push((due_step, packet));
+        }
+        let due_packets = in_flight.extract_if(.., |(due_step, _)| *due_step <= step);
+        cluster.packets.extend(due_packets.map(|(_, packet)| packet));
+        (0..count).all(|index| {
+            cluster.is_ready(index)
+                && cluster.get_consensus(index).commit_state().leader_round() > 14
+        })
+    });
+    let read_cutoffs = |validator: &Validator| validator.storage.read_cutoffs().unwrap();
+    let cutoffs = Vec::from_iter(cluster.validators.iter().flatten().map(read_cutoffs));
+    let is_agreed = cutoffs.iter().all(|other| other.len() == 1 && *other == cutoffs[0]);
+    assert!(has_resumed && is_agreed, "seed {seed}, has_resumed is {has_resumed}: {cutoffs:?}");
+    assert!(cluster.validators.iter().flatten().all(|validator| validator.error.is_none()));
+}
+
+/// The proposers of a later time adopt an earlier one, after a minority has adopted the later.
+#[test]
+fn validator_gives_up_a_cutoff_whose_proposers_have_adopted_an_earlier_one() {
+    [157, 352, 563].into_iter().for_each(assert_agreement_with_random_delays);
+}
+
+/// If validators gave up the later cutoff at once, they would alternate, and resume with different rounds.
+#[test]
+fn validator_keeps_a_cutoff_while_the_reports_change() {
+    assert_agreement_with_random_delays(3191);
+}
+
+/// Two of four plans adopt a time, and the other two have already proposed a later one.
+#[test]
+fn proposal_without_support_yields_to_an_earlier_adopted_time() {
+    assert_agreement_with_random_delays(971);
+}
+
+/// Validators 1 and 2 report the later cutoff, and keep it unless `is_withdrawn`.
+#[test]
+fn earlier_cutoff_replaces_only_one_that_has_lost_its_support() {
+    for is_withdrawn in [false, true] {
+        let mut cluster = start_cluster(7);
+        let [earlier, later] = [60_000, 60_001].map(|start_ms| Cutoff {
+            start_ms,
+            generation: 1,
+            epoch: EpochIndex(0),
+            last_rounds: vec![Round(30); 7],
+        });
+        let first_index = if is_withdrawn { 2 } else { 3 };
+        for (cutoff, senders) in [(&later, 1..4), (&earlier, first_index..7), (&earlier, 6..7)] {
+            // The last report repeats one, after the stall's timeout.
+            cluster.now += Duration::from_secs(if senders.len() == 1 { 6 } else { 0 });
+            let report = CutoffReport { adopted: vec![cutoff.clone()], ..CutoffReport::default() };
+            let message = PeerMessage::Cutoffs(Box::new(report));
+            let build_packet =
+                |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
+            cluster.packets = senders.map(build_packet).collect();
+            cluster.run_step();
+        }
+        let expected = if is_withdrawn { earlier } else { later };
+        assert_eq!(cluster.get_validator(0).storage.read_cutoffs().unwrap(), [expected]);
+    }
+}
+
+/// The survivor signs one more block, which the adopted cutoff abandons. The others restart before they
+/// learn of it, so their next cutoff has a new generation.
+#[test]
+fn unused_cutoff_of_an_interrupted_agreement_is_replaced() {
+    let parameters = Parameters { min_round_interval_ms: 100, ..Parameters::default() };
+    let mut cluster = start_cluster_with_parameters(4, parameters);
+    cluster.run_until(|cluster| cluster.get_consensus(3).list_held_rounds() == [Round(20); 4]);
+    cluster.get_validator(3).writer.execute([LogCommand::Sync]).unwrap();
+    (0..4).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(3);
+    cluster.start_validator(3);
+    (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+    let read_cutoffs =
+        |cluster: &mut Cluster, index| cluster.get_validator(index).storage.read_cutoffs().unwrap();
+    cluster.run_until(|cluster| {
+        let is_adopted = (0..3).all(|index| !read_cutoffs(cluster, index).is_empty());
+        cluster.packets.retain(|Packet { from, to, message, .. }| match message {
+            PeerMessage::Cutoffs(report) if *to == 3 => report.proposal.is_none(),
+            PeerMessage::RecoveryAnswer(_) if *to == 3 => is_adopted,
+            PeerMessage::Cutoffs(_) | PeerMessage::Consensus(_) => *from != 3 || !is_adopted,
+            _ => true,
+        });
+        cluster.get_consensus(3).own_round() > 20
+    });
+    let block = cluster.get_consensus(3).get_latest_block(to_validator(3)).unwrap().clone();
+    assert!(cluster.get_consensus(0).is_abandoned(&block));
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    (0..3).for_each(|index| cluster.start_validator(index));
+    cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 40);
+    assert!(
+        (0..4).all(|index| !cluster.get_consensus(index).is_abandoned(&block)),
+        "it is refused"
+    );
+    assert!(cluster.is_ready(3));
+}
+
+/// Validator 1 restarts after validator 0 has adopted their proposal, and before it has done so itself.
+#[test]
+fn agreement_continues_after_the_restart_of_a_proposer() {
+    let mut cluster = start_cluster(4);
+    (0..2).for_each(|index| cluster.stop_validator(index));
+    cluster.run_with_timeout(1, |_| false);
+    let source = cluster.take_backup(3);
+    (0..2).for_each(|index| cluster.recover_from(index, &source, &[]));
+    cluster.run_until(|cluster| {
+        cluster.packets.retain(|Packet { from, to, message, .. }| match message {
+            PeerMessage::Cutoffs(report) => (*from, *to) == (1, 0) || report.proposal.is_none(),
+            _ => true,
+        });
+        !cluster.get_validator(0).storage.read_cutoffs().unwrap().is_empty()
+    });
+    let mut restart_and_wait = |index| {
+        cluster.stop_validator(index);
+        cluster.start_validator(index);
+        cluster.run_with_timeout(20, |cluster| cluster.get_consensus(3).own_round() > 30)
+    };
+    let has_resumed = restart_and_wait(1);
+    expect_failure("both wait", || assert!(has_resumed, "both wait"));
+    assert!(restart_and_wait(0));
 }
