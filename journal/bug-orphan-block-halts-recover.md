@@ -16,7 +16,7 @@ The validator also reported the block's round as its own, which the others took 
 | A validator with a lost disk or a plan reports only its accepted round | The author itself still knows the block, and waits for it. So the reason is now `history`, whose advice works |
 | Under a plan, the blocks of excluded validators are dropped | The operators have given up their state, and they delete it before they return |
 
-**A fork behind the halt.** The tester had also read that a catch-up keeps the attested summaries of a lost history, which the forced restart hid. That was real: in a test, a faulty peer served those commits after the cutoff,
+**A fork behind the halt.** The model that found the halt had also read that a catch-up keeps the attested summaries of a lost history, which the forced restart hid. That was real: in a test, a faulty peer served those commits after the cutoff,
 and the survivor applied them and reported honest validators as equivocators. Adopting a cutoff now resets the claims, the commits and the snapshot of the catch-up.
 
 **Rejected on paper.** Letting peers show only accepted blocks, or never waiting for an unaccepted one. Without a cutoff the block stays valid at the survivor, which would take its author for an equivocator.

@@ -1,6 +1,6 @@
 # Saturation ended after 10 minutes of an outage
 
-**Found by** a model that wrote none of the product, as a lead.
+**Found by** a model that wrote none of the product, which did not isolate a slash by it.
 
 **How it showed.** All API uplinks delivered nothing, and saturation ended after about 12 minutes. The guarantees give a deadline 32 response windows, which are 32 minutes by default.
 

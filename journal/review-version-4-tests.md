@@ -92,3 +92,29 @@ The two looser checks of c4e3390 and 52eb58c were then tightened, by a model tha
 | Simulator: a period's progress | `short_restarts_count_as_faults_for_the_progress_of_a_period` runs seed 8044191 | The mutant `restart_holds_deadlines_indefinitely`, with which that seed fails this check |
 
 `only_intact_disks_make_a_validator_discard_its_data` had lost the case of a quorum, which is now `quorum_with_lost_disks_makes_a_validator_discard_its_data`. `abandoned_handover_is_refused` offers the handover that no test offered. Both have mutants.
+
+## The changes after the third review
+
+A model that wrote none of the changes read the commits `4bef368..20438ef`, and ran no test. The table lists every change to an existing check, except for renames and moves. No test is newly ignored.
+
+| Commit | Check | Strictness | Judgment |
+| --- | --- | --- | --- |
+| 985842b | Expected failure for the acceptance of an unregistered provider: replaced by two tests | Stricter | They use a validator's admission, include the final rejections, and have a mutant |
+| 4909eff | Audit: the allowance for an outage needs a quorum | Stricter | Two new mutations, and a record at the limit passes. One failed poll anywhere in the period still counts a validator as saturated |
+| e52d0d0 | Audit: two unpaid rounds per saturated one instead of one | Looser | Justified. It is the new rule of the ledger, the limit of 32 windows is unchanged, and `postpone_beyond_saturated_rounds` is still 20 rounds beyond the bound |
+| e52d0d0 | Reference ledger: an outage adds twice its rounds | Equal | It follows the new rule, and is still exact |
+| 0be33bb | Audit: the mutations for an outage add to the recorded deadline | Equal | An absolute deadline could stay within the limit by chance. If the recorded deadline has moved, they exceed the bound by more than 20 rounds |
+| c156ff3 | Simulator: `backlog_bytes` from 1 byte instead of 32 KiB | Stricter | The earlier range is restored, and a schedule below 100 bytes is required. Four regression tests raise the drawn value to 32 KiB. The expected failures of seeds 5001470 and 8101208 do not, but they still require their failure |
+| 9d084fc | `prove_without_state` no longer waits for the stored state | Stricter | Only the test of the coarse summary still waits. The lost case is back, but with `allow_failure`, so it passes with either result |
+| d0c070a | `hold_workers` waits for at least `queued_count` tasks instead of exactly that many | Looser | Harmless. It is a wait of the setup and no assertion, and the count is relative to the start of the call |
+| 75342e1 | Load generator: proofs with a negative margin follow the moved deadline | Stricter | Proofs now race the close, and the assertion is unchanged. It still holds by construction, so nothing requires a proof that raced. No fault covers the second close |
+| 14a5af9 | Expected failure for forwarding: one assertion per run instead of one per case | Stricter | The six runs are the same, and each must show the delay |
+| e38e5f4 | Expected failure for the memory of a long catch-up | Stricter | The same seed must also pass with lower limits and over 512 fetched commits |
+| 6093f26 | Pinned snapshots: 4 GiB or a third of the free space | Looser | Justified, because it is the new documented limit. The earlier cases pass no free space, and so keep their bound and the expected failure. The simulator also passes none, so it never uses the new limit |
+| d4e850e | `measure_backfill` takes the peers that omit certificates | Equal | The expected failure keeps its input |
+| 12fdd49 | Expected failure for a short response window: now an assertion | Stricter | It keeps the old seed, and adds two timings |
+| 131118b | `hung_lookup_is_not_late`, and the expected failure for an API without an address: replaced | Another rule | Justified. A hung first lookup is now late until a provider has got an answer in time, and the test checks both cases. The cost is a false saturation with a silent name server, which the README lists |
+| 131118b | Expected failure for a distant API: a simulated connection replaces a socket and a sleep | Stricter | It must now fail, and 300 ms must pass. It tests only the timeout of the connection, and no longer a late answer |
+| 131118b, 6f96f87 | Probes: late stake, and failed lookups | Stricter | The five earlier cases keep their results, and four are new. The addresses are checked after each lookup |
+| 131118b | The silence limit of a saturation: `MIN_SILENCE_TIMEOUT` | Equal | The old test still checks 10 minutes, which is now the minimum. A new one checks the longer limit |
+| 20438ef | Mutant `earlier_cutoff_is_never_adopted` | Equal | It follows the changed code, removes the same condition, and has the same test |

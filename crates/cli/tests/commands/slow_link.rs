@@ -81,7 +81,7 @@ fn known_issue_slow_list_is_not_fetched_from_every_validator() {
         config.parameters.period_rounds = 72_000;
         config.stakes = vec![Stake(1); VALIDATOR_COUNT];
     });
-    let links = [(); VALIDATOR_COUNT].map(|()| Link::new(1_000_000));
+    let links = [(); VALIDATOR_COUNT].map(|()| Link::new(500_000));
     let _runtime = start_proxies(&network, &links);
     let rows = format!("provider,commitment,size_bytes\n0,{},1000\n", "ab".repeat(32));
     network.directory.write_file("slots.csv", rows);

@@ -160,3 +160,23 @@ fn slow_refusals_and_false_tables_cause_no_miss_in_a_short_window() {
         run_checked(&Schedule { seed, ..generate_regression_schedule(10_016_097) });
     }
 }
+
+/// A validator with an empty disk is connected, and a needed one evaluates slowly.
+#[test]
+fn known_issue_wait_for_a_late_signer_outlasts_its_fault() {
+    expect_failure("no commit followed", || _ = run_checked(&generate_schedule(12_014_650)));
+}
+
+/// No node can have that limit, with which each sync drops the blocks that arrive meanwhile.
+#[test]
+fn known_issue_backlog_limit_of_one_byte_delays_commits() {
+    let schedule = generate_schedule(12_018_708);
+    assert_eq!(schedule.limits.backlog_bytes, 1);
+    expect_failure("no commit followed", || _ = run_checked(&schedule));
+    run_checked(&generate_regression_schedule(12_018_708));
+}
+
+#[test]
+fn known_issue_catch_up_on_an_empty_disk_is_late() {
+    expect_failure("did not catch up", || _ = run_checked(&generate_schedule(12_023_931)));
+}

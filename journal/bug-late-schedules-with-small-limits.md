@@ -1,0 +1,8 @@
+# Two schedules with small limits miss their time limits
+
+**Open.** Found by the simulator. No fix was tried.
+
+| Seed | How it shows | Cause | Expected failure |
+| --- | --- | --- | --- |
+| 12018708 | No commit for 18 s, while rounds advance slowly | `backlog_bytes` is 1, so each sync drops the blocks that arrive meanwhile. It passes with the former minimum of 32 KiB. So that minimum did hide a failure, but no node can have such a value | `known_issue_backlog_limit_of_one_byte_delays_commits` |
+| 12023931 | A validator with an empty disk is not ready after the allowed 78 s. It gains about 180 commits every 10 s | Not traced. The steps suggest a timeout in each request. It also fails on 4bef368 | `known_issue_catch_up_on_an_empty_disk_is_late` |
