@@ -6,10 +6,20 @@
 
 **Cause.** Since [a guess became a false commitment](bug-reused-inode-names-another-file.md), only a hash wrote a catalog record. A copy that its fingerprint identifies is never hashed, so every start repeated the whole search, and only after a request had failed.
 
-**Fix.** When a file that the search has examined gives evidence, the catalog gets a *location record*. Its mtime has negative nanoseconds, so it equals the version of no file: `index`, an acceptance and earlier releases
+**Fix.** When a file without a record, which the search has examined, gives evidence, the catalog gets a *location record*. Its mtime has negative nanoseconds, so it equals the version of no file: `index`, an acceptance and earlier releases
 all use it as a path to try, and none as a hash. If the catalog was lost, the digest of a `compact` file is unknown, and the record has the content's key instead.
 
 **Test.** `copy_that_has_given_evidence_needs_no_search_after_a_restart`, for every scheme, with and without a catalog. The script passes, with and without its control.
+
+**Three regressions**, which another model showed with scripts. The first version treated a location record as the path's catalog record.
+
+| How it showed | Cause |
+| --- | --- |
+| After a rotation of names, 3 of 5 challenges were missed | It replaced the record with the inode of the path's former file |
+| After a lost catalog was rebuilt, copies were not recognized by name | The key and the digest counted as two contents with one name |
+| An offer was never accepted, whose file had once given evidence for similar content | The file was presumed to be needed, and never hashed |
+
+It now only adds a candidate after the cataloged ones, and the search treats the file as unknown (`location_record_displaces_no_inode_and_no_name`). The three scripts pass.
 
 **Cost.** One more line in the catalog for each moved file. A file that was proved from its inode or name before any content of its size was missing gets no record; a scan finds it again without a read.
 

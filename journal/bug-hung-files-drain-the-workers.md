@@ -63,3 +63,10 @@ had about 9 timeouts a second, and proved about 2,300 slots a second, which is t
 
 **What failed.** The first version refilled the windows through the loop that yields after 16 tasks. On a busy runtime a yield takes several milliseconds, so the intact window ran empty, and the hung directory got 140 forks
 a second. That is probably also why interleaving failed.
+
+## A later measurement
+
+On 3 cores of a machine with a load average of 85 to 155, the test with 30,000 files failed both runs, with 1,102 and 2,036 intact slots missed in periods 5 and 3. Compilers took up to a fifth of those cores, and the test's own processes
+about 39 of a period's 45 core-seconds, 12 of them in the daemon's main process. A build from before that day's changes to the scheduler passed the 7 periods for which it ran, with the same CPU time, and finished each after 12.6 to 13.8 s of 15. These runs are too few to tell the builds apart.
+
+No fix was tried, because the rest is the cost of the intact proofs. `hung_directory_costs_no_other_slot_when_proofs_need_most_of_the_cpu_time` has the same rate with 6,000 files, and is allowed to fail.

@@ -13,4 +13,7 @@ If the lane is not full, workers may be short, and a dead mount must not take th
 
 **Cost.** Up to four of 64 workers can serve responses ahead of their turn. The proofs of such a directory, and a search in it, still come after the other backlogs.
 
+**Still open**, as another model showed, also in 0.3.0: with 80 tasks the lane is never full, and the mount counts as dead, so nothing overtakes (`response_beside_hung_files_overtakes_under_a_task_limit`). No fix was tried. One must tell a few hung files from
+a dead mount, for example by recent calls that returned, or challenges would take the last workers. By reading, the four permits go in order of arrival, so a burst of challenges may still be late.
+
 **Rejected.** If killed workers did not count, a dead directory would get every new worker.

@@ -36,3 +36,6 @@ The first test also failed once in a full test run at a load average of about 27
 
 **Rejected.** With an endless period, the first test could assert only the order of the proofs. That needs no CPU, but it would no longer check several periods, their
 challenges and the cancellation of closed ones. An expected failure would hide a real loss of isolation. A network whose rounds the test advances would fix all three.
+
+**A third measurement** confined each test to one core, with 0, 1 or 2 busy loops. The first passed 6 of 6 runs, and takes about 12 s of CPU time in 20 s. `thousands_of_hung_files_cost_no_slot_in_their_directory` passed 3 of 3, in 54 to 86 s,
+against 36 s on 3 cores. It has no fixed window, and 120 s for each wait. Both are unchanged, because longer periods would weaken the first.

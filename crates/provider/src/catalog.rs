@@ -57,12 +57,6 @@ impl FileVersion {
     pub fn without_ctime(self) -> Self {
         Self { ctime: (0, 0), ..self }
     }
-
-    /// Converts between the version of a file and that of its *location record*, whose nanoseconds are
-    /// negative. No file has those, so no release takes such a record for the result of a hash.
-    pub fn toggle_location_mark(self) -> Self {
-        Self { mtime: (self.mtime.0, !self.mtime.1), ..self }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -98,18 +92,15 @@ impl FileRecord {
         Self { path, commitment, version, is_hashed: true }
     }
 
-    /// `version` of the file has given evidence for `commitment`, which shows only some of its chunks.
+    /// Returns a *location record*: the file has given evidence for `commitment`, which shows only some
+    /// of its chunks. No file has its negative nanoseconds, so no release takes it for a hash.
     pub fn new_location(path: WirePath, commitment: Digest, version: FileVersion) -> Self {
-        Self { path, commitment, version: version.toggle_location_mark(), is_hashed: false }
+        let version = FileVersion { mtime: (version.mtime.0, -1), ..version };
+        Self { path, commitment, version, is_hashed: false }
     }
 
     pub fn is_location(&self) -> bool {
         self.version.mtime.1 < 0
-    }
-
-    /// Returns the version that the file had.
-    pub fn get_file_version(&self) -> FileVersion {
-        if self.is_location() { self.version.toggle_location_mark() } else { self.version }
     }
 
     /// Returns the digest and the size of the file.
@@ -188,7 +179,7 @@ impl Catalog {
         let mut newest_first: Vec<_> = records.iter().rev().collect();
         newest_first.retain(|&record| {
             !obsolete.contains(&ContentKey(record.commitment))
-                && seen.insert((&record.path.0, record.commitment))
+                && seen.insert((&record.path.0, record.commitment, record.is_location()))
         });
         let partial_path = self.path.with_extension("partial");
         let mut writer = BufWriter::new(File::create(&partial_path)?);

@@ -29,6 +29,8 @@ pub struct FileIndex {
     digests_by_suffix: HashMap<u64, Option<Digest>>,
     /// The unread files that have the inode or the name of a cataloged file of the content.
     moved_paths: HashMap<ContentKey, Vec<Arc<Path>>>,
+    /// The paths of location records. They are candidates only, and displace no other record or hint.
+    located_paths: HashMap<ContentKey, Vec<Arc<Path>>>,
 }
 
 /// Identifies a file of `size_bytes` by the last component of `path`, and by the last two and three.
@@ -61,10 +63,16 @@ impl Extend<FileRecord> for FileIndex {
     fn extend<I: IntoIterator<Item = FileRecord>>(&mut self, records: I) {
         for mut record in records {
             let (commitment, path) = (record.commitment, record.path.0.clone());
+            if record.is_location() {
+                for key in record.list_keys() {
+                    move_to_front(self.located_paths.entry(key).or_default(), &path);
+                }
+                continue;
+            }
             for key in record.list_keys() {
                 self.insert_verified_path(key, &path);
             }
-            let entry = self.files_by_version.entry(record.get_file_version().without_ctime());
+            let entry = self.files_by_version.entry(record.version.without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
             *last_commitment = commitment;
             for suffix in hash_suffixes(&path, record.version.size_bytes) {
@@ -72,7 +80,7 @@ impl Extend<FileRecord> for FileIndex {
                 digest.take_if(|digest| *digest != commitment);
             }
             // An earlier release cannot have copied the commitment unless another file had the inode.
-            record.is_hashed |= *first_path == path && !record.is_location();
+            record.is_hashed |= *first_path == path;
             self.latest_records.insert(path, record);
         }
     }
@@ -92,7 +100,7 @@ impl FileIndex {
     }
 
     /// Adds and returns a location record for `version` of `path`, which has given evidence for `key`,
-    /// unless the path has a record of that content or of that version.
+    /// unless the path has a record of a hash, or such a record for `key`.
     pub fn insert_location(
         &mut self,
         key: ContentKey,
@@ -100,8 +108,8 @@ impl FileIndex {
         version: FileVersion,
     ) -> Option<FileRecord> {
         let has_key = |record: &&FileRecord| record.list_keys().contains(&key);
-        if self.get_record(path).is_some_and(|it| it.get_file_version() == version || has_key(&it))
-        {
+        let is_located = self.located_paths.get(&key).is_some_and(|paths| paths.contains(path));
+        if is_located || self.get_record(path).is_some() {
             return None;
         }
         let others = self.get_paths(key).iter().chain(self.verified_paths.get(&key));
@@ -168,7 +176,10 @@ impl FileIndex {
         let mut paths = self.get_paths(key).to_vec();
         let named = self.paths_by_name.get(&slot).into_iter().flatten();
         let moved = self.moved_paths.get(&key).into_iter().flatten();
-        for path in self.verified_paths.get(&key).into_iter().chain(named).chain(moved) {
+        let located = self.located_paths.get(&key).into_iter().flatten();
+        for path in
+            self.verified_paths.get(&key).into_iter().chain(located).chain(named).chain(moved)
+        {
             if !paths.contains(path) {
                 paths.push(path.clone());
             }
@@ -182,6 +193,7 @@ impl FileIndex {
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
         self.verified_paths.retain(|key, _| is_kept(key.0));
+        self.located_paths.retain(|key, _| is_kept(key.0));
         self.moved_paths.retain(|key, _| is_kept(key.0));
         self.digests_by_suffix.retain(|_, digest| digest.is_some_and(is_kept));
         self.files_by_version.retain(|_, (commitment, _)| is_kept(*commitment));

@@ -108,13 +108,9 @@ impl SearchState {
         let path = &listed.path;
         let record = index.get_record(path).filter(|record| record.version == version);
         let examined = self.examined_files.get(path).filter(|file| file.version == version);
-        let location =
-            index.get_record(path).filter(|it| it.version == version.toggle_location_mark());
-        let matched_keys = examined.into_iter().flat_map(|file| file.matched_keys.iter().copied());
-        let mut matched_keys =
-            matched_keys.chain(location.into_iter().flat_map(FileRecord::list_keys));
+        let mut matched_keys = examined.into_iter().flat_map(|file| &file.matched_keys);
         if record.into_iter().flat_map(FileRecord::list_keys).any(|key| self.is_needed(key))
-            || matched_keys.any(|key| self.is_serving(index, path, key))
+            || matched_keys.any(|&key| self.is_serving(index, path, key))
             || (version.size_bytes > MAX_SMALL_FILE_BYTES
                 && self.is_serving_by_name(index, path, listed.slot))
         {

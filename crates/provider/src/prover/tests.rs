@@ -8,9 +8,9 @@ use proptest::prelude::*;
 use tempfile::TempDir;
 
 use super::*;
-use crate::catalog::{Catalog, CatalogCursor};
+use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::cleanup::Cleanup;
-use crate::disk::{Demand, Lease};
+use crate::disk::{Demand, Lease, WirePath};
 use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, SECRET_FILE_MODE, TreeName};
 
@@ -312,10 +312,27 @@ async fn copy_that_has_given_evidence_needs_no_search_after_a_restart() {
         let prover = start_prover(&fixture.directory, &fixture.parameters);
         prover.read_catalog().await;
         let index = prover.index.lock();
-        assert_eq!(index.list_candidates(SLOT, fixture.get_key())[0], path);
-        // Neither `index` nor an acceptance may take the record for a hash.
-        assert_eq!(index.find_hash(&path, (&fs::metadata(&path).unwrap()).into()), None);
+        assert!(index.list_candidates(SLOT, fixture.get_key()).contains(&path));
+        // Neither `index`, an acceptance nor the search may take the record for a hash.
+        assert_eq!(index.get_record(&path), None);
     }
+}
+
+#[test]
+fn location_record_displaces_no_inode_and_no_name() {
+    let version: FileVersion = (&fs::metadata("/").unwrap()).into();
+    let [path, copy]: [Arc<Path>; 2] = ["/old/data", "/new/data"].map(|it| Path::new(it).into());
+    let record = FileRecord::new(WirePath(path.clone()), Digest([1; 32]), version);
+    let mut index = FileIndex::default();
+    // Without a catalog, the record has the `compact` key instead of the digest.
+    assert!(index.insert_location(record.list_keys()[1], &path, version).is_some());
+    index.extend([record.clone()]);
+    // After a rotation of names, the path gives evidence for other content.
+    assert_eq!(index.insert_location(ContentKey(Digest([2; 32])), &path, version), None);
+    assert_eq!(index.get_record(&path), Some(&record));
+    let mut copied_version = version;
+    copied_version.inode += 1;
+    assert_eq!(index.insert_moved_path(&copy, copied_version), record.list_keys());
 }
 
 #[tokio::test]

@@ -38,7 +38,7 @@ impl Default for OvertakingPermits {
 impl State {
     /// Returns a key against which no directory's workers count. Those of the mount count unless the
     /// lane is full, so that a dead one cannot take the last workers.
-    fn build_response_key(&self, path: &Path) -> Option<Arc<Path>> {
+    pub(super) fn build_response_key(&self, path: &Path) -> Option<Arc<Path>> {
         let lane = FIRST_LANES[0];
         if self.running_counts[lane] >= LANES[lane].0 {
             return Some(Path::new(RESPONSE_KEY).into());

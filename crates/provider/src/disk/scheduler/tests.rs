@@ -1,6 +1,7 @@
 use std::ops::Range;
 use std::path::PathBuf;
 
+use proofledger_expected_failure::expect_failure;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use tempfile::NamedTempFile;
 use tokio::task::JoinSet;
@@ -304,6 +305,18 @@ async fn response_beside_hung_files_overtakes_the_backlogs_of_other_directories(
         let lease = tokio::time::timeout(Duration::from_secs(120), response).await.unwrap();
         assert!(lease.key.ends_with("srv/0/intact"));
     }
+}
+
+/// A known issue. At a task limit, four workers that cannot exit make a whole mount count as dead.
+#[test]
+fn response_beside_hung_files_overtakes_under_a_task_limit() {
+    let mut state = State { is_at_limit: true, ..State::default() };
+    state.killed_counts.insert(0, MIN_STARVED_WORKERS);
+    state.running_counts[FIRST_LANES[0]] = LANES[FIRST_LANES[0]].0 - 1;
+    let key = state.build_response_key(Path::new("/srv/0/intact"));
+    expect_failure("the response cannot overtake", || {
+        assert!(key.is_some(), "the response cannot overtake");
+    });
 }
 
 #[tokio::test]
