@@ -7,6 +7,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use proofledger_client::Client;
+use proofledger_expected_failure::allow_failure;
 use proofledger_types::*;
 use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process};
 
@@ -467,6 +468,21 @@ fn challenged_copy_with_its_old_name_is_found_among_many_uncataloged_files() {
     fs::remove_file(directory.get_path(name)).unwrap();
     wait_for_responses(&network, &[2999]);
     assert!(fetch_metric(&agent, "proved_slots") < 2500);
+}
+
+/// A known issue, with the 2,000 proofs a second of the next test. It passes only with spare CPU time.
+#[test]
+fn hung_directory_costs_no_other_slot_when_proofs_need_most_of_the_cpu_time() {
+    let network = start_network(12_000, 6000, ProofScheme::Merkle, 60);
+    index_files(&network);
+    network.directory.write_file("hang", "");
+    let agent = start_agent(&network);
+    let first_period = fetch_period(&agent) + 1;
+    let missing = (first_period..first_period + 2).flat_map(|it| list_missing_slots(&network, it));
+    let intact_count = missing.filter(|&slot| slot >= 6000).count();
+    allow_failure("intact slots are missing", || {
+        assert_eq!(intact_count, 0, "intact slots are missing");
+    });
 }
 
 /// Set `FAULT` to `hang` or `slow`, `PROOF_SCHEME` to `merkle` or `token`, and `PERIOD_ROUNDS`.
