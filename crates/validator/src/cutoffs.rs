@@ -173,7 +173,9 @@ impl Cutoffs {
         let is_stalled = now >= *self.unchanged_since.get_or_insert(now) + STALL_TIMEOUT;
         let own_report = self.build_report(consensus, recovery);
         let mut supporters = BTreeMap::<&Cutoff, Vec<_>>::new();
-        for (&validator, report) in self.reports.iter().chain([(&self.own_index, &own_report)]) {
+        // An excluded validator could complete the support of a different proposal at each participant.
+        let reports = self.reports.iter().filter(|&(&peer, _)| !recovery.is_excluded(peer));
+        for (&validator, report) in reports.chain([(&self.own_index, &own_report)]) {
             let proposal =
                 report.proposal.iter().filter(|&cutoff| Some(cutoff) > report.adopted.last());
             for cutoff in report.adopted.iter().chain(proposal) {
@@ -212,7 +214,7 @@ impl Cutoffs {
                 is_stalled
                     && is_replaceable(last)
                     && !own_report.has_completed_plan
-                    && !self.is_supported(last)
+                    && !self.is_supported(last, recovery)
             };
             if !is_in_use
                 && self.adopted.last().is_some_and(|last| cutoff < last && !is_withdrawn(last))
@@ -251,8 +253,9 @@ impl Cutoffs {
 
     /// Returns whether this validator, and the peers that have adopted or propose the time of `cutoff`,
     /// exceed 1/3 of stake.
-    fn is_supported(&self, cutoff: &Cutoff) -> bool {
-        let peers = self.reports.iter().filter(|(_, report)| {
+    fn is_supported(&self, cutoff: &Cutoff, recovery: &Recovery) -> bool {
+        let reports = self.reports.iter().filter(|&(&peer, _)| !recovery.is_excluded(peer));
+        let peers = reports.filter(|(_, report)| {
             let mut cutoffs = report.adopted.iter().chain(&report.proposal);
             cutoffs.any(|other| other.start_ms == cutoff.start_ms)
         });

@@ -1554,3 +1554,74 @@ fn agreement_continues_after_the_restart_of_a_proposer() {
     expect_failure("both wait", || assert!(has_resumed, "both wait"));
     assert!(restart_and_wait(0));
 }
+
+/// Validator 0 tells each importer that it has adopted that importer's proposal, before the other's arrives.
+#[test]
+fn excluded_validator_cannot_split_the_agreement_on_a_cutoff() {
+    let mut cluster = start_cluster(4);
+    [0, 2, 3].into_iter().for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(1);
+    (2..4).for_each(|index| cluster.recover_from(index, &source, &[0]));
+    cluster.get_validator(3).clock_offset_ms = 5;
+    let (mut proposers, mut echo_count) = (std::collections::BTreeSet::new(), 0);
+    let has_resumed = cluster.run_with_timeout(20, |cluster| {
+        let mut echoes = Vec::new();
+        let is_delayed = proposers.len() < 2;
+        cluster.packets.retain(|Packet { from, epoch, message, .. }| {
+            let PeerMessage::Cutoffs(report) = message else { return true };
+            let Some(proposal) = &report.proposal else { return true };
+            if proposers.insert(*from) {
+                let report = CutoffReport { adopted: vec![proposal.clone()], ..Default::default() };
+                let message = PeerMessage::Cutoffs(Box::new(report));
+                echoes.push(Packet { from: 0, to: *from, epoch: *epoch, message });
+            }
+            !is_delayed
+        });
+        echo_count += echoes.len();
+        cluster.packets.extend(echoes);
+        cluster.get_consensus(1).own_round() > 30
+    });
+    assert!(has_resumed && echo_count == 2, "has_resumed is {has_resumed}");
+}
+
+/// Survivor 3 returns in epoch 0, and learns of the lost validators' snapshot without getting it.
+/// Survivor 4 has stopped early in epoch 1.
+#[test]
+fn survivor_that_was_catching_up_from_an_earlier_epoch_takes_part_in_a_recovery() {
+    let parameters = Parameters {
+        period_rounds: 50,
+        snapshot_interval_checkpoints: 2,
+        signatures: SignatureMode::Simulated,
+        ..Parameters::default()
+    };
+    let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
+    let genesis = SEED.build_genesis(parameters, &[10, 10, 10, 1, 1].map(Stake), &registry);
+    let mut cluster = Cluster::new(genesis, registry);
+    (cluster.max_protocol_version, cluster.snapshot_threshold_commits) =
+        (TEST_PROTOCOL_VERSION, 20);
+    cluster.initialize_validators(5);
+    cluster.run_until_round(Round(10));
+    cluster.schedule_upgrade();
+    cluster.stop_validator(3);
+    cluster.run_until(|cluster| cluster.get_consensus(4).own_round() > 130);
+    cluster.stop_validator(4);
+    cluster.run_until(|cluster| cluster.get_consensus(0).own_round() > 200);
+    cluster.start_validator(3);
+    cluster.run_with_timeout(1, |cluster| {
+        cluster.packets.retain(|packet| {
+            !matches!(packet.message, PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }))
+        });
+        false
+    });
+    (0..3).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(4);
+    cluster.start_validator(4);
+    (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
+    let is_resumed = |cluster: &mut Cluster| cluster.get_consensus(4).own_round() > 150;
+    let has_resumed = cluster.run_with_timeout(30, is_resumed);
+    expect_failure("is halted", || assert!(has_resumed, "the chain is halted"));
+    assert_eq!(cluster.get_wait(0), Some(RecoveryWait::Answer { validator: to_validator(3) }));
+    cluster.stop_validator(3);
+    cluster.start_validator(3);
+    cluster.run_until(is_resumed);
+}
