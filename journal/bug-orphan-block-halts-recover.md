@@ -27,4 +27,4 @@ Both of the finder's scripts pass, with and without their controls, and the seco
 **Cost.** A validator that learns a cutoff during a catch-up repeats the downloads that were in flight. No format changes.
 
 **What remains.** Without a cutoff the wait stays: before version 4, or if the participants with lost disks hold at most 1/3 of stake (`known_issue_orphan_blocks_halt_a_recovery_in_version_3_until_a_restart`).
-A survivor shows only its highest block of each author. If it has also accepted one that the copy lacks, that author can wait with `history` until the restart. That was read, and not run.
+A survivor shows only its highest block of each author. If it has also accepted one that the copy lacks, that author can wait with `history` until the restart. Another model then showed that on real nodes in version 4, in 4 of 4 runs, and the documented restarts resumed the chain. It came too late for an attempt (`accepted_block_below_an_orphan_reaches_its_author`, an expected failure).

@@ -99,6 +99,28 @@ fn own_block_that_a_participant_has_accepted_is_still_awaited() {
     );
 }
 
+/// After the copy, `SURVIVOR` accepts one more block of validator 0, and receives a later one without parents.
+#[test]
+fn accepted_block_below_an_orphan_reaches_its_author() {
+    let (mut cluster, orphans) = run_without_survivor(LATEST_PROTOCOL_VERSION);
+    let blocks = cluster.get_validator(0).storage.read_blocks(Round(20)).unwrap();
+    (0..SURVIVOR).for_each(|index| cluster.stop_validator(index));
+    let source = cluster.take_backup(SURVIVOR);
+    cluster.start_validator(SURVIVOR);
+    let round = cluster.get_consensus(SURVIVOR).get_accepted_round(to_validator(0)) + 1;
+    let is_next = |envelope: &&BlockEnvelope| {
+        (envelope.block.author(), envelope.block.round()) == (to_validator(0), round)
+    };
+    for envelope in [blocks.iter().find(is_next).unwrap(), &orphans[0]] {
+        send_from_excluded(&mut cluster, SURVIVOR, envelope);
+    }
+    cluster.run_with_timeout(1, |_| false);
+    (0..=IMPORTER_COUNT).for_each(|index| cluster.recover_from(index, &source, &[EXCLUDED]));
+    let has_passed = passes_lost_rounds(&mut cluster, |_| {});
+    expect_failure("has not resumed", || assert!(has_passed, "the chain has not resumed"));
+    assert_eq!(get_recovery_wait(&mut cluster, 0), Some(RecoveryWait::History { round }));
+}
+
 /// Without a cutoff the blocks stay valid, so their rounds must not be signed while a peer holds them.
 #[test]
 fn known_issue_orphan_blocks_halt_a_recovery_in_version_3_until_a_restart() {
