@@ -24,3 +24,8 @@ It now only adds a candidate after the cataloged ones, and the search treats the
 **Cost.** One more line in the catalog for each moved file. A file that was proved from its inode or name before any content of its size was missing gets no record; a scan finds it again without a read.
 
 **Rejected.** A record with only `is_hashed: false` is trusted for the first path of an inode, and by earlier releases. Hashing each copy in the background takes hours, in which a restart still loses the rest.
+
+**A regression of that repair,** found by a further model. As a mere candidate, a located file had no record at all. So after a restart every search read all such files:
+3 of 10 challenges were slashed after renames among 3,000, and an offer waited while 100 copies were hashed.
+A location record now also makes scans skip its file, but only once that file has given evidence in this process, and adds its inode to those of an urgent scan. It still replaces no other record.
+`copy_that_serves_from_its_location_record_is_skipped_by_a_scan` failed before that. The order of hashes and the inode have only the finder's scripts.

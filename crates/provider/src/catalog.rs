@@ -57,6 +57,11 @@ impl FileVersion {
     pub fn without_ctime(self) -> Self {
         Self { ctime: (0, 0), ..self }
     }
+
+    /// Returns this version as a [location record](FileRecord::new_location) stores it.
+    pub fn to_location(self) -> Self {
+        Self { mtime: (self.mtime.0, -1), ..self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -95,8 +100,7 @@ impl FileRecord {
     /// Returns a *location record*: the file has given evidence for `commitment`, which shows only some
     /// of its chunks. No file has its negative nanoseconds, so no release takes it for a hash.
     pub fn new_location(path: WirePath, commitment: Digest, version: FileVersion) -> Self {
-        let version = FileVersion { mtime: (version.mtime.0, -1), ..version };
-        Self { path, commitment, version, is_hashed: false }
+        Self { path, commitment, version: version.to_location(), is_hashed: false }
     }
 
     pub fn is_location(&self) -> bool {

@@ -31,6 +31,8 @@ pub struct FileIndex {
     moved_paths: HashMap<ContentKey, Vec<Arc<Path>>>,
     /// The paths of location records. They are candidates only, and displace no other record or hint.
     located_paths: HashMap<ContentKey, Vec<Arc<Path>>>,
+    /// The newest location record of each path.
+    locations: HashMap<Arc<Path>, FileRecord>,
 }
 
 /// Identifies a file of `size_bytes` by the last component of `path`, and by the last two and three.
@@ -67,6 +69,7 @@ impl Extend<FileRecord> for FileIndex {
                 for key in record.list_keys() {
                     move_to_front(self.located_paths.entry(key).or_default(), &path);
                 }
+                self.locations.insert(path, record);
                 continue;
             }
             for key in record.list_keys() {
@@ -97,6 +100,10 @@ impl FileIndex {
         self.insert_path(key, path);
         self.verified_paths.insert(key, path.clone());
         self.moved_paths.remove(&key);
+    }
+
+    pub fn get_location(&self, path: &Path) -> Option<&FileRecord> {
+        self.locations.get(path)
     }
 
     /// Adds and returns a location record for `version` of `path`, which has given evidence for `key`,
@@ -194,6 +201,7 @@ impl FileIndex {
         self.paths_by_key.retain(|key, _| is_kept(key.0));
         self.verified_paths.retain(|key, _| is_kept(key.0));
         self.located_paths.retain(|key, _| is_kept(key.0));
+        self.locations.retain(|_, record| is_kept(record.commitment));
         self.moved_paths.retain(|key, _| is_kept(key.0));
         self.digests_by_suffix.retain(|_, digest| digest.is_some_and(is_kept));
         self.files_by_version.retain(|_, (commitment, _)| is_kept(*commitment));

@@ -108,9 +108,13 @@ impl SearchState {
         let path = &listed.path;
         let record = index.get_record(path).filter(|record| record.version == version);
         let examined = self.examined_files.get(path).filter(|file| file.version == version);
-        let mut matched_keys = examined.into_iter().flat_map(|file| &file.matched_keys);
+        let matched_keys = examined.into_iter().flat_map(|file| file.matched_keys.iter().copied());
+        // After a restart, a location record takes the place of the fingerprint's match.
+        let location = index.get_location(path).filter(|it| it.version == version.to_location());
+        let mut matched_keys =
+            matched_keys.chain(location.into_iter().flat_map(FileRecord::list_keys));
         if record.into_iter().flat_map(FileRecord::list_keys).any(|key| self.is_needed(key))
-            || matched_keys.any(|&key| self.is_serving(index, path, key))
+            || matched_keys.any(|key| self.is_serving(index, path, key))
             || (version.size_bytes > MAX_SMALL_FILE_BYTES
                 && self.is_serving_by_name(index, path, listed.slot))
         {

@@ -179,12 +179,17 @@ impl SearchState {
     }
 
     /// Returns whether an ordinary scan skips the file.
-    fn is_presumed_serving(&self, index: &FileIndex, path: &Path, slot: Option<SlotId>) -> bool {
-        let Some(keys) = index.get_record(path).map(FileRecord::list_keys) else {
-            return self.is_serving_by_name(index, path, slot);
-        };
-        !keys.iter().any(|&key| self.is_missing(key))
-            && keys.iter().any(|&key| self.is_serving(index, path, key))
+    pub fn is_presumed_serving(
+        &self,
+        index: &FileIndex,
+        path: &Path,
+        slot: Option<SlotId>,
+    ) -> bool {
+        let record = index.get_record(path).or_else(|| index.get_location(path));
+        record.map(FileRecord::list_keys).is_some_and(|keys| {
+            !keys.iter().any(|&key| self.is_missing(key))
+                && keys.iter().any(|&key| self.is_serving(index, path, key))
+        }) || self.is_serving_by_name(index, path, slot)
     }
 
     /// Returns whether the request of some missing content is trying the file.
@@ -222,8 +227,8 @@ impl Prover {
             (search.missing.take_urgent_keys(deadlines, now), self.index.lock());
         let paths = urgent_keys.iter().flat_map(|&key| index.get_paths(key));
         let urgent_suffixes = paths.clone().flat_map(|path| hash_suffixes(path, 0)).collect();
-        let urgent_inodes =
-            paths.filter_map(|path| Some(index.get_record(path)?.version.inode)).collect();
+        let records = paths.flat_map(|path| [index.get_record(path), index.get_location(path)]);
+        let urgent_inodes = records.flatten().map(|record| record.version.inode).collect();
         let urgent_round = search.proof_deadline.filter(|_| !urgent_keys.is_empty());
         let urgent_round = urgent_round.map(|round| Round(round.0.saturating_sub(1)));
         Some(Arc::new(Scan {

@@ -335,6 +335,30 @@ fn location_record_displaces_no_inode_and_no_name() {
     assert_eq!(index.insert_moved_path(&copy, copied_version), record.list_keys());
 }
 
+/// Otherwise every search after a restart would read all such copies.
+#[tokio::test]
+async fn copy_that_serves_from_its_location_record_is_skipped_by_a_scan() {
+    for scheme in SCHEMES {
+        let mut fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
+        let path = fixture.get_path("slots/new-name");
+        fs::write(&path, &fixture.contents).unwrap();
+        fs::remove_file(fixture.get_path("slots/7")).unwrap();
+        fixture.prove_period(1).await.unwrap();
+        fixture.wait_for_stored_state().await;
+
+        fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
+        fixture.prover.read_catalog().await;
+        let is_skipped = || {
+            let search = fixture.prover.search.lock();
+            search.is_presumed_serving(&fixture.prover.index.lock(), &path, None)
+        };
+        fixture.prover.open_period([OwedSlot { slot: SLOT, content: fixture.content }].into());
+        assert!(!is_skipped(), "the record alone is no evidence");
+        fixture.prove_period(2).await.unwrap();
+        assert!(is_skipped());
+    }
+}
+
 #[tokio::test]
 async fn intact_copy_is_used_while_the_hash_of_a_damaged_one_waits() {
     for scheme in SCHEMES {
