@@ -35,3 +35,6 @@ that lasts as long as the probes are late, up to the [silence timeout](bug-satur
 
 **Remains.** A validator that restarts in an outage which spares one provider sees what it would see behind a firewall, beside dead providers. Telling them apart needs a stored record of timely probes, which was not tried.
 `known_issue_restarted_validator_detects_an_outage_that_spares_one_provider` is the expected failure. A validator with over 2/3 of stake confirms nothing by probes, because all others can be Byzantine.
+
+A further model showed the last cost on real processes, as a regression: a provider with 40% of the slots stopped just as a firewall began to reject the probes, and was not slashed in the 200 s that it watched.
+We kept the change, because the old bug slashed honest providers and this one only delays a slash. `known_issue_provider_that_stops_with_the_probes_does_not_keep_them_unrefuted` is the expected failure.

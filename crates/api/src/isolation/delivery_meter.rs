@@ -518,6 +518,23 @@ mod tests {
     }
 
     /// Provider 0 owes 40% of the slots and never connects. Provider 1 later disconnects.
+    /// The validator cannot tell that from an outage that spares the other provider.
+    #[test]
+    fn known_issue_provider_that_stops_with_the_probes_does_not_keep_them_unrefuted() {
+        let (meter, providers) = (DeliveryMeter::default(), [0, 1].map(create_provider));
+        let start = Instant::now();
+        providers.iter().for_each(|provider| meter.record_sample(provider, Timely, start));
+        meter.record_timely_probes(start);
+        providers[0].usage[Resource::Connections as usize].store(0, Relaxed);
+        let saturations = (10..200).map(|seconds| {
+            let now = start + Duration::from_secs(seconds);
+            meter.record_sample(&providers[1], Timely, now);
+            update_with_late_probes(&meter, true, now)
+        });
+        let is_saturated = saturations.last().unwrap();
+        expect_failure("stays saturated", || assert!(!is_saturated, "the API stays saturated"));
+    }
+
     #[test]
     fn absent_providers_do_not_keep_late_probes_unrefuted() {
         let (meter, providers) = (DeliveryMeter::default(), [1, 2].map(create_provider));

@@ -135,6 +135,16 @@ fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
     run_checked(&Schedule { genesis_version: 4, ..schedule });
 }
 
+/// Blocks hold one item each here too.
+#[test]
+fn known_issue_schedule_with_small_blocks_causes_a_miss_only_before_version_4() {
+    let schedule = generate_schedule(12_083_042);
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
+    run_checked(&Schedule { limits, ..schedule.clone() });
+    run_checked(&Schedule { genesis_version: 4, ..schedule });
+}
+
 /// Seven restarts, each shorter than the interval of the progress check, hold a deadline back.
 #[test]
 fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
