@@ -29,3 +29,4 @@ It now only adds a candidate after the cataloged ones, and the search treats the
 3 of 10 challenges were slashed after renames among 3,000, and an offer waited while 100 copies were hashed.
 A location record now also makes scans skip its file, but only once that file has given evidence in this process, and adds its inode to those of an urgent scan. It still replaces no other record.
 `copy_that_serves_from_its_location_record_is_skipped_by_a_scan` failed before that. The order of hashes and the inode have only the finder's scripts.
+Our first version took that inode only from a file that had served since the restart. The finder saw by reading that this misses a restart after the period's proofs.

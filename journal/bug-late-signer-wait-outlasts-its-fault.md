@@ -12,3 +12,5 @@ So nothing ends the wait before its timeout.
 **No fix was tried.** Not waiting for a peer that reports a lost disk would remove this trigger. It changes the pacing of every validator, and no time was left to test that.
 
 **Test.** `known_issue_wait_for_a_late_signer_outlasts_its_fault`.
+
+Seed 12092640 stops in the same way, with a restored backup and a slow link. Its cause was not confirmed.

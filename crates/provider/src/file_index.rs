@@ -102,6 +102,10 @@ impl FileIndex {
         self.moved_paths.remove(&key);
     }
 
+    pub fn get_located_paths(&self, key: ContentKey) -> &[Arc<Path>] {
+        self.located_paths.get(&key).map_or(&[], Vec::as_slice)
+    }
+
     pub fn get_location(&self, path: &Path) -> Option<&FileRecord> {
         self.locations.get(path)
     }
@@ -183,7 +187,7 @@ impl FileIndex {
         let mut paths = self.get_paths(key).to_vec();
         let named = self.paths_by_name.get(&slot).into_iter().flatten();
         let moved = self.moved_paths.get(&key).into_iter().flatten();
-        let located = self.located_paths.get(&key).into_iter().flatten();
+        let located = self.get_located_paths(key);
         for path in
             self.verified_paths.get(&key).into_iter().chain(located).chain(named).chain(moved)
         {

@@ -225,7 +225,9 @@ impl Prover {
         }
         let (urgent_keys, index) =
             (search.missing.take_urgent_keys(deadlines, now), self.index.lock());
-        let paths = urgent_keys.iter().flat_map(|&key| index.get_paths(key));
+        let paths = urgent_keys
+            .iter()
+            .flat_map(|&key| index.get_paths(key).iter().chain(index.get_located_paths(key)));
         let urgent_suffixes = paths.clone().flat_map(|path| hash_suffixes(path, 0)).collect();
         let records = paths.flat_map(|path| [index.get_record(path), index.get_location(path)]);
         let urgent_inodes = records.flatten().map(|record| record.version.inode).collect();
@@ -365,7 +367,7 @@ impl Prover {
                     && search.is_presumed_serving(&index, &path, slot))
                     || is_retried());
             search.missing.count_listed_entries(if is_skipped { 1 } else { 2 });
-            let is_known = index.get_record(&path).is_some();
+            let is_known = index.get_record(&path).or(index.get_location(&path)).is_some();
             drop((index, search));
             if !is_skipped {
                 let has_room = || {
