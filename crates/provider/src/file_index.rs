@@ -69,6 +69,9 @@ impl Extend<FileRecord> for FileIndex {
                 for key in record.list_keys() {
                     move_to_front(self.located_paths.entry(key).or_default(), &path);
                 }
+                // No version of a file equals that of a location record, so this replaces no hash.
+                self.files_by_version
+                    .insert(record.version.without_ctime(), (commitment, path.clone()));
                 self.locations.insert(path, record);
                 continue;
             }
@@ -175,7 +178,8 @@ impl FileIndex {
     /// and differ only within a disk, so it may be another file.
     pub fn list_renamed_keys(&self, version: FileVersion) -> impl Iterator<Item = ContentKey> {
         let size_bytes = version.size_bytes;
-        self.files_by_version.get(&version.without_ctime()).into_iter().flat_map(
+        let find_file = |version: FileVersion| self.files_by_version.get(&version.without_ctime());
+        find_file(version).or_else(|| find_file(version.to_location())).into_iter().flat_map(
             move |&(commitment, _)| {
                 ContentKey::list_for_file(SlotContent { commitment, size_bytes })
             },

@@ -185,10 +185,14 @@ impl SearchState {
         path: &Path,
         slot: Option<SlotId>,
     ) -> bool {
+        let is_located = |key| {
+            self.is_owed(key)
+                && index.get_located_paths(key).first().is_some_and(|it| **it == *path)
+        };
         let record = index.get_record(path).or_else(|| index.get_location(path));
         record.map(FileRecord::list_keys).is_some_and(|keys| {
             !keys.iter().any(|&key| self.is_missing(key))
-                && keys.iter().any(|&key| self.is_serving(index, path, key))
+                && keys.iter().any(|&key| self.is_serving(index, path, key) || is_located(key))
         }) || self.is_serving_by_name(index, path, slot)
     }
 

@@ -352,10 +352,14 @@ async fn copy_that_serves_from_its_location_record_is_skipped_by_a_scan() {
             let search = fixture.prover.search.lock();
             search.is_presumed_serving(&fixture.prover.index.lock(), &path, None)
         };
+        assert!(!is_skipped(), "its content is not owed");
         fixture.prover.open_period([OwedSlot { slot: SLOT, content: fixture.content }].into());
-        assert!(!is_skipped(), "the record alone is no evidence");
-        fixture.prove_period(2).await.unwrap();
         assert!(is_skipped());
+        let renamed_path = fixture.get_path("slots/newer-name");
+        fs::rename(&path, &renamed_path).unwrap();
+        let version = (&fs::metadata(&renamed_path).unwrap()).into();
+        let keys = fixture.prover.index.lock().insert_moved_path(&renamed_path.into(), version);
+        assert!(keys.contains(&fixture.get_key()));
     }
 }
 
