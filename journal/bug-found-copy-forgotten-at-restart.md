@@ -28,7 +28,7 @@ It now only adds a candidate after the cataloged ones, and the search treats the
 **A regression of that repair,** found by a further model. As a mere candidate, a located file had no record at all. So after a restart every search read all such files:
 3 of 10 challenges were slashed after renames among 3,000, and an offer waited while 100 copies were hashed.
 A location record now also makes ordinary scans skip its file while that content is owed and not missing, and its inode is a hint for a rename. It still replaces no other record.
-The finder's rename script then misses nothing, with and without its control, and the five earlier scripts still pass. The offer of a near-copy takes two periods instead of one.
+The finder's rename script then misses nothing, with and without its control, and the five earlier scripts still pass. The offer of a near-copy takes two or three periods instead of one.
 
 **Two failed attempts.** The first skipped a file only after it had given evidence in this process. That repaired the offer, but a restart after the period's proofs still cost 4 to 6 of 10 challenges.
 The second added the inode to the urgent scan, and changed nothing: every scan still read all 3,000 files.
