@@ -21,6 +21,7 @@ use crate::period::PeriodState;
 use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::seed_chain::{SeedChain, SeedSchedule};
 use crate::slashing::{PendingMisses, Slasher};
+use crate::snapshot_extension::Version5State;
 use crate::upgrades::Upgrades;
 
 pub type SharedLedger = Arc<RwLock<Ledger>>;
@@ -59,6 +60,8 @@ pub struct State {
     pub seed_schedule: SeedSchedule,
     #[borsh(skip)]
     pub recovery_points: Vec<RecoveryPoint>,
+    #[borsh(skip)]
+    pub version5: Version5State,
 }
 
 impl State {
@@ -101,6 +104,7 @@ impl Ledger {
             overload: Overload::default(),
             seed_schedule: SeedSchedule::default(),
             recovery_points: Vec::new(),
+            version5: Version5State::default(),
         };
         let mut ledger = Self::from_state(epoch, state);
         ledger.start_streams();

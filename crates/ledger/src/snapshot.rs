@@ -17,11 +17,12 @@ use crate::snapshot_extension::{
 };
 
 /// The header of each format. A format is its predecessor followed by an extension.
-const HEADERS: [&[u8; 24]; 4] = [
+const HEADERS: [&[u8; 24]; 5] = [
     b"proofledger snapshot v1\n",
     b"proofledger snapshot v2\n",
     b"proofledger snapshot v3\n",
     b"proofledger snapshot v4\n",
+    b"proofledger snapshot v5\n",
 ];
 
 /// The reason why a snapshot cannot be installed.
@@ -31,7 +32,7 @@ pub enum SnapshotError {
     WrongChain { expected: Digest, actual: Digest },
     #[error("the snapshot does not have the size and digest that checkpoint {0} names")]
     DigestMismatch(CheckpointIndex),
-    #[error("the snapshot does not have a format version from 1 to 4")]
+    #[error("the snapshot does not have a format version from 1 to {}", HEADERS.len())]
     UnsupportedVersion,
     #[error(transparent)]
     Malformed(#[from] DecodeError),
@@ -76,6 +77,9 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
     }
     if format_version >= 4 {
         bytes.extend(encode(&Version4Extension::new(&ledger.state)));
+    }
+    if format_version >= 5 {
+        ledger.state.version5.serialize(&mut bytes).expect("a Vec accepts every write");
     }
     bytes
 }
@@ -125,8 +129,12 @@ pub fn decode_snapshot(
         let extension = StreamExtension::deserialize(&mut unread).map_err(DecodeError::from)?;
         extension.restore_state(&mut state);
     }
-    match format_version >= 4 {
-        true => decode::<Version4Extension>(unread)?.restore_state(&mut state),
+    if format_version >= 4 {
+        let extension = Version4Extension::deserialize(&mut unread).map_err(DecodeError::from)?;
+        extension.restore_state(&mut state);
+    }
+    match format_version >= 5 {
+        true => state.version5 = decode(unread)?,
         false => decode::<()>(unread)?,
     }
     state.market.registry = registry;

@@ -1,4 +1,4 @@
-//! The replicated state that snapshot format 1 lacks. Formats 2 to 4 each append a part of it.
+//! The replicated state that snapshot format 1 lacks. Formats 2 to 5 each append a part of it.
 
 use std::io;
 
@@ -108,3 +108,7 @@ impl Version4Extension {
         state.recovery_points = self.recovery_points;
     }
 }
+
+/// The state that exists from protocol version 5 on. Format 5 appends it to format 4.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Version5State {}

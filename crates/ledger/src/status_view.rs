@@ -7,8 +7,8 @@ use std::{fmt, io};
 use borsh::BorshSerialize;
 use proofledger_types::merkle::{MerkleTree, hash_leaf_bytes, hash_node};
 use proofledger_types::{
-    ChallengeId, Digest, Offer, OwedSlot, ProviderId, ProviderStatus, StatusProof, decode,
-    hash_owed_slots,
+    ChallengeId, Digest, Offer, OwedSlot, ProviderId, ProviderStatus, StatusExtension, StatusProof,
+    decode, hash_owed_slots,
 };
 
 use crate::Ledger;
@@ -146,9 +146,8 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
         let describe_slot = |&slot| OwedSlot { slot, content: market.get_content(slot) };
         hash_owed_slots(&account.owed_slots.iter().map(describe_slot).collect::<Vec<_>>())
     });
-    if let Some(summary) = ledger.summarize_offers(provider) {
-        (ProviderStatus::OFFERS_MARKER, summary).serialize(bytes)?;
-    }
+    let extension = StatusExtension::default();
+    ProviderStatus::write_prefix(extension, ledger.summarize_offers(provider).as_ref(), bytes)?;
     let owed_count = account.owed_slots.len() as u32;
     let open_count =
         ledger.epoch.config().max_status_openings.min(account.open_challenge_count as usize);

@@ -6,7 +6,7 @@ use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 pub type ProtocolVersion = u32;
 
 /// Every version from 1 to this one is supported, and a new network starts in this one.
-pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 4;
+pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 5;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.
@@ -70,6 +70,10 @@ pub struct ProtocolConfig {
     /// The stake that reports saturation decides how far deadlines move: a minority can move those of
     /// challenges, and a quorum that of a period without proofs.
     pub weighs_saturation: bool,
+    /// [`Parameters::max_pause_rounds`] or its default.
+    pub max_pause_rounds: u64,
+    /// [`Parameters::heartbeat_sample_size`] or its default. It is 0 before version 5.
+    pub heartbeat_sample_size: u32,
 
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
@@ -173,6 +177,12 @@ impl ProtocolConfig {
             postponement_rounds: 96,
             requires_drain_rate: version >= 4,
             weighs_saturation: version >= 4,
+            max_pause_rounds: parameters.get_max_pause_rounds(),
+            heartbeat_sample_size: if version >= 5 {
+                parameters.get_heartbeat_sample_size()
+            } else {
+                0
+            },
             has_recovery_cutoffs: version >= 4,
             backfills_customers: version >= 4,
 

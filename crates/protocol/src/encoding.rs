@@ -1,5 +1,7 @@
 //! The canonical binary encoding, and the derives that all formats share.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Derives the JSON encoding and the OpenAPI schema.
@@ -72,7 +74,7 @@ wire_type! {
 /// The input is not the canonical encoding of the expected type.
 #[derive(Debug, thiserror::Error)]
 #[error("malformed binary encoding: {0}")]
-pub struct DecodeError(#[from] std::io::Error);
+pub struct DecodeError(#[from] io::Error);
 
 /// Returns the canonical encoding of `value`.
 pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
@@ -84,4 +86,13 @@ pub fn encode<T: BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
 /// Decodes a value that spans all of `bytes`.
 pub fn decode<T: BorshDeserialize>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(borsh::from_slice(bytes)?)
+}
+
+/// Reads a value that the canonical encoding omits if it equals the default.
+pub(crate) fn read_non_default<T: BorshDeserialize + Default + PartialEq>(
+    reader: &mut impl io::Read,
+) -> io::Result<T> {
+    Some(T::deserialize_reader(reader)?).filter(|value| *value != T::default()).ok_or_else(|| {
+        io::Error::new(io::ErrorKind::InvalidData, "an optional part has its default value")
+    })
 }

@@ -7,9 +7,8 @@ use macro_rules_attribute::apply;
 use crate::genesis::validate_validators;
 use crate::{
     CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIndex, Genesis,
-    GenesisError, Limits, Parameters, ProofScheme, ProtocolConfig, ProtocolVersion, PublicKey,
-    Round, SchemeRange, SignatureMode, ValidatorEntry, ValidatorId, ValidatorIndex,
-    VerificationError,
+    GenesisError, Limits, Parameters, ProtocolConfig, ProtocolVersion, PublicKey, Round,
+    SchemeRange, SignatureMode, ValidatorEntry, ValidatorId, ValidatorIndex, VerificationError,
 };
 
 /// A validator of one epoch. The digest of the epoch does not cover the entry's addresses.
@@ -92,9 +91,7 @@ impl Epoch {
             .map(|entry| entry.bls_public_key.decompress().expect("validation checked the key"))
             .collect();
         let config = ProtocolConfig::new(protocol_version, parameters.clone(), limits);
-        if parameters.proof_scheme == ProofScheme::Compact && !config.has_compact_scheme {
-            return Err(GenesisError::UnsupportedScheme(protocol_version));
-        }
+        parameters.check_version(protocol_version)?;
         Ok(Self { identity, descriptor, committee, config, bls_keys })
     }
 

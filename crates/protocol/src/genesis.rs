@@ -8,6 +8,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
+use crate::encoding::read_non_default;
 use crate::{
     Amount, BlsPublicKey, BlsSignature, Digest, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion,
     PublicKey, Round, Stake,
@@ -79,6 +80,39 @@ pub struct Parameters {
     pub slash_amount: Amount,
     /// A slot is released after this many consecutive periods with a missing proof; 0 is never.
     pub eviction_miss_count: u32,
+    /// The most rounds by which pauses move one deadline. The default is 32 response windows.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_pause_rounds: Option<u64>,
+    /// The size of each period's sample of providers that send heartbeats; 0 disables them. The default is 128.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heartbeat_sample_size: Option<u32>,
+}
+
+/// The parameters that exist from protocol version 5 on.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Version5Parameters {
+    max_pause_rounds: Option<u64>,
+    heartbeat_sample_size: Option<u32>,
+}
+
+impl Version5Parameters {
+    /// Precedes these parameters if any is set. No [`SignatureMode`] has this tag.
+    const MARKER: u8 = 5;
+
+    fn new(parameters: &Parameters) -> Self {
+        let &Parameters { max_pause_rounds, heartbeat_sample_size, .. } = parameters;
+        Self { max_pause_rounds, heartbeat_sample_size }
+    }
+
+    /// Reads these parameters if they are present, and the [`SignatureMode`] that follows.
+    fn read_with_mode(reader: &mut impl io::Read) -> io::Result<(Self, SignatureMode)> {
+        match u8::deserialize_reader(reader)? {
+            Self::MARKER => {
+                Ok((read_non_default(reader)?, SignatureMode::deserialize_reader(reader)?))
+            }
+            tag => Ok((Self::default(), borsh::from_slice(&[tag])?)),
+        }
+    }
 }
 
 impl Default for Parameters {
@@ -99,6 +133,8 @@ impl Default for Parameters {
             challenge_lifetime_rounds: 300,
             slash_amount: Amount(100),
             eviction_miss_count: 0,
+            max_pause_rounds: None,
+            heartbeat_sample_size: None,
         }
     }
 }
@@ -109,6 +145,10 @@ macro_rules! impl_parameters_encoding {
     ($($field:ident),*) => {
         impl BorshSerialize for Parameters {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+                let version5 = Version5Parameters::new(self);
+                if version5 != Version5Parameters::default() {
+                    (Version5Parameters::MARKER, version5).serialize(writer)?;
+                }
                 (self.signatures, self.proof_scheme).serialize(writer)?;
                 if self.proof_scheme == ProofScheme::Compact {
                     let counts = [self.proof_sample_count, self.response_sample_count];
@@ -120,14 +160,17 @@ macro_rules! impl_parameters_encoding {
 
         impl BorshDeserialize for Parameters {
             fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-                let (signatures, proof_scheme) = BorshDeserialize::deserialize_reader(reader)?;
+                let (version5, signatures) = Version5Parameters::read_with_mode(reader)?;
+                let Version5Parameters { max_pause_rounds, heartbeat_sample_size } = version5;
+                let proof_scheme = ProofScheme::deserialize_reader(reader)?;
                 let [proof_sample_count, response_sample_count] = match proof_scheme {
                     ProofScheme::Compact => <[u32; 2]>::deserialize_reader(reader)?.map(Some),
                     ProofScheme::Token | ProofScheme::Merkle => [None; 2],
                 };
                 let ($($field,)*) = BorshDeserialize::deserialize_reader(reader)?;
                 Ok(Self {
-                    signatures, proof_scheme, proof_sample_count, response_sample_count, $($field,)*
+                    signatures, proof_scheme, proof_sample_count, response_sample_count,
+                    max_pause_rounds, heartbeat_sample_size, $($field,)*
                 })
             }
         }
@@ -159,6 +202,25 @@ impl Parameters {
             response_sample_count: is_compact.then_some(self.response_sample_count.unwrap_or(1)),
             ..self
         }
+    }
+
+    pub fn get_max_pause_rounds(&self) -> u64 {
+        self.max_pause_rounds.unwrap_or(self.response_window_rounds.saturating_mul(32))
+    }
+
+    pub fn get_heartbeat_sample_size(&self) -> u32 {
+        self.heartbeat_sample_size.unwrap_or(128)
+    }
+
+    /// Refuses a parameter that protocol `version` lacks.
+    pub(crate) fn check_version(&self, version: ProtocolVersion) -> Result<(), GenesisError> {
+        if version < 3 && self.proof_scheme == ProofScheme::Compact {
+            return Err(GenesisError::UnsupportedScheme(version));
+        }
+        if version < 5 && Version5Parameters::new(self) != Version5Parameters::default() {
+            return Err(GenesisError::UnsupportedPauseParameters(version));
+        }
+        Ok(())
     }
 
     pub fn min_round_interval(&self) -> Duration {
@@ -206,6 +268,8 @@ impl Parameters {
             ("challenge_lifetime_rounds", self.challenge_lifetime_rounds, 8..=MAX),
             ("slash_amount", self.slash_amount.0, 1..=u64::MAX),
             ("eviction_miss_count", self.eviction_miss_count.into(), 0..=255),
+            ("max_pause_rounds", self.get_max_pause_rounds(), 0..=32 * MAX),
+            ("heartbeat_sample_size", self.get_heartbeat_sample_size().into(), 0..=1024),
         ]
         .into_iter()
         .try_for_each(|(name, value, range)| check_range(name, value, range))
@@ -258,6 +322,10 @@ pub enum GenesisError {
     MisplacedSampleCount(&'static str),
     #[error("proof_scheme is compact, which needs protocol version 3, but the version is {0}")]
     UnsupportedScheme(ProtocolVersion),
+    #[error(
+        "max_pause_rounds and heartbeat_sample_size need protocol version 5, but the version is {0}"
+    )]
+    UnsupportedPauseParameters(ProtocolVersion),
     #[error("validator {index} ({name:?}) {cause}")]
     InvalidValidator { index: usize, name: String, cause: &'static str },
     #[error("market_public_key is not a valid Ed25519 key")]

@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
+use crate::encoding::read_non_default;
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
     Amount, Bitmap, ChallengeId, Checkpoint, Digest, OfferSummary, OpenChallenge, ProviderId,
@@ -42,35 +43,75 @@ pub struct ProviderStatus {
     /// Present while the provider has an offer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offers: Option<OfferSummary>,
+    /// The provider is in the heartbeat sample of this period or the previous one. It is false
+    /// before protocol version 5.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_heartbeat_required: bool,
+}
+
+/// The fields of a status that exist from protocol version 5 on.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StatusExtension {
+    pub is_heartbeat_required: bool,
 }
 
 impl ProviderStatus {
-    /// The encoding of a status with `offers` starts with this value and the summary. No provider
-    /// has this identifier, so any other status keeps its version 1 bytes.
-    pub const OFFERS_MARKER: ProviderId = ProviderId(u32::MAX);
+    /// Each marker precedes an optional part. No provider has these identifiers, so a status
+    /// without those parts keeps its version 1 bytes.
+    const EXTENSION_MARKER: ProviderId = ProviderId(u32::MAX - 1);
+    const OFFERS_MARKER: ProviderId = ProviderId(u32::MAX);
+
+    /// Writes the part of the encoding that precedes `provider`.
+    pub fn write_prefix(
+        extension: StatusExtension,
+        offers: Option<&OfferSummary>,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        if extension != StatusExtension::default() {
+            (Self::EXTENSION_MARKER, extension).serialize(writer)?;
+        }
+        offers.map_or(Ok(()), |summary| (Self::OFFERS_MARKER, summary).serialize(writer))
+    }
 }
 
 impl BorshSerialize for ProviderStatus {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, offers } =
+        let Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, .. } =
             self;
-        if let Some(summary) = offers {
-            (Self::OFFERS_MARKER, summary).serialize(writer)?;
-        }
+        let extension = StatusExtension { is_heartbeat_required: self.is_heartbeat_required };
+        Self::write_prefix(extension, self.offers.as_ref(), writer)?;
         (provider, collateral, owed_count, owed_digest, proved, open_challenges).serialize(writer)
     }
 }
 
 impl BorshDeserialize for ProviderStatus {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (mut provider, mut offers) = (ProviderId::deserialize_reader(reader)?, None);
+        let mut provider = ProviderId::deserialize_reader(reader)?;
+        let (mut extension, mut offers) = (StatusExtension::default(), None);
+        if provider == Self::EXTENSION_MARKER {
+            extension = read_non_default(reader)?;
+            provider = ProviderId::deserialize_reader(reader)?;
+        }
         if provider == Self::OFFERS_MARKER {
             offers = Some(OfferSummary::deserialize_reader(reader)?);
             provider = ProviderId::deserialize_reader(reader)?;
         }
+        if provider >= Self::EXTENSION_MARKER {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "provider is a reserved value"));
+        }
+        let StatusExtension { is_heartbeat_required } = extension;
         let (collateral, owed_count, owed_digest, proved, open_challenges) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, offers })
+        Ok(Self {
+            provider,
+            collateral,
+            owed_count,
+            owed_digest,
+            proved,
+            open_challenges,
+            offers,
+            is_heartbeat_required,
+        })
     }
 }
 

@@ -17,7 +17,7 @@ use crate::record_file::{RecordFile, RecordWriter};
 
 /// The highest format version that this release reads. The releases of protocol versions 1 and 2
 /// read only format version 1, so a directory keeps that while its validator can return to them.
-const MAX_FORMAT_VERSION: u32 = 4;
+const MAX_FORMAT_VERSION: u32 = 5;
 pub const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";

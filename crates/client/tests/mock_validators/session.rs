@@ -35,6 +35,7 @@ pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatu
     };
     ProviderStatus {
         offers: None,
+        is_heartbeat_required: false,
         provider: ProviderId(index),
         collateral: Amount(0),
         owed_count: 1,

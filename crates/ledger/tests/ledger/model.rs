@@ -367,6 +367,7 @@ impl Model {
                 proved,
                 open_challenges,
                 offers: self.summarize_offers(provider),
+                is_heartbeat_required: false,
             }
         };
         (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()

@@ -29,6 +29,8 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
         challenge_lifetime_rounds: 200,
         slash_amount: Amount(1000),
         eviction_miss_count: 3,
+        max_pause_rounds: None,
+        heartbeat_sample_size: None,
     };
     // The published test vectors are those of a version 1 chain.
     Genesis { version: 1, ..SEED.build_genesis(parameters, stakes, &build_registry()) }
@@ -168,6 +170,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
     let owed_slots = list_owed_slots(provider);
     ProviderStatus {
         offers: None,
+        is_heartbeat_required: false,
         provider,
         collateral: Amount(5000),
         owed_count: owed_slots.len() as u32,

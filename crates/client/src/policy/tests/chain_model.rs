@@ -253,6 +253,7 @@ impl ChainModel {
             });
         ProviderStatus {
             offers: None,
+            is_heartbeat_required: false,
             provider: ProviderId(0),
             collateral: Amount(0),
             owed_count: OWED_SLOT_COUNT,

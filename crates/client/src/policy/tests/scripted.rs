@@ -87,6 +87,7 @@ impl Script {
             proved: Bitmap::new(owed_slots.len()),
             open_challenges: Vec::new(),
             offers: None,
+            is_heartbeat_required: false,
         };
         let mut script = Self {
             now: START_TIME,
