@@ -5,6 +5,7 @@
 
 mod credential;
 mod explanation;
+mod heartbeat;
 mod history;
 mod market;
 mod node;
@@ -15,6 +16,7 @@ use proofledger_protocol::wire_type;
 
 pub use credential::*;
 pub use explanation::*;
+pub use heartbeat::*;
 pub use history::*;
 pub use market::*;
 pub use node::*;

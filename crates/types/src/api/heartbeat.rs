@@ -1,0 +1,43 @@
+//! The heartbeats by which sampled providers show a validator that the network serves them.
+
+use std::time::Duration;
+
+use macro_rules_attribute::apply;
+use proofledger_protocol::wire_type;
+
+use crate::{Parameters, ProviderId};
+
+pub const HEARTBEAT_PATH: &str = "/v1/heartbeats";
+/// The most entries of [`HeartbeatRequest::providers`].
+pub const MAX_HEARTBEAT_PROVIDERS: usize = 2048;
+/// A validator counts a heartbeat for this many rounds.
+pub const HEARTBEAT_TIMEOUT_ROUNDS: u64 = 40;
+const HEARTBEATS_PER_TIMEOUT: u32 = 4;
+
+/// Returns the least duration of [`HEARTBEAT_TIMEOUT_ROUNDS`].
+pub fn compute_heartbeat_timeout(parameters: &Parameters) -> Duration {
+    Duration::from_millis(parameters.min_round_interval_ms.saturating_mul(HEARTBEAT_TIMEOUT_ROUNDS))
+}
+
+/// Returns the time between two heartbeats to one validator.
+pub fn compute_heartbeat_interval(parameters: &Parameters) -> Duration {
+    compute_heartbeat_timeout(parameters) / HEARTBEATS_PER_TIMEOUT
+}
+
+/// `POST /v1/heartbeats`. The connection's credentials authenticate it.
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct HeartbeatRequest {
+    /// The providers whose status has `is_heartbeat_required`, and that the network serves.
+    pub providers: Vec<ProviderId>,
+    /// The providers shut down on purpose, so their silence until their next heartbeat is no outage.
+    #[serde(default)]
+    pub is_stopping: bool,
+}
+
+#[apply(wire_type)]
+#[derive(Default)]
+pub struct HeartbeatResponse {
+    /// The providers that were ignored, because the connection has not shown their credentials.
+    pub unauthenticated_providers: Vec<ProviderId>,
+}
