@@ -1,4 +1,4 @@
-# Slow disks at all validators slash honest providers (open)
+# Slow disks at all validators slash honest providers
 
 **Found by** a model that wrote none of the product, with real processes.
 
@@ -19,7 +19,9 @@ and responses take that window. The mempools stay empty, and blocks omit the del
 The network is then saturated for as long as its disks are slow. The cheater's missing proofs make that an [outage](bug-outage-through-end-of-period.md), so it gets 32 further windows, and
 customers have only their allowance. Since the change also left a miss, it was reverted.
 
-**Next.** The throughput must be fixed first: a session should not shrink its window for a delay that its own load does not cause. That needs the stall and the queue as separate values in an answer.
-Ignoring the whole reported delay was [tried](bug-response-backlog-at-a-minority.md), and removes the protection of saturated validators.
+**Fix.** A session should not shrink its window for a delay that its own load does not cause. An answer now has `stall_delay` beside `queue_delay`. Only the queue shrinks
+the window. The greater of the two defers retries, steers new evidence to other validators, and is subtracted from the latency that the session attributes to its uplink.
+Ignoring the whole reported delay was [tried](bug-response-backlog-at-a-minority.md), and removes the protection of saturated validators. Omitting the stall from answers altogether
+also passes the test, but a session would then take a stalled network for an idle one with a censor, and add copies.
 
-**Test.** `known_issue_slow_disks_at_all_validators_cause_misses_beside_many_challenges` is an expected failure.
+**Test.** `slow_disks_at_all_validators_cause_no_miss_beside_many_challenges`, with syncs of 450 and 800 ms, was an expected failure before.

@@ -176,6 +176,11 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ConstGauge::new(consensus.queue_delay.to_duration().as_secs_f64()),
     );
     registry.register(
+        "stall_delay_seconds",
+        "Time by which a log sync or an evaluation is late, or 0 below 0.3 s",
+        ConstGauge::new(consensus.stall_delay.to_duration().as_secs_f64()),
+    );
+    registry.register(
         "challenges",
         "Committed challenges",
         ConstCounter::new(ledger.challenge_count),

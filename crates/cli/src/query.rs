@@ -127,7 +127,7 @@ pub fn describe_deadline(status: &NodeStatus) -> String {
 }
 
 fn describe_load(status: &NodeStatus) -> String {
-    let queue_delay = status.consensus.queue_delay;
+    let queue_delay = status.consensus.get_evidence_delay();
     format!(
         "evidence waits {} ms here{}; the network has been saturated for {} rounds in total",
         queue_delay.to_duration().as_millis(),

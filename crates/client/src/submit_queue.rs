@@ -270,7 +270,7 @@ impl Shared {
                 .any(|attempt| attempt.is_delayed_at(sent_at)),
         };
         let submissions: Vec<_> = batch.iter().flat_map(Outgoing::get_submissions).collect();
-        let (mut certified, CertifiedResponse { response, queue_delay, .. }) =
+        let (mut certified, CertifiedResponse { response, queue_delay, stall_delay, .. }) =
             match self.post_submissions(validator, lane, options, &submissions).await {
                 Ok(verified) => verified,
                 Err(error) => {
@@ -294,6 +294,7 @@ impl Shared {
                 receipt: receipt.clone(),
                 certified: certified.get_mut(index).and_then(Option::take),
                 queue_delay,
+                stall_delay,
             };
             outgoing.deliver_reply((validator, Ok(answer)));
         }

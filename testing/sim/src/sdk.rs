@@ -348,6 +348,7 @@ impl SdkClient {
             receipt: answer.response.receipt.map(Arc::new),
             certified: certified.map(Arc::new),
             queue_delay: answer.queue_delay,
+            stall_delay: answer.stall_delay,
         }
     }
 

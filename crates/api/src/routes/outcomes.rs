@@ -20,7 +20,7 @@ pub(super) async fn wait_for_outcomes(
     shutdown: &CancellationToken,
 ) -> Vec<BatchOutcome> {
     let timeout = to_duration(state.config.submit_timeout_ms);
-    let get_queue_delay = || state.context.sequencing.get_consensus_status().queue_delay;
+    let get_delay = || state.context.sequencing.get_consensus_status().get_evidence_delay();
     let (mut restart_count, mut may_restart) = (0, true);
     let mut outcomes = Vec::with_capacity(receivers.len());
     for mut receiver in receivers {
@@ -31,7 +31,7 @@ pub(super) async fn wait_for_outcomes(
             }
             may_restart = may_restart
                 && !shutdown.is_cancelled()
-                && options.restarts_timeout(restart_count, get_queue_delay());
+                && options.restarts_timeout(restart_count, get_delay());
             if !may_restart {
                 break BatchOutcome::Uncertified;
             }

@@ -117,11 +117,12 @@ pub async fn post_submissions(State(state): State<SharedState>, request: Request
     let Some(certified_receipts) = certified_receipts else {
         return Ok(response_format.encode_response(&response));
     };
-    let queue_delay = state.context.sequencing.get_consensus_status().queue_delay;
+    let status = state.context.sequencing.get_consensus_status();
     Ok(response_format.encode_response(&CertifiedResponse {
         response,
-        queue_delay,
+        queue_delay: status.queue_delay,
         certified_receipts,
+        stall_delay: status.stall_delay,
     }))
 }
 

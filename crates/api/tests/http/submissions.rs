@@ -62,7 +62,7 @@ async fn only_a_client_that_asks_gets_certified_receipts_and_the_queue_delay() {
             node.tickets.recv().await.unwrap().remove(0).send(build_certified_outcome()).unwrap();
         };
         let answer: serde_json::Value = tokio::join!(reply, certify_batch).0.read_json().await;
-        assert_eq!(answer.as_object().unwrap().len(), if query.is_empty() { 2 } else { 4 });
+        assert_eq!(answer.as_object().unwrap().len(), if query.is_empty() { 2 } else { 5 });
         let answer: CertifiedResponse = serde_json::from_value(answer).unwrap();
         assert_eq!(answer.response.results, [ItemResult::Receipted]);
         let expected = if query.is_empty() { (QueueDelay(0), 0) } else { (QueueDelay(7), 1) };

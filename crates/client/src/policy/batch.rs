@@ -73,9 +73,15 @@ pub struct Answer {
     pub receipt: Option<Arc<Receipt>>,
     pub certified: Option<Arc<CertifiedSubmission>>,
     pub queue_delay: QueueDelay,
+    pub stall_delay: QueueDelay,
 }
 
 impl Answer {
+    /// Returns how long the validator says that evidence waits there, for either cause.
+    pub(super) fn get_evidence_delay(&self) -> QueueDelay {
+        self.queue_delay.max(self.stall_delay)
+    }
+
     /// Returns the answer that stands for a failed request.
     pub fn from_rejection(reason: Rejection, item_count: usize) -> Self {
         Self { results: smallvec![ItemResult::Rejected { reason }; item_count], ..Self::default() }

@@ -319,9 +319,10 @@ impl Sender {
             window.record_report(now, byte_count, QueueDelay::SATURATED);
         } else if has_result(ItemResult::Receipted) {
             window.record_report(now, byte_count, answer.queue_delay);
+            window.record_stall(answer.stall_delay);
             let latency = now - attempt.sent_at;
             view.record_latency(now, latency, answer.certified.is_some());
-            let link_latency = latency.saturating_sub(answer.queue_delay.to_duration());
+            let link_latency = latency.saturating_sub(answer.get_evidence_delay().to_duration());
             self.uplink.record_receipt(now, attempt, link_latency);
         }
         window.flight_bytes -= byte_count;

@@ -182,7 +182,12 @@ fn certify_submissions(request: &Request) -> CertifiedResponse {
         signatures: (0..3).map(sign_promise).collect(),
     };
     let (response, queue_delay) = (request.receipt_items(), QueueDelay(0));
-    CertifiedResponse { response, queue_delay, certified_receipts: vec![receipt] }
+    CertifiedResponse {
+        response,
+        queue_delay,
+        certified_receipts: vec![receipt],
+        stall_delay: QueueDelay(0),
+    }
 }
 
 #[derive(Default)]

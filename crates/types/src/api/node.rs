@@ -63,6 +63,11 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub queue_delay: QueueDelay,
+    /// How late a log sync or an evaluation is, or 0 below 30. Sending less cannot shorten it.
+    /// Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub stall_delay: QueueDelay,
     /// For the load table. The ledger's status has it too, so it is not encoded here.
     #[borsh(skip)]
     #[serde(skip)]
@@ -71,6 +76,13 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub recovery_wait: Option<RecoveryWait>,
+}
+
+impl ConsensusStatus {
+    /// Returns how long new evidence waits here for either cause.
+    pub fn get_evidence_delay(&self) -> QueueDelay {
+        self.queue_delay.max(self.stall_delay)
+    }
 }
 
 /// What a validator needs before it can rule out signing a round twice or breaking a promise.

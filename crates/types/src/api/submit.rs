@@ -183,12 +183,12 @@ impl SubmitOptions {
     const MAX_TIMEOUT_RESTARTS: u32 = 6;
 
     /// Returns whether `submit_timeout_ms` restarts again after `restart_count` restarts, at a
-    /// validator with `queue_delay`. The evidence stays queued in any case, so an answer without a
+    /// validator with `evidence_delay`. The evidence stays queued in any case, so an answer without a
     /// result would only make the session send a copy.
-    pub fn restarts_timeout(self, restart_count: u32, queue_delay: QueueDelay) -> bool {
+    pub fn restarts_timeout(self, restart_count: u32, evidence_delay: QueueDelay) -> bool {
         self.certified
             && restart_count < Self::MAX_TIMEOUT_RESTARTS
-            && queue_delay >= QueueDelay::SATURATED
+            && evidence_delay >= QueueDelay::SATURATED
     }
 }
 
@@ -202,6 +202,9 @@ pub struct CertifiedResponse {
     /// One for each promised fragment with evidence of the request.
     #[serde(default)]
     pub certified_receipts: Vec<CertifiedReceipt>,
+    /// [`ConsensusStatus::stall_delay`]. It lengthens a client's timeouts, and limits no window.
+    #[serde(default)]
+    pub stall_delay: QueueDelay,
 }
 
 impl CertifiedResponse {
@@ -212,7 +215,8 @@ impl CertifiedResponse {
             [] => Default::default(),
             _ => BorshDeserialize::deserialize(&mut bytes)?,
         };
-        Ok(Self { response, queue_delay, certified_receipts })
+        let stall_delay = QueueDelay(bytes.first().copied().unwrap_or_default());
+        Ok(Self { response, queue_delay, certified_receipts, stall_delay })
     }
 }
 
@@ -231,9 +235,9 @@ pub struct LoadTable {
 impl LoadTable {
     /// Returns the table of `validator`. `peers` has an entry for every validator, in order.
     pub fn new(validator: ValidatorIndex, status: &ConsensusStatus, peers: &[PeerStatus]) -> Self {
-        let &ConsensusStatus { round, period_deadline_round, queue_delay, .. } = status;
+        let &ConsensusStatus { round, period_deadline_round, .. } = status;
         let get_delay = |peer: &PeerStatus| match peer.validator == validator {
-            true => Some(queue_delay),
+            true => Some(status.get_evidence_delay()),
             false => peer.queue_delay,
         };
         Self { queue_delays: peers.iter().map(get_delay).collect(), round, period_deadline_round }

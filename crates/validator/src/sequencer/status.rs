@@ -31,7 +31,8 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: self.core.catch_up.network_commit_index().max(commit_index),
             backfill_checkpoint_count: self.core.catch_up.count_missing_records(),
-            queue_delay: self.get_queue_delay().max(self.stall_delay),
+            queue_delay: self.get_queue_delay(),
+            stall_delay: self.stall_delay,
             period_deadline_round: self.deadline_clock.period_deadline,
             recovery_wait: self.core.recovery.wait(),
         }

@@ -81,7 +81,7 @@ fn validator_with_full_windows_queues_evidence_reports_saturation_and_sheds_chal
 }
 
 #[test]
-fn stalled_log_or_evaluator_is_reported_as_saturation_despite_empty_mempools() {
+fn stalled_log_or_evaluator_is_reported_apart_from_the_queue() {
     for (is_log_hung, is_evaluator_paused) in [(false, false), (true, false), (false, true)] {
         let network = Network::new(&[2, 1, 1, 1].map(Stake));
         let mut cluster = Cluster::start(&network, 4);
@@ -93,7 +93,8 @@ fn stalled_log_or_evaluator_is_reported_as_saturation_despite_empty_mempools() {
         let sequencer = &cluster.validators[0].sequencer;
         let peers = sequencer.get_peer_statuses().into_iter();
         let load_table = peers.map(|peer| peer.queue_delay.unwrap());
-        for delay in load_table.chain([sequencer.get_status().queue_delay]) {
+        assert_eq!(sequencer.get_status().queue_delay, QueueDelay(0));
+        for delay in load_table.chain([sequencer.get_status().stall_delay]) {
             assert_eq!(
                 delay >= QueueDelay::SATURATED,
                 is_log_hung || is_evaluator_paused,

@@ -124,6 +124,7 @@ impl Censor {
                     },
                     queue_delay: self.queue_delay,
                     certified_receipts: Vec::new(),
+                    stall_delay: QueueDelay(0),
                 };
                 (ApiResponse::Results(answer.into()), result_delay)
             }

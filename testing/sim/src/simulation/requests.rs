@@ -119,8 +119,8 @@ impl Simulation<'_> {
         let Requests { open, timeouts, .. } = &mut process.requests;
         if let Some(OpenRequest { unanswered: Some((_, call)), timeout_restart_count, .. }) =
             open.get_mut(&request_id)
-            && let queue_delay = process.sequencer.get_status().queue_delay
-            && call.options.restarts_timeout(*timeout_restart_count, queue_delay)
+            && let evidence_delay = process.sequencer.get_status().get_evidence_delay()
+            && call.options.restarts_timeout(*timeout_restart_count, evidence_delay)
         {
             *timeout_restart_count += 1;
             timeouts.push_back((self.now + SUBMIT_TIMEOUT, request_id));
@@ -181,6 +181,7 @@ impl Simulation<'_> {
             certified_receipts: pending.build_certified_receipts(&outcomes),
             response: process.admission.finish_request(pending, &outcomes),
             queue_delay: process.sequencer.get_status().queue_delay,
+            stall_delay: process.sequencer.get_status().stall_delay,
         };
         let (response, counters) = (&answer.response, &mut self.checker.report.counters);
         let overloaded = ItemResult::Rejected { reason: Rejection::Overloaded };

@@ -331,17 +331,18 @@ fn known_issue_slow_disk_at_a_quarter_of_stake_causes_misses() {
     });
 }
 
-/// Validators report the stalls of their syncs to the sessions, which then send one submission at a
-/// time. The mempools stay empty, so the blocks report no saturation.
+/// A smaller window cannot shorten a sync, so the sessions keep sending. The checker allows them no miss.
 #[test]
-fn known_issue_slow_disks_at_all_validators_cause_misses_beside_many_challenges() {
-    let mut schedule = Schedule::new(0, 4);
-    start_stampede(&mut schedule, UNLIMITED, 2);
-    schedule.parameters.response_window_rounds = 100;
-    (schedule.load.slot_count, schedule.load.challenges_per_round) = (30_000, 180);
-    let slow_disks = FaultKind::SlowDisk(Duration::from_millis(800));
-    schedule.faults = vec![Fault::new(slow_disks, 0..4, Round(1))];
-    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+fn slow_disks_at_all_validators_cause_no_miss_beside_many_challenges() {
+    for (seed, sync_ms) in [(0, 800), (1, 450)] {
+        let mut schedule = Schedule::new(seed, 4);
+        start_stampede(&mut schedule, UNLIMITED, 2);
+        schedule.parameters.response_window_rounds = 100;
+        (schedule.load.slot_count, schedule.load.challenges_per_round) = (30_000, 180);
+        let slow_disks = FaultKind::SlowDisk(Duration::from_millis(sync_ms));
+        schedule.faults = vec![Fault::new(slow_disks, 0..4, Round(1))];
+        run_checked(&schedule);
+    }
 }
 
 /// The most that overload adds to a deadline before any proof has counted.

@@ -56,6 +56,11 @@ impl Window {
         (self.queue_delay, self.reported_at, self.is_silent) = (queue_delay, now, false);
     }
 
+    /// Adds a stall to the last report. It defers retries, but a smaller window cannot shorten it.
+    pub fn record_stall(&mut self, stall_delay: QueueDelay) {
+        self.queue_delay = self.queue_delay.max(stall_delay);
+    }
+
     /// Records a refusal. Until receipts open it again, the window holds one submission.
     pub fn record_refusal(&mut self, now: Duration) {
         self.limit_bytes = 0;
