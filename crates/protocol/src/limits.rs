@@ -17,7 +17,8 @@ macro_rules! define_limits {
     ($($(#[$doc:meta])* $name:ident: $range:expr,)*) => {
         /// Upper limits, which all validators of a network must share. A node always uses the
         /// default, and the chain id does not cover them.
-        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+        #[serde(default, deny_unknown_fields)]
         pub struct Limits {
             $($(#[$doc])* pub $name: usize,)*
         }

@@ -24,12 +24,14 @@ enum Command {
     Replay {
         seed: u64,
         /// As for `run`.
-        #[arg(long)]
-        schedule: Option<u64>,
+        #[arg(long, value_parser = load_schedule)]
+        schedule: Option<Box<Schedule>>,
         /// `info` shows faults and phases, `debug` blocks, commits and receipts, `trace` messages.
         #[arg(long, default_value = "debug")]
         level: tracing::Level,
     },
+    /// Print the schedule of one seed as JSON, which later changes of the generator do not affect.
+    Export { seed: u64 },
 }
 
 #[derive(Args)]
@@ -49,9 +51,9 @@ struct RunArguments {
     /// A schedule that runs for this many seconds of real time counts as a failure.
     #[arg(long, default_value_t = 600)]
     timeout_s: u64,
-    /// Keep the faults and parameters of this seed, and vary only the timing and the keys.
-    #[arg(long)]
-    schedule: Option<u64>,
+    /// Keep the faults and parameters of this seed or JSON file, and vary only the timing and the keys.
+    #[arg(long, value_parser = load_schedule)]
+    schedule: Option<Box<Schedule>>,
     /// Count only violations of this property as failures, to test its checker.
     #[arg(long)]
     only: Option<Property>,
@@ -61,14 +63,34 @@ fn main() -> ExitCode {
     let has_passed = match Command::parse() {
         Command::Run(arguments) => run_seeds(&arguments),
         Command::Replay { seed, schedule, level } => {
-            replay_schedule(&build_schedule(seed, schedule), level)
+            replay_schedule(&build_schedule(seed, schedule.as_deref()), level)
+        }
+        Command::Export { seed } => {
+            println!("{}", format_schedule(&generate_schedule(seed)));
+            true
         }
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn build_schedule(seed: u64, schedule_seed: Option<u64>) -> Schedule {
-    Schedule { seed, ..generate_schedule(schedule_seed.unwrap_or(seed)) }
+/// `source` is a seed or the path of an exported schedule.
+fn load_schedule(source: &str) -> std::io::Result<Box<Schedule>> {
+    match source.parse() {
+        Ok(seed) => Ok(Box::new(generate_schedule(seed))),
+        Err(_) => Ok(serde_json::from_slice(&std::fs::read(source)?)?),
+    }
+}
+
+/// Returns JSON with one line per field of `schedule`.
+fn format_schedule(schedule: &Schedule) -> String {
+    let fields = serde_json::json!(schedule);
+    let fields = fields.as_object().expect("a schedule is a struct").iter();
+    let lines = Vec::from_iter(fields.map(|(name, value)| format!("  \"{name}\": {value}")));
+    format!("{{\n{}\n}}", lines.join(",\n"))
+}
+
+fn build_schedule(seed: u64, template: Option<&Schedule>) -> Schedule {
+    Schedule { seed, ..template.cloned().unwrap_or_else(|| generate_schedule(seed)) }
 }
 
 fn run_seeds(arguments: &RunArguments) -> bool {
@@ -88,7 +110,7 @@ fn run_seeds(arguments: &RunArguments) -> bool {
         {
             start_times.insert(seed, Instant::now());
             let sender = sender.clone();
-            let schedule = build_schedule(seed, arguments.schedule);
+            let schedule = build_schedule(seed, arguments.schedule.as_deref());
             // The thread is detached, so that a schedule that hangs does not block the exit.
             std::thread::spawn(move || _ = sender.send((seed, run_schedule(&schedule))));
         }

@@ -7,11 +7,15 @@ use proofledger_types::{
     Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
     ProviderId, Registry, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
 };
+use serde::{Deserialize, Serialize};
 
 use crate::Strategy;
 
 /// The inputs of a run. Equal schedules give equal traces.
-#[derive(Clone, Debug)]
+///
+/// The JSON encoding stores regression cases, so a new field needs a default.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Schedule {
     /// Determines the keys and every random choice during the run.
     pub seed: u64,
@@ -32,7 +36,7 @@ pub struct Schedule {
 }
 
 /// The upper bounds of uniformly distributed delays.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Delays {
     /// One-way latency, drawn once per link.
     pub latency: Duration,
@@ -53,7 +57,7 @@ impl Delays {
 }
 
 /// The rates of each validator's machine. `None` is unlimited.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Capacity {
     /// The rate of the uplink, and that of the downlink.
     pub link_bytes_per_second: Option<u64>,
@@ -65,7 +69,7 @@ pub struct Capacity {
 }
 
 /// What the clients submit.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Load {
     /// Proofs are sent for this many periods, or up to the first period of `last_epoch`. The run
     /// lasts at least that long.
@@ -102,7 +106,7 @@ pub struct Load {
 
 /// Providers that run the SDK's policy and must miss nothing. They need periods of at least 100
 /// rounds. Every Byzantine validator censors them for the whole run.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SdkLoad {
     /// They are the providers with the lowest identifiers.
     pub provider_count: u32,
@@ -119,7 +123,7 @@ impl Load {
 }
 
 /// One fault. It starts `delay` after the first `trigger` at or after `round`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: FaultKind,
     pub validators: Vec<ValidatorIndex>,
@@ -133,7 +137,7 @@ pub struct Fault {
 }
 
 /// The round that is `lead_rounds` before the last deadline of `epoch`, within its last period.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Anchor {
     pub epoch: EpochIndex,
     pub lead_rounds: u64,
@@ -151,7 +155,7 @@ pub const HANDOVER_STEPS: [Trigger; 6] = [
 
 /// An action of one of the fault's validators. A fault whose trigger does not occur starts a few
 /// rounds late.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trigger {
     /// The first honest proposal of the round, by any validator.
     RoundStart,
@@ -182,7 +186,7 @@ pub enum Trigger {
     FirstBlock,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a schedule has few faults")]
 pub enum FaultKind {
     /// A power cut. The validators restart when the fault ends.
@@ -214,7 +218,7 @@ pub enum FaultKind {
     Byzantine(Attack),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskFault {
     /// Only a suffix of the unsynced writes is lost.
     PowerCut,
@@ -225,14 +229,14 @@ pub enum DiskFault {
 }
 
 /// The messages that a partition blocks, as seen from the fault's validators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Direction {
     Both,
     Outbound,
     Inbound,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a schedule has few faults")]
 pub enum Attack {
     /// Replaces the validators' processes with one attacker that sees the state of all others.
@@ -279,7 +283,7 @@ pub enum Attack {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PayloadDefect {
     /// A cheater's missing proof, with a valid token and an invalid signature.
     BadClientSignature,
@@ -292,7 +296,7 @@ pub enum PayloadDefect {
 }
 
 /// What is wrong with the answers to catch-up and recovery requests.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AnswerDefect {
     /// Attests and serves commits that lack a block.
     ForgedCommits,
@@ -442,7 +446,7 @@ impl Fault {
 }
 
 /// Why a certified receipt does not cover its proof.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReceiptDefect {
     /// The promises are due one round after the deadline.
     LateDueRound,

@@ -1,10 +1,12 @@
 //! The choices from which a coalition draws its behavior.
 
+use serde::{Deserialize, Serialize};
+
 use super::moves::REVEALED_PAYLOAD_BYTES;
 use super::streams::{MAX_FILLER_BYTES, STREAM_HEADER_BYTES};
 
 /// A coalition draws uniformly from each list. Short lists make one run repeat a few moves often.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Strategy {
     /// The recipients of the regular blocks of a round that is 0, 1, 2 or more rounds after one that
     /// a member leads: the leader block, its votes, its precommits and all others.
@@ -41,7 +43,7 @@ impl Strategy {
 
 /// What the members do as authors and witnesses, in protocol version 3. Their fragments carry the
 /// evidence that clients have sent to them.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamStrategy {
     /// The recipients of a member's fragment, and of its grant of a window.
     pub audiences: Vec<Audience>,
@@ -76,7 +78,7 @@ impl Default for StreamStrategy {
 }
 
 /// What a fragment has beside the clients' evidence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FragmentDefect {
     None,
     /// A copy of the evidence with an invalid signature.
@@ -90,7 +92,7 @@ pub enum FragmentDefect {
 }
 
 /// The fragments that a member's block lists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Listing {
     Nothing,
     /// The oldest one that no block has listed in this way.
@@ -104,7 +106,7 @@ pub enum Listing {
 }
 
 /// The authors for whose lists a member votes. It holds none of their fragments.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Voting {
     Nothing,
     MembersOnly,
@@ -112,7 +114,7 @@ pub enum Voting {
 }
 
 /// A member's answer to a fragment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Promising {
     Silent,
     Everything,
@@ -121,7 +123,7 @@ pub enum Promising {
 }
 
 /// The `cleared_round` of a member's block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Clearing {
     Nothing,
     OnTime,
@@ -129,7 +131,7 @@ pub enum Clearing {
 }
 
 /// A set of recipients. Its members change rarely.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Audience {
     Everyone,
     /// The position stays unused, so that a move can sign it later.
@@ -143,7 +145,7 @@ pub enum Audience {
 }
 
 /// The blocks of the previous round that a block cites.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ParentSelection {
     All,
     /// A random bare quorum, which is often no vote or no precommit.
@@ -159,7 +161,7 @@ pub enum ParentSelection {
 }
 
 /// An event at a validator outside the coalition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Occasion {
     Broadcast,
     /// It has broadcast a block although the precommits of a round have not decided its leader.
@@ -170,7 +172,7 @@ pub enum Occasion {
     ClosingVote,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Move {
     /// Sends the victim late votes or precommits for its first undecided leader.
     DecideLeader,

@@ -10,6 +10,7 @@ mod postponement;
 mod promises;
 mod random;
 mod receipts;
+mod regressions;
 mod restart;
 mod rollback;
 mod seeds;

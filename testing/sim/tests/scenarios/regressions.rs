@@ -1,0 +1,103 @@
+//! Random schedules that once failed. They are stored as data, so that a change of the generator
+//! cannot replace them. `proofledger-sim export SEED` writes such a file.
+
+use proofledger_expected_failure::expect_failure;
+use proofledger_sim::*;
+use proofledger_types::Limits;
+
+use crate::run_checked;
+
+/// Reads the schedule that the generator once derived from `seed`.
+fn load_schedule(seed: u64) -> Schedule {
+    let path = format!("{}/tests/schedules/{seed}.json", env!("CARGO_MANIFEST_DIR"));
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+/// Returns the schedule of `seed` with the minimum `backlog_bytes` under which it showed its bug.
+fn load_with_usual_backlog(seed: u64) -> Schedule {
+    let mut schedule = load_schedule(seed);
+    schedule.limits.backlog_bytes = schedule.limits.backlog_bytes.max(32 << 10);
+    schedule
+}
+
+/// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
+#[test]
+fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
+    for seed in [7_001_262, 7_002_831, 7_006_472, 9_300_784] {
+        run_checked(&load_with_usual_backlog(seed));
+    }
+}
+
+/// Too few peers hold the customers of hundreds of checkpoints.
+#[test]
+fn backfill_without_attested_customers_ends_in_time() {
+    for seed in [7_001_711, 7_003_280, 7_014_453, 8_045_851] {
+        run_checked(&load_with_usual_backlog(seed));
+    }
+}
+
+/// Blocks hold one item each, and 8 of 11 validators are down, so the load exceeds the capacity.
+#[test]
+fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
+    let schedule = load_schedule(5_001_470);
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
+    run_checked(&Schedule { limits, ..schedule.clone() });
+    run_checked(&Schedule { genesis_version: 4, ..schedule });
+}
+
+/// Blocks hold one item each here too.
+#[test]
+fn known_issue_schedule_with_small_blocks_causes_a_miss_only_before_version_4() {
+    let schedule = load_schedule(12_083_042);
+    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
+    run_checked(&Schedule { limits, ..schedule.clone() });
+    run_checked(&Schedule { genesis_version: 4, ..schedule });
+}
+
+/// Seven restarts, each shorter than the interval of the progress check, hold a deadline back.
+#[test]
+fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
+    run_checked(&load_with_usual_backlog(8_044_191));
+}
+
+/// A validator crashes with about 750 fetched commits that are not evaluated yet. The default limits
+/// permit 64 MiB of those, which `max_heap_bytes` does not include. With lower limits it is enough.
+#[test]
+fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
+    let schedule = load_schedule(8_101_208);
+    expect_failure("but max_heap_bytes is", || _ = run_checked(&schedule));
+    let mut limits = Limits { catch_up_items: 64, catch_up_ranges: 2, ..schedule.limits };
+    (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (512 << 10, 512 << 10);
+    let report = run_checked(&Schedule { limits, ..schedule });
+    assert!(report.counters.get(Counter::FetchedCommits) > 512);
+}
+
+/// In a window of 2 s, small validators refuse just before each timeout, or report a busy network.
+#[test]
+fn slow_refusals_and_false_tables_cause_no_miss_in_a_short_window() {
+    for seed in [10_016_097, 312, 1167] {
+        run_checked(&Schedule { seed, ..load_with_usual_backlog(10_016_097) });
+    }
+}
+
+/// A validator with an empty disk is connected, and a needed one evaluates slowly.
+#[test]
+fn known_issue_wait_for_a_late_signer_outlasts_its_fault() {
+    expect_failure("no commit followed", || _ = run_checked(&load_schedule(12_014_650)));
+}
+
+/// No node can have that limit, with which each sync drops the blocks that arrive meanwhile.
+#[test]
+fn known_issue_backlog_limit_of_one_byte_delays_commits() {
+    let schedule = load_schedule(12_018_708);
+    assert_eq!(schedule.limits.backlog_bytes, 1);
+    expect_failure("no commit followed", || _ = run_checked(&schedule));
+    run_checked(&load_with_usual_backlog(12_018_708));
+}
+
+#[test]
+fn known_issue_catch_up_on_an_empty_disk_is_late() {
+    expect_failure("did not catch up", || _ = run_checked(&load_schedule(12_023_931)));
+}
