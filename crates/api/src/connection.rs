@@ -31,7 +31,7 @@ use self::delivery_probe::DeliveryProbe;
 pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
 use self::receive_buffer::ReceiveBuffer;
-pub use self::receive_buffer::limit_unaccepted_buffers;
+pub use self::receive_buffer::{limit_unaccepted_buffers, set_option};
 pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 pub use self::socket::Socket;

@@ -6,6 +6,7 @@
 mod acceptor;
 mod config;
 mod connection;
+mod emulated_outage;
 mod error;
 mod extract;
 mod feeds;
@@ -31,6 +32,7 @@ use proofledger_validator::{Admission, Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
 pub use config::{ApiConfig, TlsConfig};
+pub use emulated_outage::{EmulatedOutage, OUTAGE_BYPASS_TTL};
 pub use feeds::{Feeds, Stall};
 pub use routes::{Api, SUBMIT_PATH};
 pub use server::serve;

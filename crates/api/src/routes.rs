@@ -35,7 +35,7 @@ use crate::error::{ApiError, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
 use crate::middleware::{RouteLabel, label_route, mark_stale};
 use crate::state::{ApiState, SharedState};
-use crate::{ApiConfig, ApiContext};
+use crate::{ApiConfig, ApiContext, EmulatedOutage};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -56,6 +56,8 @@ pub struct Api {
     pub routes_submissions: bool,
     /// Notifying it makes the server read its TLS files again.
     pub tls_reload_requests: Arc<Notify>,
+    /// For test clusters.
+    pub emulated_outage: EmulatedOutage,
     pub(crate) state: SharedState,
 }
 
@@ -68,6 +70,7 @@ impl Api {
             router: build_router(state.clone()),
             routes_submissions: false,
             tls_reload_requests: Arc::default(),
+            emulated_outage: EmulatedOutage::default(),
             state,
         }
     }

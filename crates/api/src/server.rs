@@ -32,6 +32,7 @@ use crate::config::to_duration;
 use crate::connection::{
     ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
 };
+use crate::emulated_outage::set_packet_dropping;
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::validator_probe::{ProbeResult, ValidatorProbe};
@@ -152,6 +153,10 @@ impl Server {
             ResourceTable::new(fit_to_file_limit(self.config.clone()), displaced_connections);
         tokio::spawn(self.clone().report_saturation(table.clone()));
         tokio::spawn(self.clone().run_probes(table.clone()));
+        let (outage, listener_copy) = (self.api.emulated_outage.clone(), listener.try_clone()?);
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(async move {
+            outage.follow_changes(|is_active| set_packet_dropping(&listener_copy, is_active)).await
+        }));
         let (mut listener, connections) =
             (TcpListener::from_std(listener)?, GracefulShutdown::new());
         for accepted_count in 1u64.. {
@@ -168,7 +173,16 @@ impl Server {
                 let task =
                     server.clone().serve_connection(socket.clone(), resources.clone(), watcher);
                 let task = task.map(move |result| result.unwrap_or_else(log_failure)).boxed();
-                let result = server.acceptor.run_connection(&resources, socket, task).await;
+                let apply_outage = |is_active| {
+                    socket
+                        .lock_stream()
+                        .inspect(|stream| set_packet_dropping(&**stream, is_active));
+                };
+                let result = tokio::select! {
+                    biased;
+                    never = server.api.emulated_outage.follow_changes(apply_outage) => match never {},
+                    result = server.acceptor.run_connection(&resources, socket.clone(), task) => result,
+                };
                 result.unwrap_or_else(|error| log_failure(error.into()));
             });
         }

@@ -259,6 +259,7 @@ impl FaultInjector {
                 committee,
                 validator,
             ))?;
+            process.set_cpu_fraction(conditions.get_cpu_fraction(validator))?;
             if conditions.is_killed(validator) {
                 process.kill()?;
             } else {

@@ -16,6 +16,7 @@ mod load;
 mod market;
 mod measurements;
 mod monitor;
+mod proxy;
 mod random;
 mod report;
 mod run;

@@ -4,7 +4,6 @@
 //! challenges to the slots of those providers, so that one clock times both ends.
 
 mod challenges;
-mod delay_proxy;
 mod extras;
 mod filings;
 mod hostile;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use proofledger_client::Client;
 use proofledger_types::api::{LedgerStatus, NodeStatus};
-use proofledger_types::{Digest, Period, Round, ValidatorIndex};
+use proofledger_types::{Chain, Digest, Period, Round, ValidatorIndex};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::faults::FaultState;
@@ -19,6 +19,9 @@ use crate::samples::ProofCount;
 pub(crate) const CONDITION_INTERVAL: Duration = Duration::from_millis(5);
 
 pub(crate) struct Monitor {
+    /// Has the addresses that the load uses.
+    pub chain: Arc<Chain>,
+    /// Also reaches the victims of an `api_outage`.
     pub client: Client,
     pub faults: FaultState,
     /// The first status of an honest validator.
@@ -54,9 +57,15 @@ impl PolledState {
 
 impl Monitor {
     /// Starts to poll one validator per `poll_gap`, in rotation, until the runtime ends.
-    pub fn start(client: Client, faults: FaultState, poll_gap: Duration) -> Arc<Self> {
+    pub fn start(
+        chain: Arc<Chain>,
+        client: Client,
+        faults: FaultState,
+        poll_gap: Duration,
+    ) -> Arc<Self> {
         let committee = client.chain().latest_epoch().committee().clone();
         let monitor = Arc::new(Self {
+            chain,
             client,
             faults,
             first_status: OnceLock::new(),

@@ -152,7 +152,7 @@ async fn record_history(
     Ok(History {
         workload_digest: scenario.compute_workload_digest(),
         shard,
-        genesis: monitor.client.chain().genesis().clone(),
+        genesis: monitor.chain.genesis().clone(),
         errors,
         obligations,
         measurements,

@@ -14,7 +14,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::faults::{FaultInjector, FaultState, LeaderSource};
 use crate::monitor::{CONDITION_INTERVAL, Monitor};
+use crate::proxy::bypass_outages;
 use crate::scenario::Scenario;
+use crate::workload::FaultKind;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -95,8 +97,12 @@ impl<'a> Supervisor<'a> {
             chain.latest_epoch().committee().size(),
             scenario.workload.market.providers as usize,
         );
-        let client = Client::new(chain, ClientConfig::default())?;
-        let monitor = Monitor::start(client, faults, Duration::from_millis(poll_gap_ms));
+        let monitored_chain = match scenario.workload.has_fault(FaultKind::ApiOutage) {
+            true => bypass_outages(&chain)?,
+            false => chain.clone(),
+        };
+        let client = Client::new(monitored_chain, ClientConfig::default())?;
+        let monitor = Monitor::start(chain, client, faults, Duration::from_millis(poll_gap_ms));
         let leader_source =
             if is_distributed { LeaderSource::Genesis } else { LeaderSource::Validator };
         Ok(Self {

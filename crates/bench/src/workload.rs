@@ -265,17 +265,23 @@ impl Workload {
             + 2.0 * self.load.challenges_per_second
     }
 
+    pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {
+        self.faults.iter().any(|fault| fault.kind == kind)
+    }
+
     /// Returns the time after which a run fails. The default allows three times the rounds of the
-    /// load at the pace of the slowest link, a stall for every fault, start-up and catch-up.
+    /// load at the pace of the slowest link and CPU, a stall for every fault, start-up and catch-up.
     pub(crate) fn get_timeout(&self) -> Duration {
         let round_ms = self.protocol.min_round_interval_ms.max(50) as f64
             + self.network.iter_round_trips_ms().fold(0.0, f64::max) / 2.0
             + self.network.jitter_ms
             + self.faults.iter().filter_map(|fault| fault.delay_ms).sum::<f64>();
         let round_count = self.get_last_deadline_round() + self.protocol.response_window_rounds;
-        let default_seconds = 3.0 * round_count.0 as f64 * round_ms / 1e3
-            + self.faults.iter().filter_map(|fault| fault.duration_seconds).sum::<f64>()
-            + 150.0;
+        let cpu_fractions = self.faults.iter().filter_map(|fault| fault.cpu_fraction);
+        let default_seconds =
+            3.0 * round_count.0 as f64 * round_ms / 1e3 / cpu_fractions.fold(1.0, f64::min)
+                + self.faults.iter().filter_map(|fault| fault.duration_seconds).sum::<f64>()
+                + 150.0;
         Duration::from_secs_f64(self.load.timeout_seconds.unwrap_or(default_seconds))
     }
 }

@@ -141,6 +141,20 @@ fn every_challenge_of_a_burst_is_counted_and_has_the_verdict_of_its_opening() {
 }
 
 #[test]
+fn slow_disk_slow_cpu_and_api_outage_overlap_with_a_restart_and_a_pause() {
+    let faults = "fault = [
+        { kind = 'slow_disk', at_round = 10, duration_seconds = 3, validators = [0], delay_ms = 50 },
+        { kind = 'slow_cpu', at_round = 10, duration_seconds = 3, validators = [0], cpu_fraction = 0.5 },
+        { kind = 'api_outage', at_round = 10, validators = [0] },
+        { kind = 'pause', at_round = 15, duration_seconds = 0.3, validators = [0] },
+        { kind = 'kill', at_round = 25, duration_seconds = 0.3, validators = [0] },
+    ]";
+    let workload = SHORT_WORKLOAD
+        .replace("80, response_window_rounds = 40", "160, response_window_rounds = 120");
+    assert_exercised(&Bench::new(&(workload + faults)).run_for_report("", 0), 5, 4);
+}
+
+#[test]
 fn upgrade_under_load_breaks_no_promise() {
     assert_eq!(run_repository_workload("upgrade", 7)["protocol_version"], 3);
 }

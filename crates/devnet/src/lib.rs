@@ -6,6 +6,7 @@
 
 mod placement;
 mod process;
+mod throttle;
 
 use std::fs;
 use std::num::NonZeroUsize;
@@ -25,7 +26,7 @@ use rayon::prelude::*;
 
 pub use placement::{HostLayout, Placement};
 pub use process::ValidatorProcess;
-pub use proofledger_node::{Control, LinkConditions};
+pub use proofledger_node::{Control, LinkConditions, OUTAGE_BYPASS_TTL};
 
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const REGISTRY_FILE_NAME: &str = "registry.bin";

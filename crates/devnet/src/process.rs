@@ -16,6 +16,7 @@ use rustix::process::{
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::placement::Listeners;
+use crate::throttle::Throttle;
 use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_FILE_NAME};
 
 const CONFIG_FILE_NAME: &str = "node.toml";
@@ -35,6 +36,7 @@ pub struct ValidatorProcess {
     control: Control,
     cores: CpuSet,
     nice_value: i32,
+    cpu_fraction: f64,
     running: Option<RunningProcess>,
 }
 
@@ -42,6 +44,7 @@ struct RunningProcess {
     child: Child,
     is_paused: bool,
     sent_control: Option<Control>,
+    throttle: Option<Throttle>,
 }
 
 impl ValidatorProcess {
@@ -62,6 +65,7 @@ impl ValidatorProcess {
             nice_value: getpriority_process(None)?
                 + (local_count.saturating_sub(1) / VALIDATORS_PER_NICE_STEP).min(MAX_NICE_INCREMENT)
                     as i32,
+            cpu_fraction: 1.0,
             running: None,
         };
         fs::create_dir_all(&process.directory)?;
@@ -114,18 +118,29 @@ impl ValidatorProcess {
         self.binary = binary;
     }
 
-    /// Sets the conditions of the outgoing links and the Byzantine behaviors. They persist across
-    /// restarts.
+    /// Sets the faults that the validator emulates itself. They persist across restarts.
     pub fn set_control(&mut self, control: Control) -> Result<()> {
         self.control = control;
         self.send_control()
     }
 
+    /// Lets the process run for `cpu_fraction`, from 0 to 1, of each 100 ms. It persists across restarts.
+    pub fn set_cpu_fraction(&mut self, cpu_fraction: f64) -> Result<()> {
+        self.cpu_fraction = cpu_fraction;
+        self.update_throttle()
+    }
+
     pub fn start(&mut self) -> Result<()> {
         if self.running.is_none() {
             let child = self.spawn_command(&["node", "--control-stdin"])?;
-            self.running = Some(RunningProcess { child, is_paused: false, sent_control: None });
+            self.running = Some(RunningProcess {
+                child,
+                is_paused: false,
+                sent_control: None,
+                throttle: None,
+            });
         }
+        self.update_throttle()?;
         self.send_control()
     }
 
@@ -140,6 +155,7 @@ impl ValidatorProcess {
     pub fn pause(&mut self) -> Result<()> {
         self.check_exit()?;
         if let Some(running) = self.running.as_mut().filter(|running| !running.is_paused) {
+            running.throttle = None;
             let pid = Pid::from_child(&running.child);
             kill_process(pid, Signal::STOP)?;
             let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
@@ -155,6 +171,7 @@ impl ValidatorProcess {
             kill_process(Pid::from_child(&running.child), Signal::CONT)?;
             running.is_paused = false;
         }
+        self.update_throttle()?;
         self.send_control()
     }
 
@@ -231,6 +248,18 @@ impl ValidatorProcess {
         let child = child.with_context(|| format!("cannot run {}", self.binary.display()))?;
         setpriority_pgrp(Some(Pid::from_child(&child)), self.nice_value)?;
         Ok(child)
+    }
+
+    fn update_throttle(&mut self) -> Result<()> {
+        let Some(running) = self.running.as_mut().filter(|running| !running.is_paused) else {
+            return Ok(());
+        };
+        running.throttle.take_if(|throttle| throttle.cpu_fraction != self.cpu_fraction);
+        if running.throttle.is_none() && self.cpu_fraction < 1.0 {
+            let pid = Pid::from_child(&running.child);
+            running.throttle = Some(Throttle::start(pid, self.cpu_fraction)?);
+        }
+        Ok(())
     }
 
     fn send_control(&mut self) -> Result<()> {

@@ -9,7 +9,7 @@ pub struct NodeArguments {
     /// The node configuration file
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     pub config: PathBuf,
-    /// For test clusters: read emulated link conditions from standard input, start after the first
+    /// For test clusters: read emulated faults from standard input, start after the first
     /// line and exit at the end
     #[arg(long)]
     pub control_stdin: bool,

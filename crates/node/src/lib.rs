@@ -37,5 +37,6 @@ pub use control::Control;
 pub use extension::{Extension, NoExtension};
 pub use initialization::{Initialization, initialize};
 pub use logging::LogGuard;
+pub use proofledger_api::OUTAGE_BYPASS_TTL;
 pub use proofledger_transport::LinkConditions;
 pub use recovery::{RecoveryRequest, recover, recover_directory};

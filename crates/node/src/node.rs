@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
-use proofledger_api::{ApiContext, Feeds};
+use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, ValidatorIndex, ValidatorKeys, files};
@@ -53,6 +53,8 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         Config { max_protocol_version: E::MAX_PROTOCOL_VERSION, ..load_identity(config)? };
     let Config { chain, own_id, .. } = identity.clone();
     let extension = Arc::new(E::new(&identity));
+    let api_outage = EmulatedOutage::default();
+    let first_links = control_stdin.then(|| read_control(&*extension, &api_outage)).transpose()?;
     let (storage, log_writer) =
         Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
@@ -63,11 +65,12 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let mut transport = bind_transport(config, &identity, own_index)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
-    if control_stdin {
-        transport.set_links(&read_control(&*extension)?.unwrap_or_default());
-        let (extension, handle) = (extension.clone(), handle.clone());
+    if let Some(links) = first_links {
+        transport.set_links(&links.unwrap_or_default());
+        let (extension, handle, api_outage) =
+            (extension.clone(), handle.clone(), api_outage.clone());
         supervisor.spawn_thread("control", move || {
-            while let Some(links) = read_control(&*extension)? {
+            while let Some(links) = read_control(&*extension, &api_outage)? {
                 handle.send_completion(Completion::Links(links));
             }
             Ok(())
@@ -91,6 +94,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         runtime.block_on(async { proofledger_api::Api::new(api_context, &config.api, metrics) });
     api.router = extension.clone().wrap_router(api.router);
     api.routes_submissions = E::WRAPS_SUBMISSIONS;
+    api.emulated_outage = api_outage;
     let tls_reload_requests = api.tls_reload_requests.clone();
     runtime.spawn(async move {
         while hangups.recv().await.is_some() {

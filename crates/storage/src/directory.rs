@@ -394,6 +394,7 @@ impl Directory {
     }
 
     pub fn sync_entries(&self) -> Result<()> {
+        crate::emulated_delay::delay_sync();
         access_path(&self.path, || self.lock.0.sync_all())
     }
 

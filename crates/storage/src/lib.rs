@@ -7,6 +7,7 @@
 mod abandoned;
 mod cutoffs;
 mod directory;
+mod emulated_delay;
 mod error;
 mod handovers;
 mod history;
@@ -21,6 +22,7 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
+pub use emulated_delay::set_emulated_sync_delay;
 pub use error::{HistoryError, StorageError};
 pub use history::{ChallengeFilter, History, HistoryWriter};
 pub use progress::count_archive_steps;

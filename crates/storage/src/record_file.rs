@@ -183,6 +183,7 @@ impl RecordWriter {
     /// After a failure it discards the records since the last sync. Until the next mount, ext4 reports
     /// an I/O error for their blocks.
     pub fn sync_records(&mut self) -> Result<()> {
+        crate::emulated_delay::delay_sync();
         let result = self.flush_buffer().and_then(|()| self.file.access_file(File::sync_data));
         match result {
             Ok(()) => self.synced_offset = self.buffer_offset,

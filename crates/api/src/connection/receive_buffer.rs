@@ -153,7 +153,7 @@ fn set_size_lock(_: impl AsFd, _: bool) -> bool {
 /// Returns whether the kernel has accepted the option.
 #[cfg(target_os = "linux")]
 #[expect(unsafe_code, reason = "no library has a safe interface to these options")]
-fn set_option(
+pub fn set_option(
     socket: impl AsFd,
     level: libc::c_int,
     name: libc::c_int,

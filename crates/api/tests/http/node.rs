@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_api::{Api, ApiConfig, ApiContext, Feeds, Sequencing, serve};
+use proofledger_api::{Api, ApiConfig, ApiContext, EmulatedOutage, Feeds, Sequencing, serve};
 use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, SharedLedger};
 use proofledger_storage::History;
 use proofledger_types::api::{
@@ -82,6 +82,7 @@ pub struct TestNode {
     /// The outcome channel of each submitted batch.
     pub tickets: mpsc::UnboundedReceiver<Vec<oneshot::Sender<BatchOutcome>>>,
     pub tls_reload_requests: Arc<Notify>,
+    pub emulated_outage: EmulatedOutage,
     pub shutdown: CancellationToken,
     pub server: JoinHandle<std::io::Result<()>>,
     /// While it is `Some`, commits are not published and their records collect here, as when a
@@ -159,6 +160,7 @@ impl TestNode {
         let config: ApiConfig = toml::from_str(settings).unwrap();
         let api = Api::new(context, &config, Default::default());
         let tls_reload_requests = api.tls_reload_requests.clone();
+        let emulated_outage = api.emulated_outage.clone();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (address, shutdown) = (listener.local_addr().unwrap(), CancellationToken::new());
         let signal = shutdown.clone().cancelled_owned();
@@ -169,6 +171,7 @@ impl TestNode {
             feeds,
             tickets,
             tls_reload_requests,
+            emulated_outage,
             shutdown,
             server,
             skipped_records: None,

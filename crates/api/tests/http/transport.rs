@@ -8,6 +8,7 @@ use rustls::crypto::aws_lc_rs::default_provider;
 use tempfile::NamedTempFile;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 
@@ -182,6 +183,27 @@ async fn http2_is_served_only_if_the_preface_is_the_first_input() {
     let stream = TcpStream::connect(node.address).await.unwrap();
     let response = exchange_text(stream, "\r\nGET /health/live HTTP/1.0\r\n\r\n").await;
     assert!(response.contains(" 200 OK"), "{response}");
+}
+
+/// A timeout here is the expected result, so a slow machine cannot make the test fail.
+#[tokio::test]
+async fn an_emulated_outage_silences_old_and_new_connections_but_not_the_supervisor() {
+    let (node, silence) = (TestNode::start("").await, std::time::Duration::from_millis(300));
+    let connection = node.connect().await;
+    connection.send_get("/health/live").await.read_body(200).await;
+    node.emulated_outage.set_active(true);
+    wait_until(async || timeout(silence, TcpStream::connect(node.address)).await.is_err()).await;
+    wait_until(async || timeout(silence, connection.send_get("/health/live")).await.is_err()).await;
+
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket2::SockRef::from(&socket).set_ttl_v4(proofledger_api::OUTAGE_BYPASS_TTL).unwrap();
+    let supervisor = Connection::open(socket.connect(node.address).await.unwrap()).await;
+    supervisor.send_get("/health/live").await.read_body(200).await;
+
+    node.emulated_outage.set_active(false);
+    for connection in [connection, node.connect().await] {
+        connection.send_get("/health/live").await.read_body(200).await;
+    }
 }
 
 #[tokio::test]

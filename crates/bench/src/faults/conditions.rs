@@ -17,7 +17,16 @@ impl Conditions<'_> {
     }
 
     pub fn is_paused(&self, validator: ValidatorIndex) -> bool {
-        self.iter_faults(validator).any(|(fault, _)| fault.kind == FaultKind::Pause)
+        self.has_fault(validator, FaultKind::Pause)
+    }
+
+    pub fn has_fault(&self, validator: ValidatorIndex, kind: FaultKind) -> bool {
+        self.iter_faults(validator).any(|(fault, _)| fault.kind == kind)
+    }
+
+    /// Returns the lowest `cpu_fraction` of the faults of `validator`, or 1.
+    pub fn get_cpu_fraction(&self, validator: ValidatorIndex) -> f64 {
+        self.iter_faults(validator).filter_map(|(fault, _)| fault.cpu_fraction).fold(1.0, f64::min)
     }
 
     fn disrupts_consensus(&self, validator: ValidatorIndex) -> bool {
@@ -84,8 +93,11 @@ impl Conditions<'_> {
         committee: &Committee,
         sender: ValidatorIndex,
     ) -> Control {
-        let added_delay_ms: f64 =
-            self.iter_faults(sender).filter_map(|(fault, _)| fault.delay_ms).sum();
+        let sum_delays_ms = |kind| -> f64 {
+            let faults = self.iter_faults(sender).filter(|(fault, _)| fault.kind == kind);
+            faults.filter_map(|(fault, _)| fault.delay_ms).sum()
+        };
+        let added_delay_ms = sum_delays_ms(FaultKind::Slow);
         let links = committee.iter_validators().map(|receiver| {
             let round_trip_ms =
                 network.get_round_trip_ms(network.get_region(sender), network.get_region(receiver));
@@ -100,7 +112,12 @@ impl Conditions<'_> {
         });
         let kinds = self.iter_faults(sender).map(|(fault, _)| fault.kind);
         let behaviors = kinds.filter(|kind| kind.is_byzantine()).map(|kind| kind.to_string());
-        Control { links: links.collect(), behaviors: behaviors.collect() }
+        Control {
+            links: links.collect(),
+            behaviors: behaviors.collect(),
+            sync_delay_us: (sum_delays_ms(FaultKind::SlowDisk) * 1e3) as u64,
+            has_api_outage: self.has_fault(sender, FaultKind::ApiOutage),
+        }
     }
 
     /// Returns the set with the most stake among the running, available validators that can all

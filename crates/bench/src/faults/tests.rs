@@ -54,6 +54,11 @@ fn overlapping_faults_combine() {
             { kind = 'slow', validators = [0, 1], delay_ms = 5 },
             { kind = 'slow', validators = [0], delay_ms = 2 },
             { kind = 'pause', validators = [2] },
+            { kind = 'slow_disk', validators = [0, 1], delay_ms = 30 },
+            { kind = 'slow_disk', validators = [0], delay_ms = 4 },
+            { kind = 'slow_cpu', validators = [0], cpu_fraction = 0.2 },
+            { kind = 'slow_cpu', validators = [0, 1], cpu_fraction = 0.5 },
+            { kind = 'api_outage', validators = [1] },
         ]",
     );
     let conditions = Conditions(scenario.workload.faults.iter().zip(&victims).collect());
@@ -69,6 +74,11 @@ fn overlapping_faults_combine() {
     assert_eq!(list_cut_peers(4), [0, 1, 2, 3]);
     assert_eq!((get_links(0)[1].delay_us, get_links(0)[2].delay_us), (47_000, 7000));
     assert_eq!(get_links(0)[1].jitter_us, 4000);
+    let local_faults = [0, 1, 2].map(ValidatorIndex).map(|validator| {
+        let control = conditions.build_control(&scenario.workload.network, &committee, validator);
+        (control.sync_delay_us, conditions.get_cpu_fraction(validator), control.has_api_outage)
+    });
+    assert_eq!(local_faults, [(34_000, 0.2, false), (30_000, 0.5, true), (0, 1.0, false)]);
     assert_eq!(conditions.find_largest_component(&committee, |_| true), [0, 1].map(ValidatorIndex));
 }
 
@@ -85,7 +95,12 @@ async fn span_without_a_quorum_starts_before_the_disks_are_replaced() {
     let config = scenario.build_devnet_config(directory.path(), &binary);
     let devnet = Devnet::create(config, &scenario.build_registry()).unwrap();
     let client = Client::new(devnet.chain().clone(), ClientConfig::default()).unwrap();
-    let monitor = Monitor::start(client, FaultState::new(4, 400), Duration::from_secs(1));
+    let monitor = Monitor::start(
+        devnet.chain().clone(),
+        client,
+        FaultState::new(4, 400),
+        Duration::from_secs(1),
+    );
     let mut injector =
         FaultInjector::start(scenario, monitor, Some(devnet), &binary, LeaderSource::Genesis)
             .unwrap();

@@ -19,9 +19,9 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::broadcast;
 
-use super::delay_proxy::get_api_address;
 use super::worker::Worker;
 use crate::monitor::wait_until;
+use crate::proxy::get_api_address;
 
 /// The invalid evidence that a hostile provider adds to each submission.
 const PADDING_BYTES: usize = 32 << 10;
@@ -102,7 +102,7 @@ impl Worker {
         let (monitor, scenario) = (&self.context.monitor, self.scenario());
         let Some(stranger_count) = scenario.workload.faults[fault_index].strangers else { return };
         wait_until(|| monitor.faults.is_active(fault_index)).await;
-        let (chain, bytes) = (monitor.client.chain(), self.build_stranger_bytes());
+        let (chain, bytes) = (&monitor.chain, self.build_stranger_bytes());
         let run_stranger = async |index: u32| {
             tokio::time::sleep(STRANGER_INTERVAL.mul_f64(rand::random())).await;
             while monitor.faults.is_active(fault_index) {

@@ -29,7 +29,12 @@ fn create_context() -> Arc<LoadContext> {
     }
     let client =
         Client::new(Arc::new(Chain::new(genesis).unwrap()), ClientConfig::default()).unwrap();
-    let monitor = Monitor::start(client, FaultState::new(4, 400), Duration::from_secs(1));
+    let monitor = Monitor::start(
+        client.chain().clone(),
+        client,
+        FaultState::new(4, 400),
+        Duration::from_secs(1),
+    );
     FaultInjector::start(
         scenario.clone(),
         monitor.clone(),

@@ -17,12 +17,12 @@ use proofledger_types::{
 };
 use tokio_util::task::TaskTracker;
 
-use super::delay_proxy::delay_chain;
 use super::extras::ExtraTraffic;
 use super::hostile::HostileSenders;
 use super::recorder::Recorder;
 use super::{LoadContext, Shard};
 use crate::history::ObligationFlags;
+use crate::proxy::delay_chain;
 use crate::random::RandomSource;
 use crate::scenario::Scenario;
 use crate::slot_files::forge_evidence;
@@ -75,8 +75,7 @@ impl Worker {
             .build()?;
         let runtime_guard = runtime.enter();
         let scenario = &context.scenario;
-        let chain =
-            &delay_chain(context.monitor.client.chain(), &scenario.emulated_network, shard.region)?;
+        let chain = &delay_chain(&context.monitor.chain, &scenario.emulated_network, shard.region)?;
         let providers = scenario.market.iter_providers().filter(|&id| !scenario.has_daemon(id));
         let providers: Vec<_> = providers.filter(|&id| shard.contains(scenario, id)).collect();
         let provider_count = providers.len();

@@ -18,6 +18,7 @@ pub(crate) struct Fault {
     pub select: Option<Selection>,
     pub one_way: Option<bool>,
     pub delay_ms: Option<f64>,
+    pub cpu_fraction: Option<f64>,
     pub age_seconds: Option<f64>,
     pub slots: Option<u64>,
     pub challenges: Option<u32>,
@@ -35,6 +36,9 @@ pub(crate) enum FaultKind {
     Pause,
     Partition,
     Slow,
+    SlowDisk,
+    SlowCpu,
+    ApiOutage,
     Censor,
     Equivocate,
     Withhold,
@@ -88,18 +92,20 @@ impl Fault {
             self.at_round.is_none() || self.at_second.is_none(),
             "at_round and at_second are mutually exclusive"
         );
-        for (key, is_present, owner, is_required) in [
-            ("one_way", self.one_way.is_some(), FaultKind::Partition, false),
-            ("delay_ms", self.delay_ms.is_some(), FaultKind::Slow, true),
-            ("age_seconds", self.age_seconds.is_some(), FaultKind::Rollback, true),
-            ("slots", self.slots.is_some(), FaultKind::ProviderOutage, true),
-            ("challenges", self.challenges.is_some(), FaultKind::ChallengeBurst, true),
-            ("provider", self.provider.is_some(), FaultKind::ChallengeBurst, true),
-            ("providers", self.providers.is_some(), FaultKind::HostileClients, false),
-            ("strangers", self.strangers.is_some(), FaultKind::HostileClients, false),
+        for (key, is_present, owners, is_required) in [
+            ("one_way", self.one_way.is_some(), &[FaultKind::Partition][..], false),
+            ("delay_ms", self.delay_ms.is_some(), &[FaultKind::Slow, FaultKind::SlowDisk], true),
+            ("cpu_fraction", self.cpu_fraction.is_some(), &[FaultKind::SlowCpu], true),
+            ("age_seconds", self.age_seconds.is_some(), &[FaultKind::Rollback], true),
+            ("slots", self.slots.is_some(), &[FaultKind::ProviderOutage], true),
+            ("challenges", self.challenges.is_some(), &[FaultKind::ChallengeBurst], true),
+            ("provider", self.provider.is_some(), &[FaultKind::ChallengeBurst], true),
+            ("providers", self.providers.is_some(), &[FaultKind::HostileClients], false),
+            ("strangers", self.strangers.is_some(), &[FaultKind::HostileClients], false),
         ] {
-            ensure!(kind == owner || !is_present, "{key} does not apply to kind \"{kind}\"");
-            ensure!(kind != owner || is_present || !is_required, "kind \"{kind}\" needs {key}");
+            let applies = owners.contains(&kind);
+            ensure!(applies || !is_present, "{key} does not apply to kind \"{kind}\"");
+            ensure!(!applies || is_present || !is_required, "kind \"{kind}\" needs {key}");
         }
         let victim_key_count =
             usize::from(self.validators.is_some()) + usize::from(self.stake_fraction.is_some());
@@ -135,6 +141,7 @@ impl Fault {
         check_time("at_second", self.at_second)?;
         check_time("duration_seconds", self.duration_seconds)?;
         check_time("delay_ms", self.delay_ms)?;
+        check_range("cpu_fraction", self.cpu_fraction.unwrap_or(1.0), 0.001..=1.0)?;
         check_time("age_seconds", self.age_seconds)
     }
 }

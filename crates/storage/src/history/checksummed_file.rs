@@ -171,7 +171,9 @@ impl StorageBackend for ChecksummedFile {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        crate::emulated_delay::delay_sync();
         self.pages.sync_data()?;
+        crate::emulated_delay::delay_sync();
         Ok(self.checksums.sync_data()?)
     }
 }
