@@ -20,6 +20,8 @@ pub struct FileIndex {
     latest_records: HashMap<Arc<Path>, FileRecord>,
     /// A damaged file stays under its old keys, whose trees still open the intact parts.
     paths_by_key: HashMap<ContentKey, Vec<Arc<Path>>>,
+    /// Every path that has had a record of a hash with the content.
+    hashed_paths: HashMap<ContentKey, HashSet<Arc<Path>>>,
     /// The last file whose hash or evidence showed the content. No hint displaces it.
     verified_paths: HashMap<ContentKey, Arc<Path>>,
     /// The last digest and the first path of each version without its ctime.
@@ -77,6 +79,7 @@ impl Extend<FileRecord> for FileIndex {
             }
             for key in record.list_keys() {
                 self.insert_verified_path(key, &path);
+                self.hashed_paths.entry(key).or_default().insert(path.clone());
             }
             let entry = self.files_by_version.entry(record.version.without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
@@ -103,6 +106,10 @@ impl FileIndex {
         self.insert_path(key, path);
         self.verified_paths.insert(key, path.clone());
         self.moved_paths.remove(&key);
+    }
+
+    pub fn list_hashed_paths(&self, key: ContentKey) -> Vec<Arc<Path>> {
+        self.hashed_paths.get(&key).into_iter().flatten().cloned().collect()
     }
 
     pub fn get_located_paths(&self, key: ContentKey) -> &[Arc<Path>] {
@@ -207,6 +214,7 @@ impl FileIndex {
         let is_kept = |digest: Digest| !obsolete.contains(&ContentKey(digest));
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
+        self.hashed_paths.retain(|key, _| is_kept(key.0));
         self.verified_paths.retain(|key, _| is_kept(key.0));
         self.located_paths.retain(|key, _| is_kept(key.0));
         self.locations.retain(|_, record| is_kept(record.commitment));

@@ -4,6 +4,7 @@
 //! real files, stores receipts and reports to the operator. What is owed and what has counted comes
 //! from certificates, never from local state or the wall clock, so a restart needs no recovery.
 
+mod acceptance;
 mod account;
 mod catalog;
 mod cleanup;
@@ -50,6 +51,8 @@ use proofledger_types::{OwedSlot, ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
+use crate::acceptance::AcceptanceGate;
+pub use crate::acceptance::SlotLimits;
 use crate::account::{ACCOUNT_FILE_NAME, AccountMonitor};
 use crate::cleanup::Cleanup;
 pub use crate::directory::{DirectoryEntry, get_slot_path};
@@ -91,6 +94,8 @@ pub struct AgentConfig {
     pub slot_directories: Vec<PathBuf>,
     /// Holds receipts, cached trees and the catalog of files.
     pub state_directory: PathBuf,
+    /// They apply to offers only.
+    pub slot_limits: SlotLimits,
     /// The oldest receipts are deleted above this size.
     pub max_receipt_bytes: u64,
     /// The same for certified receipts.
@@ -164,8 +169,9 @@ pub async fn run_agent(
     let store = TreeStore::new(&state_directory);
     let cleanup = Cleanup { scheduler: &scheduler, store, slot_directories: &roots };
     let (public_key, periods) = (key.public_key(), observer.watch_periods());
+    let (gate, acceptances) = AcceptanceGate::new(config.slot_limits, prover.clone());
     let session =
-        client.start_session(SessionConfig::new(provider, key, prover.clone(), observer.clone()));
+        client.start_session(SessionConfig::new(provider, key, gate.clone(), observer.clone()));
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
     let prepare_slots = async {
         let mut periods = observer.watch_periods();
@@ -198,7 +204,10 @@ pub async fn run_agent(
         never = risk::monitor_chain(client, &metrics) => match never {},
         never = risk::monitor_validators(client, &metrics) => match never {},
         never = account.monitor_account(&session) => match never {},
-        never = offers.monitor_offers(&session) => match never {},
+        never = gate.review_offers(acceptances, observer.watch_periods(), &session, client.chain()) => {
+            match never {}
+        }
+        never = offers.monitor_offers(&session, &gate) => match never {},
         never = upgrade_warning::monitor_versions(client, &metrics) => match never {},
         never = prover.monitor_disks() => match never {},
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,

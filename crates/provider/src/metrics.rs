@@ -55,6 +55,7 @@ define_metrics! {
     pending_offers: Gauge = "Offered slots that are not accepted yet",
     offers_without_file: Gauge = "Pending offers whose file is not found, or has another size or digest",
     offers_without_collateral: Gauge = "Pending offers that the collateral does not cover",
+    declined_offers: Gauge = "Pending offers that exceed --max-slots or --max-slots-per-file",
     accepted_offers: Gauge = "Accepted slots that are owed from the next period",
     unavailable_files: Gauge = "Owed files that are not found, damaged or unreadable",
     disk_workers: Gauge = "Worker processes, including those that were killed and cannot exit",

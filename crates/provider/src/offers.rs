@@ -10,6 +10,7 @@ use proofledger_types::{Digest, OfferOrigin, SlotId, files};
 use serde::{Deserialize, Serialize};
 use tracing::{error, info, warn};
 
+use crate::acceptance::AcceptanceGate;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::poll_timer::wait_for_poll;
@@ -54,12 +55,16 @@ impl<'a> OfferMonitor<'a> {
         Self { metrics, chain_id, known_offers, reasons_file, log_limit }
     }
 
-    pub async fn monitor_offers(mut self, session: &ProviderSession) -> Infallible {
+    pub async fn monitor_offers(
+        mut self,
+        session: &ProviderSession,
+        gate: &AcceptanceGate,
+    ) -> Infallible {
         loop {
             let offers = session.list_offers();
             self.update_gauges(&offers);
             self.report_changes(&offers);
-            self.report_reasons(&offers);
+            self.report_reasons(&offers, gate);
             if !offers.is_empty() {
                 tokio::time::sleep(CHECK_INTERVAL_PER_OFFER * offers.len() as u32).await;
             }
@@ -77,6 +82,7 @@ impl<'a> OfferMonitor<'a> {
         metrics
             .offers_without_file
             .set(count(|pending| matches!(pending.state, OfferState::EvidenceFailed(_))));
+        metrics.declined_offers.set(count(|pending| pending.state == OfferState::Declined));
         metrics
             .offers_without_collateral
             .set(count(|pending| pending.state == OfferState::InsufficientCollateral));
@@ -118,7 +124,7 @@ impl<'a> OfferMonitor<'a> {
         self.known_offers = offers.map(|offer| (offer.sequence, offer.is_accepted)).collect();
     }
 
-    fn report_reasons(&mut self, offers: &[PendingOffer]) {
+    fn report_reasons(&mut self, offers: &[PendingOffer], gate: &AcceptanceGate) {
         let is_blocked = |pending: &&PendingOffer| {
             !matches!(pending.state, OfferState::Checking | OfferState::Sent | OfferState::Accepted)
         };
@@ -126,11 +132,15 @@ impl<'a> OfferMonitor<'a> {
         for PendingOffer { offer, state } in
             offers.iter().filter(is_blocked).take(MAX_REPORTED_REASONS)
         {
-            let line = format!("the offer of slot {} is pending: {state}", offer.slot);
+            let reason = match gate.get_decline_reason(offer.slot) {
+                Some(reason) if *state == OfferState::Declined => format!("{state}: {reason}"),
+                _ => state.to_string(),
+            };
+            let line = format!("the offer of slot {} is pending: {reason}", offer.slot);
             if self.log_limit.admit_line(&line) {
                 warn!("{line}");
             }
-            current.reasons.insert(offer.sequence, state.to_string());
+            current.reasons.insert(offer.sequence, reason);
         }
         self.reasons_file.write_value(&current);
     }

@@ -169,6 +169,25 @@ impl Prover {
         Ok(prover)
     }
 
+    pub fn get_parameters(&self) -> Parameters {
+        (self.get_parameters)()
+    }
+
+    pub async fn build_acceptance(
+        self: &Arc<Self>,
+        request: &EvidenceRequest,
+    ) -> Result<Evidence, EvidenceError> {
+        self.first_catalog_read.get_or_init(|| self.read_catalog()).await;
+        tokio::select! {
+            result = self.build_evidence(request.into(), None) => {
+                result.map(|(evidence, _)| evidence).map_err(EvidenceError::Failed)
+            }
+            () = self.dispatcher.wait_for_cancellation(|| request.is_cancelled()) => {
+                Err(EvidenceError::Declined)
+            }
+        }
+    }
+
     fn get_deadlines(&self) -> Deadlines {
         Deadlines::new(&(self.get_parameters)())
     }

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Args;
 use proofledger_node::LogFormat;
-use proofledger_provider::{AgentConfig, TASK_LIMIT_HINT, run_agent};
+use proofledger_provider::{AgentConfig, SlotLimits, TASK_LIMIT_HINT, run_agent};
 use proofledger_types::{ProviderId, files};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -35,6 +35,13 @@ pub struct RunArguments {
     /// Holds receipts, and trees: 1/16 of the size of the slot files, or 1/1,000 under `compact`
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: PathBuf,
+    /// Decline offers once this many slots are owed or accepted. Owed slots are proved in any case
+    #[arg(long, value_name = "COUNT")]
+    max_slots: Option<u32>,
+    /// Decline an offer if each stored copy of its file has this many slots already
+    #[arg(long, value_name = "COUNT", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    max_slots_per_file: u32,
     /// The oldest receipts are deleted above this size
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
@@ -72,6 +79,10 @@ impl RunArguments {
             key: files::read_key_file(&self.key)?.to_signing_key(),
             slot_directories: self.slot_directories,
             state_directory: self.state_directory,
+            slot_limits: SlotLimits {
+                max_slots: self.max_slots,
+                max_slots_per_file: self.max_slots_per_file,
+            },
             max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
             max_certified_receipt_bytes: u64::from(self.max_certified_receipt_mib) << 20,
             metrics_address: self.metrics_address,

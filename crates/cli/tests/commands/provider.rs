@@ -3,6 +3,7 @@
 mod disks;
 mod files;
 mod hints;
+mod limits;
 mod moves;
 mod offers;
 mod random_operations;

@@ -3,13 +3,14 @@
 //! Every copy is tried with the stored tree and with the summary before any is hashed. No request
 //! waits for one file only: a new copy, or a finished hash, restarts it.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::path::{Component, Path};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use proofledger_client::EvidenceRequest;
 use proofledger_types::{Evidence, Obligation, ProofScheme, Round, SlotContent, SlotId, Statement};
 use tokio::time::{Instant, timeout};
@@ -219,6 +220,27 @@ impl Prover {
                 }
             }
         }
+    }
+
+    /// Counts the distinct files in the slot directories whose hash has shown the content of
+    /// `request`, and has the search look for further ones.
+    pub async fn count_copies(&self, request: &EvidenceRequest) -> u32 {
+        let request = Request::from(request);
+        self.first_catalog_read.get_or_init(|| self.read_catalog()).await;
+        self.record_missing(&request, false);
+        let paths = self.index.lock().list_hashed_paths(request.key);
+        let check_copy = async |path: &Arc<Path>| {
+            let mut demand = Demand::new_short(request.deadline_round);
+            self.scheduler.wait_for_exits(path, &mut demand).await;
+            let mut lease = self.scheduler.acquire_worker(path, demand).await;
+            let version = self.read_version(&mut lease, &request, path).await.ok()?;
+            self.check_location(&mut lease, path, version).await.ok()?;
+            request.check_record(&self.find_record(path, version)?).ok().map(|()| version)
+        };
+        let checks = paths.iter().map(|path| timeout(SCAN_TIMEOUT, check_copy(path)));
+        // Links to one file have one version.
+        let versions: HashSet<_> = join_all(checks).await.into_iter().flatten().flatten().collect();
+        versions.len() as u32
     }
 
     pub(super) fn record_missing(&self, request: &Request, is_hung: bool) {
