@@ -1,4 +1,4 @@
-//! Protocol versions 1 and 2 give the results of their releases, bit for bit.
+//! Protocol versions 1 to 4 give the results of their releases, bit for bit.
 //!
 //! Those releases computed the expected digests from the same histories, so neither the digests nor
 //! the generator may change.
@@ -27,6 +27,26 @@ const EXPECTED_UPGRADE_DIGESTS: [&str; 6] = [
     "2bf0fb701038c72b2d535d92c2397e1560e969d790140270d47df5be631040b1",
     "e528fa2002369a4494d09bf17ac0e45fd635cfede743e852f4229b0e140de9c3",
     "9cf31f32cb572217a84e316af723230f2b2fcf78fcdf00bee4bfe84da4d81a33",
+];
+
+/// Computed by ad9a83b, for version 3 and then for version 4.
+const EXPECTED_STREAM_DIGESTS: [[&str; 6]; 2] = [
+    [
+        "835307654c09406676e9a264d0a812e6b6a8f2bd96f3028a34457e956eaccfa8",
+        "792fb752e5ab020c6a0b28b488c73c3d8cfc37bc9d3eb06187523a5de17a5554",
+        "458abc41af7a63cfb9f053ab0cc0f140b7b608ef7bf050d719766da130f6c6d7",
+        "9302a27e12ef5c1f9885b04fef021e4180d0a3b7680150896305413013bdfdf4",
+        "2208734cf4f05053c4295e509847e55cd1942e6dae8ee190d6b5e702f4f9ed2a",
+        "b2124ef1adb354810498e694ce6b31e23b28f2b85578052c6dcfbc44b5ef89cc",
+    ],
+    [
+        "a15dc6955295e20859be529e7b09598f6f9cbc7b7c7dcd59c2108101189bba84",
+        "8f66e00e94d279a23a068cceab9ef9e279d09eee313ce2c6dc91f39b84495acc",
+        "afa77aec53d6117a5a38cb28d1d0198d671f37ccd268e1628f75701d1e4c3484",
+        "8ab928e03e2c68c61b933b055019975b41c735bd092850f56acebe22f77752be",
+        "d81bd572a1b57b43f8588ad937f5b597cf59b9197bba3b6a53d91a9d17e96868",
+        "2df464ccb65c73bcfdc80fddcee8538b34c50f6b28ade532414e3a5fc7eccb3d",
+    ],
 ];
 
 /// Returns a chain that starts in `version`, with four validators of the given `stakes`.
@@ -226,6 +246,55 @@ impl History {
             self.harness.start_next_epoch();
         }
     }
+
+    /// Draws what the next commits report about clearing and overload.
+    fn draw_stream_state(&mut self) {
+        let round = self.harness.get_status().commit_round;
+        self.harness.streams = StreamState {
+            max_settled_round: (self.draw_below(6) == 0).then_some(round),
+            is_saturated: false,
+            saturated_stake: Stake([0, 0, 0, 0, 1, 3, 7, 10][self.draw_below(8) as usize]),
+            is_delayed: self.draw_below(3) == 0,
+        };
+    }
+
+    /// Returns a payload with a batch of challenges and a deposit, whose reference may be used.
+    fn generate_stream_payload(&mut self) -> Vec<u8> {
+        let status = self.harness.get_status();
+        let challenges = SubmissionBody::Challenges {
+            customer: CustomerId(0),
+            slots: (0..3).map(|_| SlotId(self.draw_below(status.slot_count))).collect(),
+            first_nonce: self.draw_below(1000).into(),
+            expiry_round: status.commit_round + 20,
+        };
+        let operation = MarketOperation::Deposit {
+            provider: ProviderId(self.draw_below(status.provider_count)),
+            amount: Amount(self.draw_below(2000).into()),
+            reference: Digest([self.draw_below(64) as u8; 32]),
+        };
+        let deposit = SubmissionBody::Market { sequence: status.market_sequence, operation };
+        self.harness.build_payload(None, &[challenges, deposit])
+    }
+
+    /// Like [`Self::compute_digest`], with acceptances, late reveals, unsettled rounds and overload.
+    fn compute_stream_digest(mut self) -> Digest {
+        let mut digest = Digest::default();
+        for _ in 0..COMMIT_COUNT {
+            if self.draw_below(12) == 0 {
+                self.draw_stream_state();
+            }
+            self.harness.is_revealing = self.draw_below(4) > 0;
+            let payload = match self.draw_below(4) {
+                0 => self.generate_stream_payload(),
+                _ => self.generate_upgrade_payload(false),
+            };
+            digest = self.hash_commit(digest, Some(payload));
+        }
+        let counts =
+            [self.harness.list_slashes().len(), self.harness.list_missed_challenges().len()];
+        assert!(counts.iter().all(|&count| count > 10), "the history must be eventful: {counts:?}");
+        digest
+    }
 }
 
 #[test]
@@ -240,4 +309,12 @@ fn histories_up_to_version_3_have_the_digests_of_the_second_release() {
     let digests =
         [0, 1, 2, 3, 4, 5].map(|seed| start_history(seed).compute_upgrade_digest().to_string());
     assert_eq!(digests, EXPECTED_UPGRADE_DIGESTS);
+}
+
+#[test]
+fn histories_of_versions_3_and_4_have_the_digests_of_the_fourth_release() {
+    let compute_digest = |version, seed| History::new(version, seed).compute_stream_digest();
+    let digests = [3, 4]
+        .map(|version| [0, 1, 2, 3, 4, 5].map(|seed| compute_digest(version, seed).to_string()));
+    assert_eq!(digests, EXPECTED_STREAM_DIGESTS);
 }

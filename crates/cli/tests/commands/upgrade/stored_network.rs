@@ -1,5 +1,6 @@
 //! The files of a network that an earlier release ran until it was killed in period 2. The script
-//! `generate` wrote them, with b134e3c for protocol version 1, 3e8063d for 2 and 52d8e0b for 3.
+//! `generate` wrote them, with b134e3c for protocol version 1, 3e8063d for 2, 52d8e0b for 3 and
+//! ad9a83b for 4.
 //!
 //! | Provider | Slots in period 2 | Before the kill |
 //! | --- | --- | --- |
@@ -9,7 +10,8 @@
 //!
 //! In version 2, no block holds those proofs either, so they count only if the witnesses keep their
 //! promises. From version 2, slot 10 is offered to provider 0, whose slots were being challenged at
-//! the kill. The slots are `merkle`, and `compact` in version 3.
+//! the kill. The slots are `merkle`, and `compact` from version 3. In version 4, the logs hold a deposit
+//! of 7 for provider 3 that no commit has ordered, and the market's journal has it as interrupted.
 
 use std::fs::{self, File};
 use std::io::{Read, Write};
