@@ -1,5 +1,6 @@
 //! Assembles the router and, from the same handlers, the OpenAPI document.
 
+mod deposits;
 mod explorer;
 mod history;
 mod market;
@@ -101,6 +102,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(submit::build_routes())
         .merge(node::build_routes())
         .merge(market::build_routes())
+        .merge(deposits::build_routes())
         .merge(offers::build_routes())
         .merge(history::build_routes())
         .merge(streams::build_routes())

@@ -1,6 +1,8 @@
-//! Queries for offers and registered keys.
+//! Queries for offers, registered keys and deposits.
 
-use proofledger_types::api::{CertifiedOffers, KeyRegistration, ProviderAccount};
+use proofledger_types::api::{
+    CertifiedOffers, DepositQuery, DepositState, KeyRegistration, ProviderAccount,
+};
 use proofledger_types::{Committee, Offer, ProviderId, PublicKey};
 
 use crate::policy::CheckpointPosition;
@@ -42,6 +44,25 @@ impl Client {
             self.shared.verify_certificate(endpoint, &answer.certified).await?;
             let verified = answer.verify_contents();
             verified.map(|()| answer).map_err(|error| endpoint.to_invalid_response(error))
+        })
+        .await
+    }
+
+    /// Returns whether each of 1 to 64 `deposits` is credited, as one validator reports it.
+    pub async fn find_deposits(
+        &self,
+        deposits: &[DepositQuery],
+    ) -> Result<Vec<DepositState>, ClientError> {
+        let items = deposits.iter().map(|DepositQuery { reference, provider, amount }| {
+            format!("{reference}:{provider}:{amount}")
+        });
+        let path = &format!("/v1/deposits?deposits={}", Vec::from_iter(items).join(","));
+        self.fetch_from_any(|endpoint| async move {
+            let states: Vec<DepositState> = endpoint.fetch_json(path).await?;
+            let (expected, actual) = (deposits.len(), states.len());
+            (actual == expected).then_some(states).ok_or_else(|| {
+                endpoint.to_invalid_response(format!("{actual} states for {expected} deposits"))
+            })
         })
         .await
     }

@@ -30,7 +30,7 @@ pub(crate) fn get_max_response_bytes(path: &str, is_binary: bool) -> usize {
                 query.split('&').find_map(parse_limit).map_or(MAX_PAGE_ITEMS, usize::from);
             (1 << 10) + MAX_SLOT_BYTES * item_count
         }
-        ["load" | "status" | "leaders"]
+        ["deposits" | "load" | "status" | "leaders"]
         | ["certificates", "latest"]
         | ["providers" | "customers" | "slots" | "challenges" | "keys", _] => MAX_RECORD_BYTES,
         _ => MAX_DOCUMENT_BYTES,

@@ -353,7 +353,8 @@ impl Ledger {
         operation: &MarketOperation,
     ) -> Result<(), Rejection> {
         let (config, market) = (self.epoch.config(), &self.state.market);
-        market.check_operation(config, &self.accounts, sequence, operation)?;
+        let deposits = &self.state.version5.deposits;
+        market.check_operation(config, &self.accounts, deposits, sequence, operation)?;
         self.check_schedule(operation)
     }
 }

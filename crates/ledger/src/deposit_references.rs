@@ -1,4 +1,5 @@
-//! The references of the latest credited deposits.
+//! The references of the latest deposits that protocol version 4 credited. Later versions keep them
+//! unchanged, so a migration has nothing to convert.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -14,7 +15,7 @@ pub struct DepositReferences {
     index: HashSet<ReferenceHash>,
 }
 
-fn hash_reference(reference: Digest) -> ReferenceHash {
+pub fn hash_reference(reference: Digest) -> ReferenceHash {
     let digest = Digest::hash_value("proofledger/v4/deposit-reference", &reference);
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
@@ -28,8 +29,8 @@ impl DepositReferences {
         self.queue.iter().copied().collect()
     }
 
-    pub fn contains(&self, reference: Digest) -> bool {
-        self.index.contains(&hash_reference(reference))
+    pub fn contains(&self, hash: ReferenceHash) -> bool {
+        self.index.contains(&hash)
     }
 
     /// Adds a new `reference`, and forgets the oldest one if there are `max_count`.

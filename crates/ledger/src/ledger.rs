@@ -218,7 +218,8 @@ impl Ledger {
         let (config, market) = (self.epoch.config(), &mut self.state.market);
         match result {
             Ok(()) => {
-                market.apply_operation(config, &mut self.accounts, operation);
+                let deposits = &mut self.state.version5.deposits;
+                market.apply_operation(config, &mut self.accounts, deposits, operation);
                 self.update_schedule(operation);
             }
             Err(reason) if reason.uses_sequence() && config.records_rejections => {

@@ -12,6 +12,7 @@ mod challenges;
 mod checkpoint_log;
 mod checks;
 mod collateral;
+mod credited_deposits;
 mod deadlines;
 mod deposit_references;
 mod executor;

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::api::{DepositQuery, DepositState, ItemResult, Rejection};
 use proofledger_types::{
     Amount, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin, ProtocolConfig,
     ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
@@ -13,6 +13,7 @@ use proofledger_types::{
 
 use crate::accounts::Accounts;
 use crate::checks::require;
+use crate::credited_deposits::CreditedDeposits;
 use crate::deposit_references::DepositReferences;
 use crate::offers::OfferTable;
 
@@ -155,6 +156,7 @@ impl Market {
         &self,
         config: &ProtocolConfig,
         accounts: &Accounts,
+        deposits: &CreditedDeposits,
         sequence: u64,
         operation: &MarketOperation,
     ) -> Result<(), Rejection> {
@@ -165,6 +167,11 @@ impl Market {
             |slot: SlotId| require(slot.0 < self.count_slots(), Rejection::UnknownSlot);
         let check_unique = |is_registered: bool| {
             require(!(is_registered && config.requires_unique_keys), Rejection::DuplicateKey)
+        };
+        let check_amount = |provider, amount| {
+            let pending = self.get_pending_deposit(provider);
+            let total = (get_account(provider)?.collateral + pending).checked_add(amount);
+            require(total.is_some(), Rejection::LimitExceeded)
         };
         let check_offer = |slot, provider| {
             let has_capacity = !self.needs_offer(accounts, slot, provider)
@@ -182,16 +189,16 @@ impl Market {
                 check_unique(accounts.keys.get_registration(record.public_key).customer.is_some())?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
-            MarketOperation::Deposit { reference, .. }
-                if self.deposit_references.contains(reference) =>
-            {
-                Err(Rejection::DuplicateDeposit)
-            }
-            MarketOperation::AddCollateral { provider, amount }
-            | MarketOperation::Deposit { provider, amount, .. } => {
-                let pending = self.get_pending_deposit(provider);
-                let total = (get_account(provider)?.collateral + pending).checked_add(amount);
-                require(total.is_some(), Rejection::LimitExceeded)
+            MarketOperation::AddCollateral { provider, amount } => check_amount(provider, amount),
+            MarketOperation::Deposit { provider, amount, reference } => {
+                let deposit = DepositQuery { reference, provider, amount };
+                match deposits.find_deposit(&self.deposit_references, deposit) {
+                    DepositState::Unused => check_amount(provider, amount)?,
+                    DepositState::Credited => return Err(Rejection::DuplicateDeposit),
+                    DepositState::Conflicting => return Err(Rejection::ConflictingDeposit),
+                }
+                let has_capacity = deposits.count_deposits() < config.retained_deposit_count;
+                require(has_capacity, Rejection::LimitExceeded)
             }
             MarketOperation::AssignSlot { slot, record } => {
                 get_account(record.provider)?;
@@ -215,6 +222,7 @@ impl Market {
         &mut self,
         config: &ProtocolConfig,
         accounts: &mut Accounts,
+        deposits: &mut CreditedDeposits,
         operation: &MarketOperation,
     ) {
         match *operation {
@@ -233,7 +241,11 @@ impl Market {
                 // The status of a provider with offers shows the deposit.
                 accounts.edit_account(provider);
                 if let MarketOperation::Deposit { reference, .. } = *operation {
-                    self.deposit_references.insert(reference, config.retained_deposit_count);
+                    if config.keeps_deposit_references {
+                        deposits.insert(DepositQuery { reference, provider, amount });
+                    } else {
+                        self.deposit_references.insert(reference, config.retained_deposit_count);
+                    }
                 }
             }
             MarketOperation::AssignSlot { slot, record } => {

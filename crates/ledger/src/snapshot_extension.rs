@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{CompactAdoption, RecoveryPoint, encode};
 
 use crate::challenges::ChallengeTimes;
+use crate::credited_deposits::CreditedDeposits;
 use crate::deadlines::Closure;
 use crate::deposit_references::{DepositReferences, ReferenceHash};
 use crate::ledger::State;
@@ -111,4 +112,6 @@ impl Version4Extension {
 
 /// The state that exists from protocol version 5 on. Format 5 appends it to format 4.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct Version5State {}
+pub struct Version5State {
+    pub deposits: CreditedDeposits,
+}

@@ -133,7 +133,9 @@ pub struct ProtocolConfig {
     pub records_rejections: bool,
     /// The operation `deposit` exists.
     pub has_deposit_references: bool,
-    /// A reference is refused while it is among those of this many latest credited deposits.
+    /// No reference is evicted, and a repetition with another provider or amount is a conflict.
+    pub keeps_deposit_references: bool,
+    /// The most references. One more is refused if they are kept, and otherwise evicts the oldest.
     pub retained_deposit_count: usize,
     /// `assign_slot` and `move_slot` make an offer, which the provider must accept.
     pub requires_acceptance: bool,
@@ -221,7 +223,8 @@ impl ProtocolConfig {
             retained_operation_count: 1 << 16,
             records_rejections: version >= 4,
             has_deposit_references: version >= 4,
-            retained_deposit_count: 1 << 19,
+            keeps_deposit_references: version >= 5,
+            retained_deposit_count: if version >= 5 { 1 << 24 } else { 1 << 19 },
             requires_acceptance: version >= 2,
             requires_collateral: version >= 2,
             requires_unique_keys: version >= 2,

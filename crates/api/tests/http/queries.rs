@@ -123,6 +123,7 @@ async fn a_bad_request_gets_an_error_that_names_the_cause() {
     let node = TestNode::start("").await;
     let connection = node.connect().await;
     let many_providers = format!("/v1/certified-status?providers=0{}", ",4000000000".repeat(1024));
+    let many_deposits = format!("/v1/deposits?deposits={}", ",".repeat(64));
     for (path, cause) in [
         ("/v1/slots/seven", "`seven`"),
         ("/v1/slots/4294967296", "`4294967296`"),
@@ -137,6 +138,8 @@ async fn a_bad_request_gets_an_error_that_names_the_cause() {
         ("/v1/certified-status?providers=1,,2", "\"\" is not a provider identifier"),
         ("/v1/challenges/stream?providers=1,2,1", "provider 1 is listed twice"),
         (&many_providers, "1025 providers"),
+        ("/v1/deposits?deposits=ab:1:2", "is not reference:provider:amount"),
+        (&many_deposits, "65 deposits exceed the limit of 64"),
     ] {
         connection.send_get(path).await.assert_error(400, "invalid_parameter", cause).await;
     }

@@ -3,11 +3,13 @@
 use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::ItemCheck;
 use proofledger_types::MarketOperation::*;
-use proofledger_types::api::{ItemResult, Rejection};
+use proofledger_types::api::{DepositQuery, DepositState, ItemResult, Rejection};
 use proofledger_types::*;
 
 use crate::harness::*;
 use crate::version_1::start_in_version;
+
+const VERSION_4_REFERENCE_COUNT: u32 = 1 << 19;
 
 pub fn build_move(slot: u32, provider: u32) -> MarketOperation {
     MoveSlot { slot: SlotId(slot), provider: ProviderId(provider) }
@@ -187,28 +189,65 @@ fn reference_outlasts_the_retained_operations_also_after_a_snapshot() {
     }
 }
 
-/// The replica takes the order of expiry from the snapshot.
-#[test]
-fn known_issue_reference_is_credited_again_after_the_retained_deposits() {
+/// Returns a ledger that is full by the rules of version 4, and a replica from its snapshot.
+fn credit_many_deposits(version: ProtocolVersion) -> [Harness; 2] {
     let parameters = Parameters { snapshot_interval_checkpoints: 1, ..build_parameters() };
-    let mut harness = Harness::start_version(LATEST_PROTOCOL_VERSION, parameters, build_registry());
-    let count = ProtocolConfig::default().retained_deposit_count as u32;
-    let bodies = harness.build_operations(&Vec::from_iter((0..count).map(build_deposit)));
-    let output = harness.commit_bodies(Round(10), &bodies);
+    let mut harness = Harness::start_version(version, parameters, build_registry());
+    let deposits = Vec::from_iter((0..VERSION_4_REFERENCE_COUNT).map(build_deposit));
+    let output = harness.commit_bodies(Round(10), &harness.build_operations(&deposits));
     let mut replica = harness.start_replica();
     replica.install_snapshot(&output.records[0].checkpoint, &output.snapshot.unwrap()).unwrap();
-    for validator in [&mut harness, &mut replica] {
-        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
-        validator.apply_operations(&[build_deposit(count)]);
-        validator.commit_rejected_operation(build_deposit(1), Rejection::DuplicateDeposit);
-        let expected = get_pending_deposit(validator);
-        assert_eq!(expected, Amount(5 * u64::from(count + 1)));
-        validator.apply_operations(&[build_deposit(0)]);
-        let actual = get_pending_deposit(validator);
-        expect_failure("is paid twice", || {
-            assert_eq!(actual, expected, "the deposit is paid twice")
-        });
+    [harness, replica]
+}
+
+#[test]
+fn reference_is_never_evicted() {
+    for mut validator in credit_many_deposits(LATEST_PROTOCOL_VERSION) {
+        validator.apply_operations(&[build_deposit(VERSION_4_REFERENCE_COUNT)]);
+        for reference in [0, 1, VERSION_4_REFERENCE_COUNT] {
+            validator
+                .commit_rejected_operation(build_deposit(reference), Rejection::DuplicateDeposit);
+        }
+        let expected = Amount(5 * u64::from(VERSION_4_REFERENCE_COUNT + 1));
+        assert_eq!(get_pending_deposit(&validator), expected);
     }
+}
+
+/// A released rule, which replay needs. The replica takes the order of eviction from the snapshot.
+#[test]
+fn version_4_evicts_the_oldest_reference() {
+    for mut validator in credit_many_deposits(4) {
+        validator.commit_rejected_operation(build_deposit(0), Rejection::DuplicateDeposit);
+        validator.apply_operations(&[build_deposit(VERSION_4_REFERENCE_COUNT)]);
+        validator.commit_rejected_operation(build_deposit(1), Rejection::DuplicateDeposit);
+        validator.apply_operations(&[build_deposit(0)]);
+        let expected = Amount(5 * u64::from(VERSION_4_REFERENCE_COUNT + 2));
+        assert_eq!(get_pending_deposit(&validator), expected);
+    }
+}
+
+#[test]
+fn reference_with_another_provider_or_amount_is_a_conflict_that_uses_its_sequence() {
+    let mut harness = Harness::with_version(LATEST_PROTOCOL_VERSION);
+    let build_query = |provider, amount| DepositQuery {
+        reference: Digest::hash_value("reference", &0u32),
+        provider: ProviderId(provider),
+        amount: Amount(amount),
+    };
+    assert_eq!(harness.read_ledger().find_deposit(build_query(0, 5)), DepositState::Unused);
+    harness.apply_operations(&[build_deposit(0)]);
+    assert_eq!(harness.read_ledger().find_deposit(build_query(0, 5)), DepositState::Credited);
+    for query @ DepositQuery { reference, provider, amount } in
+        [build_query(1, 5), build_query(0, 6)]
+    {
+        assert_eq!(harness.read_ledger().find_deposit(query), DepositState::Conflicting);
+        let deposit = Deposit { provider, amount, reference };
+        harness.commit_rejected_operation(deposit, Rejection::ConflictingDeposit);
+    }
+    assert_eq!(
+        (get_pending_deposit(&harness), harness.get_status().market_sequence),
+        (Amount(5), 3)
+    );
 }
 
 #[test]

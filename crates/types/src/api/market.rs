@@ -4,12 +4,14 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    Amount, CertifiedCheckpoint, CustomerId, Offer, OpenChallenge, Period, ProofScheme, ProviderId,
-    PublicKey, Round, SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
+    Amount, CertifiedCheckpoint, CustomerId, Digest, Offer, OpenChallenge, Period, ProofScheme,
+    ProviderId, PublicKey, Round, SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
 pub const MAX_PROVIDERS_PER_REQUEST: usize = 1024;
+/// The most deposits in one request, whose URL then fits the 8 KiB that common proxies allow.
+pub const MAX_DEPOSITS_PER_REQUEST: usize = 64;
 
 /// `GET /v1/providers/{provider}`; `GET /v1/providers` gives a page of them.
 #[apply(wire_type)]
@@ -129,4 +131,25 @@ impl CertifiedOffers {
 pub struct KeyRegistration {
     pub provider: Option<ProviderId>,
     pub customer: Option<CustomerId>,
+}
+
+/// The fields of a `deposit` operation. `GET /v1/deposits?deposits=` takes a list of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct DepositQuery {
+    pub reference: Digest,
+    pub provider: ProviderId,
+    pub amount: Amount,
+}
+
+/// `GET /v1/deposits` gives one for each deposit of the request.
+#[apply(wire_type)]
+#[derive(Copy)]
+#[serde(rename_all = "snake_case")]
+pub enum DepositState {
+    /// No credited deposit has the reference.
+    Unused,
+    /// One with the same provider and amount has it, or any of protocol version 4.
+    Credited,
+    /// One with another provider or amount has it.
+    Conflicting,
 }

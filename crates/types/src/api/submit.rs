@@ -86,6 +86,8 @@ pub enum Rejection {
     InvalidAdoption,
     #[error("an earlier deposit has this reference")]
     DuplicateDeposit,
+    #[error("an earlier deposit has this reference, but another provider or amount")]
+    ConflictingDeposit,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -114,7 +116,14 @@ impl Rejection {
     /// protocol version 4 on. Otherwise it could become valid later.
     pub fn uses_sequence(self) -> bool {
         use Rejection::*;
-        matches!(self, TooManyOffers | LimitExceeded | UnexpectedVersion | DuplicateDeposit)
+        matches!(
+            self,
+            TooManyOffers
+                | LimitExceeded
+                | UnexpectedVersion
+                | DuplicateDeposit
+                | ConflictingDeposit
+        )
     }
 }
 
