@@ -8,12 +8,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} accepts no submissions"
       - alert: QuorumAtRisk
-        expr: proofledger_connected_stake / proofledger_committee_stake < 0.8
+        expr: >
+          proofledger_connected_stake < proofledger_committee_stake
+          and (
+            3 * (proofledger_connected_stake - proofledger_largest_connected_stake) <= 2 * proofledger_committee_stake
+            or 5 * proofledger_connected_stake <= 4 * proofledger_committee_stake
+          )
         for: 1m
         annotations:
-          summary: "{{ $labels.instance }} is connected to less than 80% of stake"
+          summary: "{{ $labels.instance }} reaches at most 80% of stake, or one more failure would halt the chain"
       - alert: CertificatesStalled
-        expr: changes(proofledger_certified_checkpoint_index[2m]) == 0
+        expr: proofledger_certified_checkpoint_index == proofledger_certified_checkpoint_index offset 2m
         annotations:
           summary: "{{ $labels.instance }} has seen no new certificate for two minutes"
       - alert: EvaluationLagging

@@ -127,8 +127,9 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
     let committee = epoch.committee();
     let peers = state.context.sequencing.get_peer_statuses();
     let connected = peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.validator);
-    let connected_stake =
-        StakeTally::from_validators(committee, connected.chain([validator])).stake();
+    let connected = connected.chain([validator]);
+    let largest_stake = connected.clone().map(|each| committee.get_stake(each).0).max();
+    let connected_stake = StakeTally::from_validators(committee, connected).stake();
     let equivocator_count = peers.iter().filter(|peer| peer.has_equivocated).count() as u64;
     let saturated = peers.iter().filter(|peer| peer.queue_delay >= Some(QueueDelay::SATURATED));
     let saturated_stake =
@@ -162,6 +163,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
         ("connected_stake", "Stake of this validator and its connected peers", connected_stake.0),
+        ("largest_connected_stake", "Largest stake of one of those", largest_stake.unwrap_or(0)),
         ("committee_stake", "Stake of all validators", committee.total_stake().0),
         ("upgrade_stake", "Stake that supports the next protocol version", upgrade_stake),
         ("upgrade_period", "First period of the scheduled version, or 0", upgrade_period),
