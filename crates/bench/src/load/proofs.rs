@@ -41,7 +41,11 @@ impl Worker {
         }
         let worker = self.clone();
         let planning = tokio::task::spawn_blocking(move || worker.plan_batches(period));
-        let batches = planning.await.expect("planning does not panic");
+        let batches = match planning.await {
+            // The runtime is shutting down, as after SIGTERM.
+            Err(error) if error.is_cancelled() => return,
+            result => result.expect("planning does not panic"),
+        };
         let stampede_count = (batches.len() as f64 * workload.load.stampede_fraction).round();
         let (stampede_batches, early_batches) = batches.split_at(stampede_count as usize);
 
