@@ -112,7 +112,7 @@ impl GenesisArguments {
             market_public_key: self.market_public_key,
             registry_digest: registry.compute_digest(),
         })?;
-        std::fs::create_dir_all(&self.output_directory)
+        proofledger_directory::create_directory(&self.output_directory)
             .with_context(|| format!("cannot create {}", self.output_directory.display()))?;
         files::write_registry(&registry_file, &registry)?;
         files::write_json(&genesis_file, chain.genesis())?;

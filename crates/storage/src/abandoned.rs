@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use proofledger_directory::resolve_display_path;
 use tracing::warn;
 
 use crate::Storage;
@@ -50,6 +51,6 @@ pub fn move_abandoned_data(directory: &Directory) -> Result<()> {
     })?;
     directory.sync_entries()?;
     access_path(&pending_path, || fs::rename(&pending_path, &kept_path))?;
-    warn!(kept_path = %kept_path.display(), "moved the data of an abandoned history");
+    warn!(kept_path = %resolve_display_path(&kept_path).display(), "moved the data of an abandoned history");
     directory.sync_entries()
 }

@@ -1,10 +1,13 @@
 //! The data directory: its lock, its identity and its numbered files.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_directory::{LockedDirectory, create_directory, resolve_display_path};
 use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
 
 use crate::StorageError;
@@ -77,12 +80,11 @@ struct Identity {
 
 impl Identity {
     fn read_file(directory: &Path) -> Result<Self> {
-        let path = directory.to_owned();
-        let file = RecordFile::open(path.join(IDENTITY_FILE), 0)?;
+        let file = RecordFile::open(directory.join(IDENTITY_FILE), 0)?;
         let (actual, offset) = file.read_record(0)?;
         if !(1..=MAX_FORMAT_VERSION).contains(&actual) {
             return Err(StorageError::UnsupportedVersion {
-                path,
+                path: resolve_display_path(directory),
                 expected: MAX_FORMAT_VERSION,
                 actual,
             });
@@ -91,39 +93,37 @@ impl Identity {
     }
 }
 
-/// An exclusive lock on an open directory.
-struct DirectoryLock(File);
-
-impl DirectoryLock {
-    fn acquire(path: &Path) -> Result<Self> {
-        let file = access_path(path, || File::open(path))?;
-        match file.try_lock() {
-            Err(TryLockError::WouldBlock) => Err(StorageError::InUse(path.to_owned())),
-            outcome => access_path(path, || Ok(outcome?)).map(|()| Self(file)),
+fn lock_directory(location: &Path) -> Result<LockedDirectory> {
+    match LockedDirectory::try_lock(location) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => {
+            Err(StorageError::InUse(location.to_owned()))
         }
+        outcome => access_path(location, || outcome),
     }
 }
 
 /// Removes a subdirectory when it is dropped. The next start removes one that is left.
-struct StagingGuard(PathBuf);
+struct StagingGuard {
+    /// It keeps the subdirectory's path valid.
+    parent: Arc<LockedDirectory>,
+    name: &'static str,
+}
 
-impl Drop for StagingGuard {
-    fn drop(&mut self) {
-        let _ = fs::remove_dir_all(&self.0);
+impl StagingGuard {
+    fn get_path(&self) -> PathBuf {
+        self.parent.path().join(self.name)
     }
 }
 
-impl Drop for DirectoryLock {
+impl Drop for StagingGuard {
     fn drop(&mut self) {
-        // Closing does not release the lock while a forked child has a copy of the descriptor.
-        let _ = self.0.unlock();
+        let _ = fs::remove_dir_all(self.get_path());
     }
 }
 
 /// A data directory that this process has locked.
 pub struct Directory {
-    path: PathBuf,
-    lock: DirectoryLock,
+    lock: Arc<LockedDirectory>,
     checksum_seed: u64,
     written_bytes: AtomicU64,
     staging_guard: Option<StagingGuard>,
@@ -132,10 +132,8 @@ pub struct Directory {
 impl Directory {
     /// Locks the directory, creating it if necessary. Also returns whether it held no data.
     pub fn open(path: &Path, chain_id: Digest, validator: ValidatorId) -> Result<(Self, bool)> {
-        access_path(path, || fs::create_dir_all(path))?;
-        let (lock, path) = (DirectoryLock::acquire(path)?, path.to_owned());
-        let (written_bytes, staging_guard) = Default::default();
-        let mut directory = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        access_path(path, || create_directory(path))?;
+        let mut directory = Self::lock(path)?;
         directory.finish_replacement()?;
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
@@ -151,17 +149,31 @@ impl Directory {
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
             access_path(&path, || fs::remove_file(&path))?;
         }
-        drop(STAGING_DIRECTORIES.map(|name| StagingGuard(directory.path.join(name))));
+        drop(STAGING_DIRECTORIES.map(|name| StagingGuard { parent: directory.lock.clone(), name }));
         move_abandoned_data(&directory)?;
         directory.sync_entries()?;
         directory.discard_cached_pages()?;
         Ok((directory, is_new))
     }
 
+    fn lock(location: &Path) -> Result<Self> {
+        Ok(Self {
+            lock: Arc::new(lock_directory(location)?),
+            checksum_seed: 0,
+            written_bytes: AtomicU64::new(0),
+            staging_guard: None,
+        })
+    }
+
+    /// Fails if the next start would not find this directory. Every batch of writes begins with it.
+    pub fn verify_location(&self) -> Result<()> {
+        access_path(self.lock.location(), || self.lock.verify_location())
+    }
+
     /// The files of a recent copy, or of a process whose sync has failed, may not be durable.
     fn discard_cached_pages(&self) -> Result<()> {
         let mut paths = self.list_data_paths()?;
-        paths.push(self.path.join(IDENTITY_FILE));
+        paths.push(self.path().join(IDENTITY_FILE));
         paths.iter().try_for_each(|path| access_path(path, || sync_and_evict(path)))
     }
 
@@ -169,16 +181,14 @@ impl Directory {
     /// and the validator that it belongs to. The copy gets its own checksum seed, because other
     /// operators know that of `source`.
     pub fn stage_copy(&self, source: &Path, chain_id: Digest) -> Result<(Self, ValidatorId)> {
-        let (lock, path) = (DirectoryLock::acquire(source)?, source.to_owned());
-        let (written_bytes, staging_guard) = Default::default();
-        let mut source = Self { path, lock, checksum_seed: 0, written_bytes, staging_guard };
+        let mut source = Self::lock(source)?;
         if source.contains_file(PENDING_DIRECTORY)? {
-            return Err(StorageError::AbandonedSource(source.path));
+            return Err(StorageError::AbandonedSource(resolve_display_path(source.path())));
         }
-        let identity = source.read_identity(chain_id, Self::read_owner(&source.path)?)?;
+        let identity = source.read_identity(chain_id, Self::read_owner(source.path())?)?;
         source.checksum_seed = identity.checksum_seed;
         let identity = Identity { checksum_seed: rand::random(), ..identity };
-        let staged = Self::create_staging(self.path.join(STAGING_DIRECTORIES[0]), &identity)?;
+        let staged = Self::create_staging(&self.lock, STAGING_DIRECTORIES[0], &identity)?;
         for source_path in source.list_data_paths()? {
             let path = staged.join_name(&source_path);
             if let Some(number) = parse_number(&source_path) {
@@ -195,13 +205,21 @@ impl Directory {
 
     /// Returns an empty temporary directory with the identity of this staged one.
     pub fn stage_sibling(&self) -> Result<Self> {
-        let path = self.path.with_file_name(STAGING_DIRECTORIES[1]);
-        Self::create_staging(path, &Identity::read_file(&self.path)?)
+        let parent = &self.get_staging_guard().parent;
+        Self::create_staging(parent, STAGING_DIRECTORIES[1], &Identity::read_file(self.path())?)
     }
 
-    fn create_staging(path: PathBuf, identity: &Identity) -> Result<Self> {
-        let guard = StagingGuard(path);
-        let mut directory = Self::open(&guard.0, identity.chain_id, identity.validator)?.0;
+    fn get_staging_guard(&self) -> &StagingGuard {
+        self.staging_guard.as_ref().expect("the directory is a staged one")
+    }
+
+    fn create_staging(
+        parent: &Arc<LockedDirectory>,
+        name: &'static str,
+        identity: &Identity,
+    ) -> Result<Self> {
+        let guard = StagingGuard { parent: parent.clone(), name };
+        let mut directory = Self::open(&guard.get_path(), identity.chain_id, identity.validator)?.0;
         directory.write_identity(identity)?;
         (directory.checksum_seed, directory.staging_guard) = (identity.checksum_seed, Some(guard));
         Ok(directory)
@@ -236,7 +254,7 @@ impl Directory {
     }
 
     fn join_name(&self, path: &Path) -> PathBuf {
-        self.path.join(path.file_name().expect("a data file has a name"))
+        self.path().join(path.file_name().expect("a data file has a name"))
     }
 
     /// Returns the validator that the directory at `path` belongs to.
@@ -247,12 +265,13 @@ impl Directory {
     /// Replaces the data files and the plan with those of the staged `source`. After an interruption,
     /// the directory is unchanged or [`Self::open`] completes the replacement.
     pub fn replace_data(&self, source: &Self) -> Result<()> {
-        let Identity { validator, .. } = Identity::read_file(&self.path)?;
+        let Identity { validator, .. } = Identity::read_file(self.path())?;
         for path in source.list_data_paths()? {
             access_path(&path, || File::open(&path)?.sync_all())?;
         }
-        source.write_identity(&Identity { validator, ..Identity::read_file(&source.path)? })?;
-        self.rename_durably(&source.path, ACCEPTED_DIRECTORY)?;
+        source.write_identity(&Identity { validator, ..Identity::read_file(source.path())? })?;
+        self.verify_location()?;
+        self.rename_durably(&source.get_staging_guard().get_path(), ACCEPTED_DIRECTORY)?;
         self.finish_replacement()
     }
 
@@ -265,16 +284,16 @@ impl Directory {
         };
         if self.contains_file(ACCEPTED_DIRECTORY)? {
             if self.contains_file(IDENTITY_FILE)? {
-                remove_durably(self.path.join(IDENTITY_FILE))?;
+                remove_durably(self.path().join(IDENTITY_FILE))?;
             }
             remove_plan(self)?;
             self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
-            self.rename_durably(&self.path.join(ACCEPTED_DIRECTORY), MOVING_DIRECTORY)?;
+            self.rename_durably(&self.path().join(ACCEPTED_DIRECTORY), MOVING_DIRECTORY)?;
         }
         if !self.contains_file(MOVING_DIRECTORY)? {
             return Ok(());
         }
-        let moving_path = self.path.join(MOVING_DIRECTORY);
+        let moving_path = self.path().join(MOVING_DIRECTORY);
         let paths = list_entries(&moving_path)?.into_iter();
         let (identity_paths, other_paths) = paths.partition(|path| path.ends_with(IDENTITY_FILE));
         self.move_files(other_paths)?;
@@ -284,14 +303,14 @@ impl Directory {
     }
 
     fn rename_durably(&self, path: &Path, name: &str) -> Result<()> {
-        access_path(path, || fs::rename(path, self.path.join(name)))?;
+        access_path(path, || fs::rename(path, self.path().join(name)))?;
         self.sync_entries()
     }
 
     /// Makes the releases that lack `protocol_version` refuse the directory by its format version,
     /// instead of reporting data that they cannot decode as corrupt.
     pub fn require_protocol_version(&self, protocol_version: ProtocolVersion) -> Result<()> {
-        let identity = Identity::read_file(&self.path)?;
+        let identity = Identity::read_file(self.path())?;
         let format_version = protocol_version.min(MAX_FORMAT_VERSION);
         match identity.format_version < format_version {
             true => self.write_identity(&Identity { format_version, ..identity }),
@@ -300,8 +319,9 @@ impl Directory {
     }
 
     pub fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
-        let mut paths =
-            Vec::from_iter(self.contains_file(HISTORY_FILE)?.then(|| self.path.join(HISTORY_FILE)));
+        let mut paths = Vec::from_iter(
+            self.contains_file(HISTORY_FILE)?.then(|| self.path().join(HISTORY_FILE)),
+        );
         for extension in [
             SEGMENT_EXTENSION,
             SYNCED_END_EXTENSION,
@@ -315,8 +335,10 @@ impl Directory {
         Ok(paths)
     }
 
+    /// It names the locked directory whatever happens to its location. Messages need
+    /// [`resolve_display_path`].
     pub fn path(&self) -> &Path {
-        &self.path
+        self.lock.path()
     }
 
     pub fn get_written_bytes(&self) -> u64 {
@@ -328,7 +350,7 @@ impl Directory {
     }
 
     pub fn measure_used_bytes(&self) -> Result<u64> {
-        let paths = list_entries(&self.path)?;
+        let paths = list_entries(self.path())?;
         let kept_paths = paths.iter().filter(|path| is_kept_directory(path));
         // A file can be pruned, or a subdirectory deleted, after it is listed.
         let abandoned_paths = kept_paths.flat_map(|path| list_entries(path).unwrap_or_default());
@@ -338,16 +360,16 @@ impl Directory {
 
     /// Returns the bytes that the volume has free for an unprivileged user.
     pub fn measure_free_bytes(&self) -> Result<u64> {
-        let volume = access_path(&self.path, || Ok(rustix::fs::fstatvfs(&self.lock.0)?))?;
+        let volume = access_path(self.path(), || Ok(rustix::fs::fstatvfs(self.lock.file())?))?;
         Ok(volume.f_bavail.saturating_mul(volume.f_frsize))
     }
 
     pub fn contains_file(&self, name: &str) -> Result<bool> {
-        access_path(&self.path, || self.path.join(name).try_exists())
+        access_path(self.path(), || self.path().join(name).try_exists())
     }
 
     pub fn get_file_path(&self, number: u64, extension: &str) -> PathBuf {
-        self.path.join(format!("{number:010}.{extension}"))
+        self.path().join(format!("{number:010}.{extension}"))
     }
 
     pub fn get_file_seed(&self, number: u64) -> u64 {
@@ -395,26 +417,24 @@ impl Directory {
 
     pub fn sync_entries(&self) -> Result<()> {
         crate::emulated_delay::delay_sync();
-        access_path(&self.path, || self.lock.0.sync_all())
+        access_path(self.path(), || self.lock.sync_entries())
     }
 
     fn list_paths(&self, extension: &str) -> Result<Vec<PathBuf>> {
-        let mut paths = list_entries(&self.path)?;
+        let mut paths = list_entries(self.path())?;
         paths.retain(|path| path.extension() == Some(extension.as_ref()));
         Ok(paths)
     }
 
     fn initialize_identity(&self, identity: &Identity) -> Result<()> {
         if self.contains_file(HISTORY_FILE)? || !self.list_files(SEGMENT_EXTENSION)?.is_empty() {
-            return Err(report_corruption(&self.path, "it holds data but no identity file"));
+            return Err(report_corruption(self.path(), "it holds data but no identity file"));
         }
-        let parent = self.path.join("..");
-        access_path(&parent, || File::open(&parent)?.sync_all())?;
         self.write_identity(identity)
     }
 
     fn write_identity(&self, identity: &Identity) -> Result<()> {
-        self.create_file(&self.path.join(IDENTITY_FILE), |path| {
+        self.create_file(&self.path().join(IDENTITY_FILE), |path| {
             let mut writer = RecordWriter::open(path, 0, 0)?;
             writer.append_record(&identity.format_version)?;
             writer.append_record(identity)?;
@@ -423,8 +443,8 @@ impl Directory {
     }
 
     fn read_identity(&self, chain_id: Digest, validator: ValidatorId) -> Result<Identity> {
-        let path = self.path.clone();
-        match Identity::read_file(&path)? {
+        let path = resolve_display_path(self.path());
+        match Identity::read_file(self.path())? {
             Identity { chain_id: actual, .. } if actual != chain_id => {
                 Err(StorageError::WrongChain { path, expected: chain_id, actual })
             }

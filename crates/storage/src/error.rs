@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use proofledger_directory::resolve_display_path;
 use proofledger_types::{ChallengeId, CheckpointIndex, Digest, ValidatorId};
 
 /// A history query or write failed.
@@ -48,7 +49,8 @@ pub enum StorageError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(
-        "{} is corrupt: {cause}; delete the data directory to recover from the other validators",
+        "{} is corrupt: {cause}; keep the data directory under another name, and start the node on an \
+         empty one without `init`, so that it recovers from the other validators",
         path.display()
     )]
     Corrupt { path: PathBuf, cause: String },
@@ -80,11 +82,11 @@ pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;
 
 /// Runs `access` and attributes its error to `path`.
 pub(crate) fn access_path<T>(path: &Path, access: impl FnOnce() -> io::Result<T>) -> Result<T> {
-    access().map_err(|cause| StorageError::Io { path: path.to_owned(), cause })
+    access().map_err(|cause| StorageError::Io { path: resolve_display_path(path), cause })
 }
 
 pub(crate) fn report_corruption(path: &Path, cause: impl ToString) -> StorageError {
-    StorageError::Corrupt { path: path.to_owned(), cause: cause.to_string() }
+    StorageError::Corrupt { path: resolve_display_path(path), cause: cause.to_string() }
 }
 
 /// Runs `access` and attributes its error to the history database at `path`.
@@ -92,5 +94,5 @@ pub(crate) fn access_history<T>(
     path: &Path,
     access: impl FnOnce() -> Result<T, HistoryError>,
 ) -> Result<T> {
-    access().map_err(|cause| StorageError::History { path: path.to_owned(), cause })
+    access().map_err(|cause| StorageError::History { path: resolve_display_path(path), cause })
 }

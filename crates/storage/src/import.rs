@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use proofledger_consensus::Commit;
+use proofledger_directory::resolve_display_path;
 use proofledger_types::{
     Chain, CheckpointIndex, CommitIndex, Epoch, EpochIndex, Round, ValidatorId, decode,
 };
@@ -25,7 +26,7 @@ impl Storage {
     /// the copy, and returns it with that validator. Nothing in `source` changes.
     pub fn stage_source(&self, source: &Path, chain: &Chain) -> Result<(Self, ValidatorId)> {
         let (staged, owner) = self.directory.stage_copy(source, chain.id())?;
-        let staged_path = staged.path().to_owned();
+        let staged_path = resolve_display_path(staged.path());
         let restore_path =
             |path: &Path| source.join(path.strip_prefix(&staged_path).unwrap_or(path));
         let (path, cause) = match Self::open_verified(staged, chain) {

@@ -147,6 +147,7 @@ impl Storage {
 
     /// Carries out `commands`, then prunes the log. With a snapshot, this can take seconds.
     pub fn archive(&self, commands: Vec<ArchiveCommand>) -> Result<()> {
+        self.directory.verify_location()?;
         let path = self.directory.path().join(HISTORY_FILE);
         if let Some(snapshot) = access_history(&path, || self.write_history(commands))? {
             self.snapshots.save_snapshot(&snapshot, Priority::Background)?;
@@ -218,6 +219,7 @@ impl LogWriter {
     /// Carries out `commands`. Those before a [`LogCommand::Sync`] are durable on return.
     pub fn execute(&mut self, commands: impl IntoIterator<Item = LogCommand>) -> Result<()> {
         let mut appender = self.appender.take().ok_or(StorageError::PreviousFailure)?;
+        self.storage.directory.verify_location()?;
         for command in commands {
             match command {
                 LogCommand::AppendBlock(envelope) => appender.append_block(envelope)?,

@@ -32,6 +32,15 @@ fn access_file<T>(path: &Path, access: impl FnOnce() -> io::Result<T>) -> Result
     access().map_err(|cause| FileError { path: path.to_owned(), cause })
 }
 
+/// Makes the file that was written at `path` durable, unless it is a pipe or a device.
+fn sync_file(file: &File, path: &Path) -> io::Result<()> {
+    if file.metadata()?.is_file() {
+        file.sync_all()?;
+        proofledger_directory::sync_parent_directory(path)?;
+    }
+    Ok(())
+}
+
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     access_file(path, || {
         Ok(serde_json::from_str(fs::read_to_string(path)?.trim_start_matches('\u{feff}'))?)
@@ -39,7 +48,12 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
 }
 
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
-    access_file(path, || fs::write(path, serde_json::to_string_pretty(value)? + "\n"))
+    access_file(path, || {
+        let text = serde_json::to_string_pretty(value)? + "\n";
+        let mut file = File::create(path)?;
+        file.write_all(text.as_bytes())?;
+        sync_file(&file, path)
+    })
 }
 
 /// Reads and validates a genesis file.
@@ -70,7 +84,7 @@ pub fn write_registry(path: &Path, registry: &Registry) -> Result<(), FileError>
     access_file(path, || {
         let mut writer = BufWriter::with_capacity(1 << 20, File::create(path)?);
         borsh::to_writer(&mut writer, &(REGISTRY_HEADER, registry))?;
-        writer.flush()
+        sync_file(&writer.into_inner()?, path)
     })
 }
 
@@ -97,6 +111,6 @@ pub fn write_key_file(path: &Path, seed: &SecretSeed) -> Result<(), FileError> {
     access_file(path, || {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", serde_json::to_string_pretty(&contents)?)?;
-        file.sync_all()
+        sync_file(&file, path)
     })
 }

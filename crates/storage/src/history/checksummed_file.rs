@@ -125,7 +125,7 @@ impl ChecksummedFile {
         let _ = distrust_checksums(&self.path);
         let message = format!(
             "{} is damaged at offset {offset} ({cause}); the node repairs it at its next start",
-            self.path.display()
+            proofledger_directory::resolve_display_path(&self.path).display()
         );
         tracing::error!("{message}");
         io::Error::new(ErrorKind::InvalidData, message)

@@ -6,6 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 use std::path::Path;
 
+use proofledger_directory::resolve_display_path;
 use proofledger_types::CheckpointIndex;
 use redb::{Database, ReadableDatabase};
 use tracing::{error, info};
@@ -100,7 +101,7 @@ pub fn check_database(path: &Path) -> Result<()> {
     distrust_checksums(path)?;
     if let Ok(mut file) = File::open(path) {
         let byte_count = file.metadata()?.len();
-        info!(path = %path.display(), byte_count, "checking the whole history database");
+        info!(path = %resolve_display_path(path).display(), byte_count, "checking the whole history database");
         // A read error of redb cannot be told from a write error, which is no reason to replace it.
         let mut buffer = vec![0; 1 << 20];
         while retry_read(|| file.read(&mut buffer))? > 0 {}
@@ -130,7 +131,7 @@ fn keep_database(
     File::open(path.with_file_name("."))?.sync_all()?;
     error!(
         %cause,
-        kept_path = %kept_path.display(),
+        kept_path = %resolve_display_path(&kept_path).display(),
         "the history database is damaged; rebuilding it from the log and the other validators"
     );
     Ok(())

@@ -1,11 +1,14 @@
 //! Which directories can be initialized and opened.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
 use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, EpochDescriptor, Genesis, Handover, Round, ValidatorId};
+use proofledger_types::{
+    Chain, CommitIndex, EpochDescriptor, Genesis, Handover, Round, ValidatorId,
+};
 use proofledger_validator::{ArchiveCommand, LogCommand, RecoveryPlan, Store};
 use rustix::fs::{Advice, fadvise};
 
@@ -45,6 +48,42 @@ fn directory_in_use_is_refused() {
     ));
     drop(opened);
     assert!(directory.open_storage().is_ok());
+}
+
+/// To the process, this is the same as a volume that is mounted over the directory.
+#[test]
+fn replaced_directory_stops_all_writes_and_stays_unchanged() {
+    let (directory, volume) = (DataDirectory::new(), DataDirectory::new());
+    for each in [&directory, &volume] {
+        let mut writer = each.open_storage().unwrap().1;
+        writer.execute(build_log_commands(Round(2)..=Round(4), 100)).unwrap();
+    }
+    let read_files = |path: &Path| -> BTreeMap<_, _> {
+        let entries = fs::read_dir(path).unwrap().map(Result::unwrap);
+        entries.map(|entry| (entry.file_name(), fs::read(entry.path()).unwrap())).collect()
+    };
+    let expected_files = read_files(volume.path());
+    let (storage, mut writer) = directory.open_storage().unwrap();
+    let hidden = DataDirectory::new();
+    fs::rename(directory.path(), hidden.path()).unwrap();
+    fs::rename(volume.path(), directory.path()).unwrap();
+
+    let results = [
+        writer.execute(build_log_commands(Round(5)..=Round(200), 10_000)),
+        storage.archive(vec![ArchiveCommand::Sync]),
+    ];
+    // Reads, and the writes of a step that has already begun, reach the directory that was locked.
+    assert!(storage.read_commit(CommitIndex(4)).unwrap().is_some());
+    let path = storage.directory.get_file_path(9, "handover");
+    storage.directory.create_file(&path, |_| Ok(())).unwrap();
+    drop((storage, writer));
+    assert!(read_files(directory.path()) == expected_files);
+    assert!(hidden.path().join("0000000009.handover").exists());
+    for result in results {
+        let message = result.unwrap_err().to_string();
+        assert!(message.starts_with(directory.path().to_str().unwrap()), "{message}");
+        assert!(message.contains("a volume was mounted over it"), "{message}");
+    }
 }
 
 #[test]
