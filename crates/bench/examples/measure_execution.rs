@@ -177,7 +177,7 @@ impl Generator {
             );
             Certificate { index, digest, signers: Bitmap(vec![1]), signature: share }
         });
-        let mut header = PayloadHeader { votes: Vec::new(), certificate };
+        let mut header = PayloadHeader { certificate, ..Default::default() };
         header.add_reveal(self.chain.latest_epoch(), &key.bls_key, round);
         encode(&header)
     }

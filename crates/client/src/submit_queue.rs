@@ -350,7 +350,7 @@ impl Shared {
         let certified = CertifiedSubmission::split_receipts(receipts, submissions)
             .map_err(|error| endpoint.to_invalid_response(error))?;
         for receipt in receipts {
-            let epoch = self.fetch_epoch(endpoint, receipt.header.epoch).await?;
+            let epoch = self.fetch_epoch(endpoint, receipt.header.epoch.index()).await?;
             verify_promises(epoch, receipt).map_err(|cause| endpoint.to_invalid_response(cause))?;
         }
         Ok(certified.into_iter().map(|certified| certified.map(Arc::new)).collect())

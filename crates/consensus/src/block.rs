@@ -270,9 +270,12 @@ fn hash_content(header: &BlockHeader, payload_digest: Digest) -> Digest {
 /// Returns the message that an author signs. Consecutive epochs share some round numbers, so a block
 /// of one must be neither valid nor evidence of equivocation in the other.
 fn bind_to_epoch(epoch: &Epoch, content_digest: Digest) -> Digest {
-    match epoch.index() {
-        EpochIndex(0) => content_digest,
-        index => Digest::hash_value("proofledger/v2/epoch-block", &(index, content_digest)),
+    match (epoch.get_stated_identity(), epoch.index()) {
+        (Some(identity), _) => {
+            Digest::hash_value("proofledger/v5/epoch-block", &(identity, content_digest))
+        }
+        (None, EpochIndex(0)) => content_digest,
+        (None, index) => Digest::hash_value("proofledger/v2/epoch-block", &(index, content_digest)),
     }
 }
 

@@ -85,7 +85,11 @@ impl Ledger {
             postponed_rounds: self.state.postponed_rounds,
             scheduled_upgrade: self.get_scheduled_upgrade(),
             timing,
-            recovery_points: self.state.recovery_points.clone(),
+            recovery_points: Vec::from_iter(
+                self.state.recovery_points.iter().copied().filter(|_| config.has_recovery_cutoffs),
+            ),
+            identity: self.epoch.get_stated_identity(),
+            restart: None,
         })
     }
 

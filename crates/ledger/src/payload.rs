@@ -3,52 +3,20 @@
 //! A block's payload starts with a header. Before protocol version 3, concatenated submissions
 //! follow. From that version on they are in fragments, and the rest of the payload only orders those.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment, Limits, MarketOperation,
+    Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment, MarketOperation,
     OrderedSubmission, ProtocolConfig, ProtocolVersion, Signature, SignedMessage, SlotId,
     Statement, SubmissionBody, Vote, decode, verify_evidence_batch,
 };
 
 use crate::accounts::Placement;
 use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
-use crate::{Ledger, SharedLedger};
+use crate::{Ledger, SharedLedger, split_payload};
 
 /// The encoded size of a submission with one `token` proof.
 const TYPICAL_SUBMISSION_BYTES: usize = 114;
-
-/// What a validator adds to its block on its own behalf.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PayloadHeader {
-    pub votes: Vec<Vote>,
-    pub certificate: Option<Certificate>,
-}
-
-impl PayloadHeader {
-    /// Announces `max_version` if it is later than the active version.
-    pub fn announce_version(&mut self, max_version: ProtocolVersion, config: &ProtocolConfig) {
-        if max_version > config.version {
-            self.append_vote(Vote::announce_version(max_version), &config.limits);
-        }
-    }
-
-    /// Appends `vote`. A full header drops its oldest vote, which a later certificate covers.
-    pub fn append_vote(&mut self, vote: Vote, limits: &Limits) {
-        self.votes.push(vote);
-        self.votes.drain(..self.votes.len().saturating_sub(limits.block_votes));
-    }
-}
-
-/// Returns the header and the encoded submissions, or `None` if the header is malformed or has more
-/// than `limits.block_votes` votes.
-pub fn split_payload<'a>(
-    mut payload: &'a [u8],
-    limits: &Limits,
-) -> Option<(PayloadHeader, &'a [u8])> {
-    let header = PayloadHeader::deserialize(&mut payload).ok()?;
-    (header.votes.len() <= limits.block_votes).then_some((header, payload))
-}
 
 /// An ordered item, reduced to what is needed under the write lock.
 ///
@@ -138,10 +106,9 @@ impl<'a> Parser<'a, '_> {
         let payload = self.payloads[index].as_mut()?;
         match source {
             PayloadSource::Block(bytes) => {
-                let (header, rest) = split_payload(bytes, self.epoch.limits())?;
+                let (header, rest) = split_payload(bytes, self.epoch.config())?;
                 let inline = if self.epoch.config().uses_streams { &[] } else { rest };
-                payload.announced_version =
-                    header.votes.iter().filter_map(Vote::get_announced_version).max();
+                payload.announced_version = header.get_announced_version(self.epoch.config());
                 payload.announced_recovery_ms =
                     header.votes.iter().filter_map(Vote::get_announced_recovery_ms).max();
                 payload.certificate = header.certificate;
@@ -235,11 +202,11 @@ pub fn iter_fragment_submissions(
 
 /// Returns whether execution accepts the encoding of `payload`, whose submissions are inline, and
 /// its numbers of items and votes.
-pub fn is_well_formed(payload: &[u8], limits: &Limits) -> bool {
-    let item_count: Option<usize> = split_payload(payload, limits).and_then(|(_, inline)| {
+pub fn is_well_formed(payload: &[u8], config: &ProtocolConfig) -> bool {
+    let item_count: Option<usize> = split_payload(payload, config).and_then(|(_, inline)| {
         iter_inline_submissions(inline).map(|entry| Some(entry?.0.body.count_items())).sum()
     });
-    item_count.is_some_and(|count| count <= limits.block_items)
+    item_count.is_some_and(|count| count <= config.limits.block_items)
 }
 
 /// Consumes a body from `unread`, and returns it with its encoding.

@@ -6,12 +6,11 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    BlsSecretKey, BlsSignature, Digest, Epoch, ProtocolConfig, Round, ValidatorIndex, hash_reveal,
-    sign_reveal,
+    BlsSignature, Digest, Epoch, ProtocolConfig, Round, ValidatorIndex, hash_reveal,
 };
 
 use crate::ledger::State;
-use crate::{Ledger, OrderedCommit, PayloadHeader, split_payload};
+use crate::{Ledger, OrderedCommit, split_payload};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct SeedChain {
@@ -85,15 +84,6 @@ impl Reveal {
     }
 }
 
-impl PayloadHeader {
-    /// Adds the author's reveal for `round`, if that round has one.
-    pub fn add_reveal(&mut self, epoch: &Epoch, key: &BlsSecretKey, round: Round) {
-        if epoch.config().is_reveal_round(round) {
-            self.append_vote(sign_reveal(epoch, key, round), epoch.limits());
-        }
-    }
-}
-
 impl Ledger {
     /// Returns the unverified reveal that `commit` adds unless its leader's block is ignored.
     ///
@@ -107,10 +97,10 @@ impl Ledger {
             return None;
         }
         let &(leader, payload) = commit.blocks.last()?;
-        let (header, _) = split_payload(payload, self.epoch.limits())?;
+        let (header, _) = split_payload(payload, config)?;
         let message = hash_reveal(&self.epoch, commit.leader_round);
-        let vote = header.votes.iter().find(|vote| vote.digest == message)?;
-        Some(Reveal { leader, message, signature: vote.share })
+        let signature = header.find_reveal(&self.epoch, commit.leader_round)?;
+        Some(Reveal { leader, message, signature })
     }
 
     /// Adds a digest that covers honest signatures, so that even a coalition that adds every reveal

@@ -133,7 +133,7 @@ fn build_request(source: &TempDir) -> RecoveryRequest {
 fn recover_during_catch_up(seed: u64) -> &'static str {
     let mut random = StdRng::seed_from_u64(seed);
     let has_upgrade = random.random_ratio(1, 3);
-    let mut cluster = start_cluster(if has_upgrade { 2 } else { LATEST_PROTOCOL_VERSION });
+    let mut cluster = start_cluster(if has_upgrade { 2 } else { 4 });
     if has_upgrade {
         let operation = MarketOperation::ScheduleUpgrade { protocol_version: 3, first_period: 0 };
         let body = SubmissionBody::Market { sequence: 0, operation };
@@ -210,7 +210,7 @@ fn chain_continues_from_a_survivor_at_any_point_of_its_catch_up() {
 
 /// Returns a cluster whose only disk has three snapshots behind it, and a copy of that disk.
 fn lose_disks_of_running_cluster() -> (Cluster, TempDir) {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).settled_checkpoint_index > 16);
     let source = cluster.lose_other_disks();
     (cluster, source)
@@ -251,7 +251,7 @@ fn damaged_or_incomplete_copy_is_refused_and_left_unchanged() {
 
 #[test]
 fn checkpoint_that_the_log_does_not_reach_is_not_confirmed_or_served() {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     let early = cluster.take_backup(SURVIVOR);
     cluster.run_with_load(Round(120));
     let storage = &cluster.get_validator(SURVIVOR).storage;
@@ -295,7 +295,7 @@ fn import_keeps_the_verdicts_that_only_the_own_directory_holds() {
 
 #[test]
 fn second_recovery_joins_no_verdict_of_the_history_that_the_first_abandoned() {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     cluster.stop_validator(SURVIVOR);
     cluster.run_until(|cluster| cluster.get_ledger_status(1).settled_checkpoint_index > 6);
     cluster.stop_validator(1);
@@ -321,7 +321,7 @@ fn second_recovery_joins_no_verdict_of_the_history_that_the_first_abandoned() {
 
 #[test]
 fn late_import_is_refused_with_the_advice_to_start_the_node() {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).settled_checkpoint_index > 1);
     let source = cluster.lose_other_disks();
     (1..3).for_each(|index| _ = cluster.run_recover(index, &build_request(&source)).unwrap());
@@ -334,7 +334,7 @@ fn late_import_is_refused_with_the_advice_to_start_the_node() {
 
 #[test]
 fn survivor_that_discards_its_commits_keeps_its_own_promises() {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     cluster.run_until(|cluster| cluster.get_ledger_status(SURVIVOR).period == 1);
     cluster.run_until_round(Round(100));
     cluster.stop_validator(SURVIVOR);
@@ -359,7 +359,7 @@ fn survivor_that_discards_its_commits_keeps_its_own_promises() {
 /// Two disks are lost `step_count` steps after the last challenge or, if `has_receipt`, after a receipt.
 /// Returns whether a new disk has requested a fragment that has a quorum of votes and no commit.
 fn recover_without_copy(has_receipt: bool, step_count: usize) -> bool {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION);
+    let mut cluster = start_cluster(4);
     cluster.run_with_load(Round(if has_receipt { 100 } else { 40 }));
     if has_receipt {
         // The receipt precedes the list and the votes, so some runs end before the commit.
@@ -398,12 +398,9 @@ fn node_that_has_caught_up_with_two_survivors_needs_no_copy() {
 
 #[test]
 fn backups_of_a_closed_epoch_ask_for_the_operators_and_are_recovered() {
-    let mut cluster = start_cluster(LATEST_PROTOCOL_VERSION - 1);
+    let mut cluster = start_cluster(3);
     let backups = [1, 2, 3].map(|index| (index, cluster.take_backup(index)));
-    let operation = MarketOperation::ScheduleUpgrade {
-        protocol_version: LATEST_PROTOCOL_VERSION,
-        first_period: 0,
-    };
+    let operation = MarketOperation::ScheduleUpgrade { protocol_version: 4, first_period: 0 };
     let key = SEED.derive_market_seed().to_signing_key();
     cluster.submit_and_wait(
         1,

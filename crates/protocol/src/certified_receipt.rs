@@ -34,17 +34,19 @@ pub struct CertifiedReceipt {
 impl CertifiedReceipt {
     /// Checks that a quorum of `epoch` has promised the fragment.
     pub fn verify_promises(&self, epoch: &Epoch) -> Result<(), VerificationError> {
-        let (expected, actual) = (epoch.index(), self.header.epoch);
+        let (expected, actual) = (epoch.index(), self.header.epoch.index());
         if expected != actual {
             return Err(VerificationError::WrongReceiptEpoch { expected, actual });
         }
+        epoch.check_identity(&self.header.epoch.get_identity(epoch))?;
         self.verify_quorum(epoch)
     }
 
-    /// Like [`Self::verify_promises`], for the epoch of the header. If `chain` does not know that
-    /// epoch, a quorum of its latest committee suffices, as for a certificate.
+    /// Like [`Self::verify_promises`], for [`Chain::find_signing_epoch`]. A receipt of an earlier
+    /// incarnation passes too, although a recovery may have voided it.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        self.verify_quorum(chain.get_epoch(self.header.epoch).unwrap_or(chain.latest_epoch()))
+        let identity = self.header.epoch.get_identity(chain.genesis_epoch());
+        self.verify_quorum(chain.find_signing_epoch(&identity)?)
     }
 
     fn verify_quorum(&self, epoch: &Epoch) -> Result<(), VerificationError> {

@@ -6,9 +6,9 @@ use append_only_vec::AppendOnlyVec;
 use parking_lot::Mutex;
 
 use crate::{
-    AddressBook, Addresses, ChainIdentity, CheckpointIndex, Digest, Epoch, EpochDescriptor,
-    EpochIndex, Genesis, GenesisError, Handover, LimitError, Limits, ValidatorIndex,
-    VerificationError,
+    AddressBook, Addresses, ChainIdentity, Checkpoint, CheckpointIndex, Digest, Epoch,
+    EpochDescriptor, EpochIdentity, EpochIndex, Genesis, GenesisError, Handover, LimitError,
+    Limits, ValidatorIndex, VerificationError,
 };
 
 /// Each epoch after genesis with the handover that leads to it.
@@ -40,7 +40,7 @@ impl Chain {
     fn from_genesis(genesis: Genesis, limits: Limits) -> Result<Self, GenesisError> {
         genesis.validate()?;
         let identity = Arc::new(ChainIdentity::new(&genesis));
-        let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits, &[])?;
+        let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits, None)?;
         Ok(Self::from_epoch(genesis, Arc::new(epoch)))
     }
 
@@ -123,21 +123,129 @@ impl Chain {
         self.get_successors().iter().map(|(handover, _)| handover)
     }
 
-    /// Verifies `handover` and returns the epoch that it starts. Every earlier epoch must be known.
-    /// A handover to a known epoch costs no signature check.
+    /// Returns the epoch with `identity`, if it is known.
+    pub fn find_epoch(&self, identity: &EpochIdentity) -> Option<&Arc<Epoch>> {
+        self.get_epoch(identity.epoch).filter(|epoch| epoch.epoch_identity() == *identity)
+    }
+
+    /// Returns an epoch with the committee that signs for `identity`. For an unknown epoch that must
+    /// be the latest known committee, which could certify any handover too. So evidence needs no
+    /// handovers until the committee changes.
+    pub fn find_signing_epoch(
+        &self,
+        identity: &EpochIdentity,
+    ) -> Result<&Arc<Epoch>, VerificationError> {
+        let has_committee = |epoch: &&Arc<Epoch>| {
+            epoch.epoch_identity().committee_digest == identity.committee_digest
+        };
+        (self.find_epoch(identity).or(Some(self.latest_epoch()).filter(has_committee)))
+            .ok_or(VerificationError::UnknownCommittee(identity.epoch))
+    }
+
+    /// Fails if `checkpoint` is not of the history that the known restarts have selected. It checks no
+    /// signature, and accepts a generation above the latest known one.
+    pub fn check_history(&self, checkpoint: &Checkpoint) -> Result<(), VerificationError> {
+        let incarnation = checkpoint.get_incarnation();
+        let latest = self.latest_epoch().epoch_identity().get_incarnation();
+        if incarnation == latest || incarnation.generation > latest.generation {
+            return Ok(());
+        }
+        if incarnation.generation == latest.generation {
+            return Err(VerificationError::Fork(latest.generation));
+        }
+        // The first restart with a higher generation has ended that incarnation, or skipped it.
+        let (closing, restart) = (self.iter_handovers())
+            .filter_map(|handover| Some((&handover.certified.checkpoint, handover.get_restart()?)))
+            .find(|(_, restart)| restart.incarnation.generation > incarnation.generation)
+            .expect("a restart has started the latest generation");
+        let closed = self.genesis_epoch.identify_checkpoint(closing).get_incarnation();
+        if closed == incarnation && checkpoint.index < closing.index {
+            return Ok(());
+        }
+        let generation = restart.incarnation.generation;
+        Err(VerificationError::AbandonedCheckpoint { index: checkpoint.index, generation })
+    }
+
+    /// Like [`Self::add_handovers`] for one handover. Returns the epoch that it starts.
     pub fn add_handover(&self, handover: &Handover) -> Result<&Arc<Epoch>, VerificationError> {
         let _guard = self.append_lock.lock();
-        let Handover { certified, next_epoch } = handover;
-        match self.get_epoch(next_epoch.index) {
-            Some(known) if known.descriptor().compute_digest() == next_epoch.compute_digest() => {
-                Ok(known)
-            }
-            Some(_) => Err(VerificationError::InvalidHandover(certified.checkpoint.index)),
-            None => {
-                let epoch = self.latest_epoch().verify_handover(handover)?;
-                self.get_successors().push((handover.clone(), Arc::new(epoch)));
-                Ok(self.latest_epoch())
-            }
+        self.append_handovers(std::slice::from_ref(handover))?;
+        Ok(self.get_epoch(handover.next_epoch.index).expect("the lock prevents a replacement"))
+    }
+
+    /// Adds the epochs that [`Self::verify_handovers`] returns. They replace the known ones with the
+    /// same or a higher index, so an epoch that [`Self::get_epoch`] has returned may then be unknown.
+    pub fn add_handovers(&self, handovers: &[Handover]) -> Result<(), VerificationError> {
+        let _guard = self.append_lock.lock();
+        self.append_handovers(handovers)
+    }
+
+    fn append_handovers(&self, handovers: &[Handover]) -> Result<(), VerificationError> {
+        let epochs = self.verify_handovers(handovers)?;
+        let Some(first_index) = epochs.first().map(|epoch| epoch.index()) else { return Ok(()) };
+        let entries = handovers[handovers.len() - epochs.len()..].iter().cloned().zip(epochs);
+        if first_index > self.latest_epoch().index() {
+            entries.for_each(|entry| _ = self.get_successors().push(entry));
+        } else {
+            let kept =
+                self.get_successors().iter().filter(|(_, epoch)| epoch.index() < first_index);
+            self.histories.push(kept.cloned().chain(entries).collect());
         }
+        Ok(())
+    }
+
+    /// Verifies consecutive `handovers`, of which the first closes a known epoch, and returns the
+    /// unknown epochs that they start. A handover to a known epoch is skipped without any check.
+    ///
+    /// # Errors
+    /// If a handover is invalid, or if they differ from the known ones without a restart to a higher
+    /// generation by the latest known committee.
+    pub fn verify_handovers(
+        &self,
+        handovers: &[Handover],
+    ) -> Result<Vec<Arc<Epoch>>, VerificationError> {
+        let is_known = |Handover { next_epoch, .. }: &&Handover| {
+            let known = self.get_epoch(next_epoch.index);
+            known.is_some_and(|known| {
+                known.descriptor().compute_digest() == next_epoch.compute_digest()
+            })
+        };
+        let unknown = &handovers[handovers.iter().take_while(is_known).count()..];
+        let Some(first) = unknown.first() else { return Ok(Vec::new()) };
+        let (latest, closing) = (self.latest_epoch(), &first.certified.checkpoint);
+        let base = self.get_epoch(closing.get_epoch()).unwrap_or(latest);
+        let mut epochs: Vec<Arc<Epoch>> = Vec::new();
+        for handover in unknown {
+            epochs.push(Arc::new(epochs.last().unwrap_or(base).verify_handover(handover)?));
+        }
+        if base.index() < latest.index() {
+            check_replacement(&latest.epoch_identity(), &epochs, closing.index)?;
+        }
+        Ok(epochs)
+    }
+}
+
+/// Checks that `epochs`, which start after checkpoint `index`, may replace the epoch `latest`. Retired
+/// keys could otherwise restart a chain, or halt it with a high generation.
+fn check_replacement(
+    latest: &EpochIdentity,
+    epochs: &[Arc<Epoch>],
+    index: CheckpointIndex,
+) -> Result<(), VerificationError> {
+    let identities = Vec::from_iter(epochs.iter().map(|epoch| epoch.epoch_identity()));
+    let (last, generation) = (identities[identities.len() - 1], latest.generation);
+    let restarted = identities.iter().find(|identity| identity.generation > generation);
+    let has_latest_committee =
+        restarted.unwrap_or(&last).committee_digest == latest.committee_digest;
+    if last.generation < generation {
+        Err(VerificationError::AbandonedCheckpoint { index, generation })
+    } else if last.get_incarnation() == latest.get_incarnation() {
+        Err(VerificationError::InvalidHandover(index))
+    } else if !has_latest_committee {
+        Err(VerificationError::RetiredCommittee(last.generation))
+    } else if restarted.is_none() {
+        Err(VerificationError::Fork(generation))
+    } else {
+        Ok(())
     }
 }

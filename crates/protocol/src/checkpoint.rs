@@ -7,8 +7,8 @@ use macro_rules_attribute::apply;
 
 use crate::{
     Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Epoch, EpochIndex, Obligation, Parameters, Period, ProtocolVersion, RecoveryPoint, Round,
-    ScheduledUpgrade, Stake, ValidatorId, ValidatorIndex,
+    Epoch, EpochIdentity, EpochIndex, Incarnation, Obligation, Parameters, Period, ProtocolVersion,
+    RecoveryPoint, Restart, Round, ScheduledUpgrade, Stake, ValidatorId, ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -90,6 +90,16 @@ enum CheckpointTail {
         Option<CheckpointTiming>,
         Vec<RecoveryPoint>,
     ),
+    V5(Version5Tail),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Version5Tail {
+    snapshot: Option<SnapshotSummary>,
+    extension: CheckpointExtension,
+    timing: Option<CheckpointTiming>,
+    identity: EpochIdentity,
+    restart: Option<Restart>,
 }
 
 impl CheckpointTail {
@@ -97,6 +107,17 @@ impl CheckpointTail {
         match (snapshot, extension) {
             (None, None) => Self::V1,
             (Some(snapshot), None) => Self::V1WithSnapshot(snapshot),
+            (
+                _,
+                Some(
+                    extension @ CheckpointExtension {
+                        identity: Some(identity),
+                        timing,
+                        restart,
+                        ..
+                    },
+                ),
+            ) => Self::V5(Version5Tail { snapshot, extension, timing, identity, restart }),
             (_, Some(extension)) if !extension.recovery_points.is_empty() => {
                 let (timing, points) = (extension.timing, extension.recovery_points.clone());
                 Self::Recovered(snapshot, extension, timing, points)
@@ -123,6 +144,10 @@ impl CheckpointTail {
             }
             Self::Recovered(snapshot, extension, timing, recovery_points) => {
                 (snapshot, Some(CheckpointExtension { timing, recovery_points, ..extension }))
+            }
+            Self::V5(Version5Tail { snapshot, extension, timing, identity, restart }) => {
+                let identity = Some(identity);
+                (snapshot, Some(CheckpointExtension { timing, identity, restart, ..extension }))
             }
         })
     }
@@ -176,10 +201,18 @@ pub struct CheckpointExtension {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<CheckpointTiming>,
-    /// Where the chain continued after its latest recoveries, from protocol version 4.
+    /// Where the chain continued after its latest recoveries. Only protocol version 4 has them.
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub recovery_points: Vec<RecoveryPoint>,
+    /// The identity of `epoch`, from protocol version 5.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<EpochIdentity>,
+    /// Present in the closing checkpoint of a restart manifest.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart: Option<Restart>,
 }
 
 /// Where deadlines stand at a checkpoint, from protocol version 3 on.
@@ -203,6 +236,34 @@ impl Checkpoint {
 
     pub fn get_epoch(&self) -> EpochIndex {
         self.extension.as_ref().map_or(EpochIndex(0), |extension| extension.epoch)
+    }
+
+    /// Returns the identity that a checkpoint has from protocol version 5 on.
+    pub fn get_stated_identity(&self) -> Option<EpochIdentity> {
+        self.extension.as_ref()?.identity
+    }
+
+    pub fn get_restart(&self) -> Option<Restart> {
+        self.extension.as_ref()?.restart
+    }
+
+    /// Returns the incarnation whose history has this checkpoint. The closing checkpoint of a restart
+    /// is the first of the new one, because the old one may have another with its index.
+    pub fn get_incarnation(&self) -> Incarnation {
+        let stated = self.get_stated_identity().map(|identity| identity.get_incarnation());
+        (self.get_restart().map(|restart| restart.incarnation).or(stated))
+            .unwrap_or(Incarnation::from_chain_id(self.chain_id))
+    }
+
+    /// Returns whether the fields belong to one format. JSON can combine others, which the digest
+    /// would not cover.
+    pub fn is_well_formed(&self) -> bool {
+        self.extension.as_ref().is_none_or(|extension| match extension.identity {
+            Some(identity) => {
+                identity.epoch == extension.epoch && extension.recovery_points.is_empty()
+            }
+            None => extension.restart.is_none(),
+        })
     }
 
     pub fn get_protocol_version(&self) -> ProtocolVersion {
@@ -283,7 +344,7 @@ pub enum VerificationError {
     UnknownValidator(ValidatorIndex),
     #[error("the receipt signature is not valid for validator {0} on this chain")]
     InvalidReceiptSignature(ValidatorId),
-    #[error("validator {0} is not in the committee of any known epoch")]
+    #[error("validator {0} is not in the committee of the receipt's epoch")]
     UnknownReceiptSigner(ValidatorId),
     #[error("the signer bitmap has {actual} bytes, expected {expected}")]
     SignerBitmapLength { expected: usize, actual: usize },
@@ -305,6 +366,23 @@ pub enum VerificationError {
         "the checkpoint is from epoch {actual}, but the known handovers lead to epoch {expected}"
     )]
     WrongEpoch { expected: EpochIndex, actual: EpochIndex },
+    #[error(
+        "the signature is of generation {} (incarnation {:.12}), expected generation {} (incarnation {:.12})",
+        actual.generation, actual.incarnation_id, expected.generation, expected.incarnation_id
+    )]
+    WrongIncarnation { expected: Incarnation, actual: Incarnation },
+    #[error(
+        "epoch {0} has another committee than the latest known epoch; its handovers are needed"
+    )]
+    UnknownCommittee(EpochIndex),
+    #[error("the restart of generation {generation} has abandoned checkpoint {index}")]
+    AbandonedCheckpoint { index: CheckpointIndex, generation: u32 },
+    #[error("FORK: two incarnations have generation {0}")]
+    Fork(u32),
+    #[error("the restart of generation {0} is not signed by the latest known committee")]
+    RetiredCommittee(u32),
+    #[error("checkpoint {0} combines the fields of different formats")]
+    MalformedCheckpoint(CheckpointIndex),
     #[error("checkpoint {0} does not hand over to the given epoch")]
     InvalidHandover(CheckpointIndex),
     #[error("the certified receipt is from epoch {actual}, expected epoch {expected}")]
@@ -332,11 +410,29 @@ pub struct CertifiedCheckpoint {
 }
 
 impl CertifiedCheckpoint {
-    /// Checks the certificate against the committee of the checkpoint's epoch. If `chain` does not
-    /// know that epoch, a quorum of its latest committee suffices, because that quorum could
-    /// certify any handover too. So evidence needs no handovers until the committee changes.
+    /// Checks the certificate, and that no restart that `chain` knows has abandoned the checkpoint.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        chain.find_certifying_epoch(self.checkpoint.index).verify_hash_chain(self)
+        self.authenticate(chain)?;
+        chain.check_history(&self.checkpoint)
+    }
+
+    /// Checks only the certificate, against [`Chain::find_signing_epoch`].
+    pub fn authenticate(&self, chain: &Chain) -> Result<(), VerificationError> {
+        let (latest, checkpoint) = (chain.latest_epoch(), &self.checkpoint);
+        latest.check_chain_id(checkpoint)?;
+        let identity = latest.identify_checkpoint(checkpoint);
+        let epoch = chain.find_signing_epoch(&identity)?;
+        // A replaced committee must not certify what follows its last epoch.
+        let successor = chain.find_certifying_epoch(self.certificate.index).epoch_identity();
+        if successor.epoch > identity.epoch
+            && successor.committee_digest != identity.committee_digest
+        {
+            return Err(VerificationError::WrongEpoch {
+                expected: successor.epoch,
+                actual: identity.epoch,
+            });
+        }
+        epoch.verify_hash_chain(self)
     }
 }
 
@@ -382,13 +478,42 @@ impl Epoch {
         if expected != actual {
             return Err(VerificationError::WrongEpoch { expected, actual });
         }
+        self.check_chain_id(&certified.checkpoint)?;
+        self.check_identity(&self.identify_checkpoint(&certified.checkpoint))?;
         self.verify_hash_chain(certified)
     }
 
-    fn verify_hash_chain(&self, certified: &CertifiedCheckpoint) -> Result<(), VerificationError> {
-        let (expected, actual) = (self.chain_id(), certified.checkpoint.chain_id);
+    /// Returns the stated or implied identity of the epoch of `checkpoint`, which is of this chain.
+    pub fn identify_checkpoint(&self, checkpoint: &Checkpoint) -> EpochIdentity {
+        (checkpoint.get_stated_identity())
+            .unwrap_or(self.get_implied_identity(checkpoint.get_epoch()))
+    }
+
+    /// Checks the incarnation and the committee of `identity`, which has this epoch's index.
+    pub(crate) fn check_identity(&self, identity: &EpochIdentity) -> Result<(), VerificationError> {
+        let (expected, actual) =
+            (self.epoch_identity().get_incarnation(), identity.get_incarnation());
+        if expected != actual {
+            return Err(VerificationError::WrongIncarnation { expected, actual });
+        }
+        if identity.committee_digest != self.epoch_identity().committee_digest {
+            return Err(VerificationError::UnknownCommittee(identity.epoch));
+        }
+        Ok(())
+    }
+
+    fn check_chain_id(&self, checkpoint: &Checkpoint) -> Result<(), VerificationError> {
+        let (expected, actual) = (self.chain_id(), checkpoint.chain_id);
         if expected != actual {
             return Err(VerificationError::WrongChain { expected, actual });
+        }
+        Ok(())
+    }
+
+    fn verify_hash_chain(&self, certified: &CertifiedCheckpoint) -> Result<(), VerificationError> {
+        let mut checkpoints = std::iter::once(&certified.checkpoint).chain(&certified.successors);
+        if let Some(malformed) = checkpoints.find(|checkpoint| !checkpoint.is_well_formed()) {
+            return Err(VerificationError::MalformedCheckpoint(malformed.index));
         }
         let mut last = &certified.checkpoint;
         for successor in &certified.successors {

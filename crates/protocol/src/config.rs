@@ -45,6 +45,11 @@ pub struct ProtocolConfig {
 
     /// After `recover`, validators agree on a cutoff, and refuse the blocks that it abandons.
     pub has_recovery_cutoffs: bool,
+    /// Checkpoints, fragments and receipts state an `EpochIdentity`, and blocks and reveals sign it.
+    pub has_epoch_identity: bool,
+    /// A payload's header has fields for the reveal, the supported version and the pause request.
+    /// Before, the first two are encoded as votes for checkpoint 0.
+    pub has_header_fields: bool,
     /// Validators attest and serve the customers of closed challenges to a backfill.
     pub backfills_customers: bool,
 
@@ -185,7 +190,9 @@ impl ProtocolConfig {
             } else {
                 0
             },
-            has_recovery_cutoffs: version >= 4,
+            has_recovery_cutoffs: version == 4,
+            has_epoch_identity: version >= 5,
+            has_header_fields: version >= 5,
             backfills_customers: version >= 4,
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,

@@ -58,10 +58,11 @@ pub enum Domain {
     Credential,
     Promise,
     HandshakeCredential,
+    EpochReceipt,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
-pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 6] {
+pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 7] {
     [
         "proofledger/v1/block",
         "proofledger/v1/submission",
@@ -69,6 +70,7 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 6] {
         "proofledger/v2/credential",
         "proofledger/v3/promise",
         "proofledger/v3/handshake-credential",
+        "proofledger/v5/receipt",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
 }

@@ -60,6 +60,37 @@ macro_rules! byte_array_type {
     };
 }
 
+/// Implements the binary encoding of a struct to which protocol version 5 added the optional field
+/// `prefix`. If that is present, `marker` and its value precede `fields`. The marker is a reserved
+/// value of the first field, so a value without `prefix` keeps its earlier bytes.
+macro_rules! impl_prefixed_encoding {
+    ($name:ident, marker: $first_type:ident($marker:expr), prefix: $prefix:ident, fields: $first:ident $(, $field:ident)*) => {
+        impl borsh::BorshSerialize for $name {
+            fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+                let Self { $prefix, $first, $($field,)* } = self;
+                if let Some(prefix) = $prefix {
+                    borsh::BorshSerialize::serialize(&($first_type($marker), prefix), writer)?;
+                }
+                borsh::BorshSerialize::serialize(&($first, $($field,)*), writer)
+            }
+        }
+
+        impl borsh::BorshDeserialize for $name {
+            fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+                let mut $prefix = None;
+                let mut $first = <$first_type>::deserialize_reader(reader)?;
+                if $first == $first_type($marker) {
+                    let prefix;
+                    (prefix, $first) = borsh::BorshDeserialize::deserialize_reader(reader)?;
+                    $prefix = Some(prefix);
+                }
+                let ($($field,)*) = borsh::BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self { $prefix, $first, $($field,)* })
+            }
+        }
+    };
+}
+
 wire_type! {
     /// The first byte of a format that protocol version 3 introduced.
     #[derive(Copy, Default)]

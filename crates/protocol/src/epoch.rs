@@ -6,9 +6,10 @@ use macro_rules_attribute::apply;
 
 use crate::genesis::validate_validators;
 use crate::{
-    CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIndex, Genesis,
-    GenesisError, Limits, Parameters, ProtocolConfig, ProtocolVersion, PublicKey, Round,
-    SchemeRange, SignatureMode, ValidatorEntry, ValidatorId, ValidatorIndex, VerificationError,
+    CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIdentity,
+    EpochIndex, Genesis, GenesisError, Incarnation, Limits, Parameters, ProtocolConfig,
+    ProtocolVersion, PublicKey, Restart, Round, SchemeRange, SignatureMode, ValidatorEntry,
+    ValidatorId, ValidatorIndex, VerificationError,
 };
 
 /// A validator of one epoch. The digest of the epoch does not cover the entry's addresses.
@@ -19,7 +20,7 @@ pub struct Member {
 }
 
 /// The definition of an epoch. The closing checkpoint of its predecessor holds its digest.
-#[apply(wire_type)]
+#[apply(json_type)]
 pub struct EpochDescriptor {
     pub index: EpochIndex,
     pub protocol_version: ProtocolVersion,
@@ -31,6 +32,15 @@ pub struct EpochDescriptor {
     pub validators: Vec<Member>,
     /// The slots that were created under an earlier `parameters.proof_scheme`, in ascending order.
     pub earlier_schemes: Vec<SchemeRange>,
+    /// Absent before the first restart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub incarnation: Option<Incarnation>,
+}
+
+impl_prefixed_encoding! {
+    EpochDescriptor, marker: EpochIndex(u32::MAX), prefix: incarnation,
+    fields: index, protocol_version, first_round, first_checkpoint, parameters, validators,
+    earlier_schemes
 }
 
 impl EpochDescriptor {
@@ -44,25 +54,47 @@ impl EpochDescriptor {
             parameters: genesis.parameters.clone(),
             validators: entries.map(|(entry, id)| Member { id: ValidatorId(id), entry }).collect(),
             earlier_schemes: Vec::new(),
+            incarnation: None,
         }
     }
 
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("proofledger/v2/epoch", self)
     }
+
+    fn compute_identity(&self, chain_id: Digest) -> EpochIdentity {
+        let Incarnation { generation, incarnation_id } =
+            self.incarnation.unwrap_or(Incarnation::from_chain_id(chain_id));
+        let members = self.validators.iter().map(|Member { id, entry }| {
+            (id, entry.stake, entry.public_key, entry.transport_public_key, entry.bls_public_key)
+        });
+        let committee_digest =
+            Digest::hash_value("proofledger/v5/committee", &Vec::from_iter(members));
+        EpochIdentity { epoch: self.index, generation, incarnation_id, committee_digest }
+    }
 }
 
-/// An epoch's certified closing checkpoint, with the epoch that it names.
+/// An epoch's certified closing checkpoint, with the epoch that it names. It is a *restart manifest*
+/// if that checkpoint states a restart.
 #[apply(wire_type)]
 pub struct Handover {
     pub certified: CertifiedCheckpoint,
     pub next_epoch: EpochDescriptor,
 }
 
+impl Handover {
+    pub fn get_restart(&self) -> Option<Restart> {
+        self.certified.checkpoint.get_restart()
+    }
+}
+
 /// A validated [`EpochDescriptor`] with the values derived from it.
 #[derive(Debug)]
 pub struct Epoch {
     identity: Arc<ChainIdentity>,
+    epoch_identity: EpochIdentity,
+    /// That of genesis, which every format without an [`EpochIdentity`] implies.
+    genesis_committee_digest: Digest,
     descriptor: EpochDescriptor,
     committee: Committee,
     config: ProtocolConfig,
@@ -71,15 +103,16 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// Validates `descriptor`, including the proof of possession of every BLS key that `verified` lacks.
+    /// Validates `descriptor`, including the proof of possession of every BLS key that `previous` lacks.
     pub(crate) fn new(
         identity: Arc<ChainIdentity>,
         descriptor: EpochDescriptor,
         limits: Limits,
-        verified: &[Member],
+        previous: Option<&Self>,
     ) -> Result<Self, GenesisError> {
         let EpochDescriptor { protocol_version, ref parameters, ref validators, .. } = descriptor;
         let entries = validators.iter().map(|member| &member.entry);
+        let verified = previous.map_or(&[][..], |epoch| &epoch.descriptor.validators);
         parameters.validate()?;
         validate_validators(entries.clone(), |key| {
             identity.signature_mode() == SignatureMode::Real
@@ -92,17 +125,23 @@ impl Epoch {
             .collect();
         let config = ProtocolConfig::new(protocol_version, parameters.clone(), limits);
         parameters.check_version(protocol_version)?;
-        Ok(Self { identity, descriptor, committee, config, bls_keys })
+        let epoch_identity = descriptor.compute_identity(identity.id());
+        let genesis_committee_digest = previous
+            .map_or(epoch_identity.committee_digest, |epoch| epoch.genesis_committee_digest);
+        Ok(Self {
+            identity,
+            epoch_identity,
+            genesis_committee_digest,
+            descriptor,
+            committee,
+            config,
+            bls_keys,
+        })
     }
 
     /// Returns the epoch of `descriptor`, which the caller has authenticated.
     pub fn build_successor(&self, descriptor: EpochDescriptor) -> Result<Self, GenesisError> {
-        Self::new(
-            self.identity.clone(),
-            descriptor,
-            self.config.limits,
-            &self.descriptor.validators,
-        )
+        Self::new(self.identity.clone(), descriptor, self.config.limits, Some(self))
     }
 
     /// Returns the next epoch if this one's committee has certified `handover`.
@@ -113,7 +152,45 @@ impl Epoch {
             return Err(error);
         }
         self.verify_checkpoint(certified)?;
-        self.build_successor(next_epoch.clone()).or(Err(error))
+        let next = self.build_successor(next_epoch.clone()).ok();
+        next.filter(|next| self.is_valid_successor(next, certified)).ok_or(error)
+    }
+
+    /// Only a restart changes the incarnation, and it never changes the committee.
+    fn is_valid_successor(&self, next: &Self, closing: &CertifiedCheckpoint) -> bool {
+        let (before, after) = (self.epoch_identity, next.epoch_identity);
+        let is_valid_restart = |restart: Restart| {
+            after.get_incarnation() == restart.incarnation
+                && after.generation > before.generation
+                && after.committee_digest == before.committee_digest
+                && next.config.has_epoch_identity
+                && closing.checkpoint.index.0.checked_add(1)
+                    == Some(next.descriptor.first_checkpoint.0)
+        };
+        let keeps_incarnation = next.descriptor.incarnation == self.descriptor.incarnation;
+        before.epoch.0.checked_add(1) == Some(after.epoch.0)
+            && closing.checkpoint.get_restart().map_or(keeps_incarnation, is_valid_restart)
+    }
+
+    pub fn epoch_identity(&self) -> EpochIdentity {
+        self.epoch_identity
+    }
+
+    /// Returns the identity that this epoch's formats contain. They have none before version 5.
+    pub fn get_stated_identity(&self) -> Option<EpochIdentity> {
+        self.config.has_epoch_identity.then_some(self.epoch_identity)
+    }
+
+    /// Returns the identity of epoch `epoch` of this chain, for a format that states none.
+    pub fn get_implied_identity(&self, epoch: EpochIndex) -> EpochIdentity {
+        let Incarnation { generation, incarnation_id } =
+            Incarnation::from_chain_id(self.chain_id());
+        EpochIdentity {
+            epoch,
+            generation,
+            incarnation_id,
+            committee_digest: self.genesis_committee_digest,
+        }
     }
 
     pub fn identity(&self) -> &ChainIdentity {

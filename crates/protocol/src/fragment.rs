@@ -8,14 +8,60 @@ use bytes::Bytes;
 use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, hash_leaves};
-use crate::{Bitmap, Digest, EpochIndex, FormatVersion, Limits, QueueDelay, Round, ValidatorIndex};
+use crate::{
+    Bitmap, Digest, Epoch, EpochIdentity, EpochIndex, FormatVersion, Limits, QueueDelay, Round,
+    ValidatorIndex,
+};
+
+/// The format of a fragment, with the epoch as that format names it.
+#[apply(wire_type)]
+#[derive(Copy)]
+#[borsh(use_discriminant = true)]
+#[serde(tag = "version", rename_all = "snake_case")]
+#[repr(u8)]
+pub enum FragmentEpoch {
+    /// The format of protocol versions 3 and 4.
+    V3 {
+        epoch: EpochIndex,
+    } = 3,
+    V5 {
+        identity: EpochIdentity,
+    } = 5,
+}
+
+impl FragmentEpoch {
+    pub fn new(epoch: &Epoch) -> Self {
+        let earlier = Self::V3 { epoch: epoch.index() };
+        epoch.get_stated_identity().map_or(earlier, |identity| Self::V5 { identity })
+    }
+
+    pub fn index(&self) -> EpochIndex {
+        match *self {
+            Self::V3 { epoch } | Self::V5 { identity: EpochIdentity { epoch, .. } } => epoch,
+        }
+    }
+
+    /// Returns the stated or implied identity. `known` is any epoch of the chain.
+    pub fn get_identity(&self, known: &Epoch) -> EpochIdentity {
+        match *self {
+            Self::V3 { epoch } => known.get_implied_identity(epoch),
+            Self::V5 { identity } => identity,
+        }
+    }
+}
+
+impl Default for FragmentEpoch {
+    fn default() -> Self {
+        Self::V3 { epoch: EpochIndex(0) }
+    }
+}
 
 /// Everything in a fragment except its submissions, to which it commits. Promises sign its digest.
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct FragmentHeader {
-    pub version: FormatVersion,
-    pub epoch: EpochIndex,
+    #[serde(flatten)]
+    pub epoch: FragmentEpoch,
     pub author: ValidatorIndex,
     pub round: Round,
     pub due_round: Round,
@@ -34,8 +80,7 @@ impl FragmentHeader {
 /// The fields of a [`Fragment`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FragmentBody {
-    pub version: FormatVersion,
-    pub epoch: EpochIndex,
+    pub epoch: FragmentEpoch,
     pub author: ValidatorIndex,
     /// The lowest round of a block that may list the fragment.
     pub round: Round,
@@ -49,8 +94,8 @@ pub struct FragmentBody {
 }
 
 impl FragmentBody {
-    /// The length of the encoding without any submission.
-    pub const EMPTY_BYTES: usize = 28;
+    /// The length of the encoding without any submission. That of [`FragmentEpoch::V3`] is shorter.
+    pub const EMPTY_BYTES: usize = 96;
     /// The length that the encoding adds to each submission.
     pub const BYTES_PER_SUBMISSION: usize = 4;
     /// Less than any valid submission adds to the encoding.
@@ -59,7 +104,11 @@ impl FragmentBody {
     /// Returns the length of the encoding.
     pub fn count_bytes(&self) -> usize {
         let lengths = self.submissions.iter().map(|bytes| Self::BYTES_PER_SUBMISSION + bytes.len());
-        Self::EMPTY_BYTES + lengths.sum::<usize>()
+        let empty_bytes = match self.epoch {
+            FragmentEpoch::V3 { .. } => 28,
+            FragmentEpoch::V5 { .. } => Self::EMPTY_BYTES,
+        };
+        empty_bytes + lengths.sum::<usize>()
     }
 
     /// Returns whether the size and the number of submissions are allowed. Windows count encoded
@@ -76,10 +125,9 @@ impl FragmentBody {
 
     /// Returns the header, given the result of [`Self::build_tree`].
     pub fn build_header(&self, tree: &MerkleTree) -> FragmentHeader {
-        let &Self { version, epoch, author, round, due_round, is_delayed, .. } = self;
+        let &Self { epoch, author, round, due_round, is_delayed, .. } = self;
         let (submission_count, submissions_root) = (self.submissions.len() as u32, tree.root());
         FragmentHeader {
-            version,
             epoch,
             author,
             round,
@@ -199,7 +247,10 @@ impl StreamHeader {
 
 #[test]
 fn count_bytes_is_the_length_of_the_encoding() {
-    let submissions = vec![Bytes::from_static(b"abc"), Bytes::new()];
-    let body = FragmentBody { submissions, ..FragmentBody::default() };
-    assert_eq!(body.count_bytes(), crate::encode(&Fragment::new(body.clone())).len());
+    let identity = crate::decode(&[0; 72]).unwrap();
+    for epoch in [FragmentEpoch::default(), FragmentEpoch::V5 { identity }] {
+        let submissions = vec![Bytes::from_static(b"abc"), Bytes::new()];
+        let body = FragmentBody { epoch, submissions, ..FragmentBody::default() };
+        assert_eq!(body.count_bytes(), crate::encode(&Fragment::new(body.clone())).len());
+    }
 }

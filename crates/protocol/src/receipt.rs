@@ -3,8 +3,8 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Chain, ChallengeId, Domain, Epoch, Period, Signature, SignedMessage, SigningKey, SlotId,
-    ValidatorId, ValidatorIndex, VerificationError, encode,
+    Chain, ChallengeId, Domain, Epoch, EpochIdentity, Period, Signature, SignedMessage, SigningKey,
+    SlotId, ValidatorId, ValidatorIndex, VerificationError, encode,
 };
 
 /// One proof for a (slot, period), or one response to a challenge.
@@ -30,13 +30,22 @@ impl std::fmt::Display for Obligation {
 }
 
 /// A validator's statement that each of `obligations` is, or is certain to be, counted before its
-/// deadline. A certificate that lists one of them as missing is proof against the validator.
-#[apply(wire_type)]
+/// deadline. A certificate that lists one of them as missing is proof against the validator,
+/// if both are of one incarnation.
+#[apply(json_type)]
 pub struct Receipt {
     pub validator: ValidatorId,
     pub obligations: Vec<Obligation>,
-    /// Covers the encoding of `(validator, obligations)`.
+    /// Covers the encoding of `identity`, if it is present, `validator` and `obligations`.
     pub signature: Signature,
+    /// The epoch in which it was signed, from protocol version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub identity: Option<EpochIdentity>,
+}
+
+impl_prefixed_encoding! {
+    Receipt, marker: ValidatorId(u16::MAX), prefix: identity,
+    fields: validator, obligations, signature
 }
 
 impl Receipt {
@@ -46,37 +55,33 @@ impl Receipt {
         key: &SigningKey,
         obligations: Vec<Obligation>,
     ) -> Self {
-        let validator = epoch.get_member(validator).id;
-        let signature = epoch.identity().sign_message(
-            Domain::Receipt,
-            key,
-            &encode(&(validator, &obligations)),
-        );
-        Self { validator, obligations, signature }
+        let (validator, identity) = (epoch.get_member(validator).id, epoch.get_stated_identity());
+        let unsigned = Self { validator, obligations, signature: Signature([0; 64]), identity };
+        let (domain, message) = unsigned.build_message();
+        Self { signature: epoch.identity().sign_message(domain, key, &message), ..unsigned }
     }
 
-    /// Accepts every key that the validator has had in a known epoch.
+    fn build_message(&self) -> (Domain, Vec<u8>) {
+        let Self { validator, obligations, .. } = self;
+        match self.identity {
+            Some(identity) => (Domain::EpochReceipt, encode(&(identity, validator, obligations))),
+            None => (Domain::Receipt, encode(&(validator, obligations))),
+        }
+    }
+
+    /// Checks the signature against [`Chain::find_signing_epoch`]. A receipt of an earlier incarnation
+    /// passes too, although a recovery may have voided it.
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
-        let (message, signature) = (&encode(&(self.validator, &self.obligations)), self.signature);
-        let find_key = |epoch: &Epoch| {
-            let index = epoch.find_member(|member| member.id == self.validator)?;
-            Some(epoch.get_member(index).entry.public_key)
+        let epoch = match &self.identity {
+            Some(identity) => chain.find_signing_epoch(identity)?,
+            None => chain.genesis_epoch(),
         };
-        let mut keys: Vec<_> =
-            chain.iter_epochs().rev().filter_map(|epoch| find_key(epoch)).collect();
-        keys.dedup();
-        if keys.is_empty() {
-            return Err(VerificationError::UnknownReceiptSigner(self.validator));
-        }
-        let is_signer = |public_key| {
-            chain.identity().verify_signature(
-                Domain::Receipt,
-                &SignedMessage { public_key, message, signature },
-            )
-        };
-        match keys.into_iter().any(is_signer) {
-            true => Ok(()),
-            false => Err(VerificationError::InvalidReceiptSignature(self.validator)),
-        }
+        let signer = (epoch.find_member(|member| member.id == self.validator))
+            .ok_or(VerificationError::UnknownReceiptSigner(self.validator))?;
+        let (domain, message) = self.build_message();
+        let public_key = epoch.get_member(signer).entry.public_key;
+        let signed = SignedMessage { public_key, message: &message, signature: self.signature };
+        (chain.identity().verify_signature(domain, &signed).then_some(()))
+            .ok_or(VerificationError::InvalidReceiptSignature(self.validator))
     }
 }

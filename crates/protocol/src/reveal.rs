@@ -5,11 +5,18 @@ use crate::{BlsSecretKey, CheckpointIndex, Digest, Epoch, ProtocolConfig, Round,
 /// Returns the message of a reveal. It binds the epoch, because the rounds after an epoch's close
 /// exist in two epochs.
 pub fn hash_reveal(epoch: &Epoch, round: Round) -> Digest {
-    Digest::hash_value("proofledger/v2/reveal", &(epoch.chain_id(), epoch.index(), round))
+    match epoch.get_stated_identity() {
+        Some(identity) => {
+            Digest::hash_value("proofledger/v5/reveal", &(epoch.chain_id(), identity, round))
+        }
+        None => {
+            Digest::hash_value("proofledger/v2/reveal", &(epoch.chain_id(), epoch.index(), round))
+        }
+    }
 }
 
-/// Returns the reveal for `round`. It is encoded as a vote for the index 0, which no checkpoint has,
-/// so that the blocks of protocol version 1 can carry it too.
+/// Returns the reveal for `round` as a vote for the index 0, which no checkpoint has. Blocks carry
+/// that vote before protocol version 5, and then only its `share`.
 pub fn sign_reveal(epoch: &Epoch, key: &BlsSecretKey, round: Round) -> Vote {
     let digest = hash_reveal(epoch, round);
     Vote { index: CheckpointIndex(0), digest, share: epoch.sign_share(key, &digest) }

@@ -22,7 +22,7 @@ use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event};
 use proofledger_ledger::split_payload;
 use proofledger_types::api::{NodePhase, Rejection};
 use proofledger_types::{
-    CheckpointIndex, CommitIndex, Epoch, Limits, QueueDelay, Round, ValidatorIndex,
+    CheckpointIndex, CommitIndex, Epoch, ProtocolConfig, QueueDelay, Round, ValidatorIndex,
 };
 use tracing::{debug, warn};
 
@@ -408,7 +408,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn append_block(&mut self, envelope: BlockEnvelope) {
-        self.core.new_votes.extend(extract_votes(&envelope.block, self.core.epoch.limits()));
+        self.core.new_votes.extend(extract_votes(&envelope.block, self.core.epoch.config()));
         self.core.attestations.handle_block(&envelope.block);
         self.log.add_bytes(envelope.block.encoded_len());
         self.effects.push_back(Effect::Log(LogCommand::AppendBlock(envelope)));
@@ -422,9 +422,9 @@ impl<Ticket> Sequencer<Ticket> {
 }
 
 /// Iterates over the votes that `block` carries.
-pub fn extract_votes(block: &Block, limits: &Limits) -> impl Iterator<Item = BlockVote> {
+pub fn extract_votes(block: &Block, config: &ProtocolConfig) -> impl Iterator<Item = BlockVote> {
     let (author, block_round) = (block.author(), block.round());
     let votes =
-        split_payload(block.payload(), limits).into_iter().flat_map(|(header, _)| header.votes);
+        split_payload(block.payload(), config).into_iter().flat_map(|(header, _)| header.votes);
     votes.map(move |vote| BlockVote { author, block_round, vote })
 }

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::Block;
 use proofledger_ledger::split_payload;
-use proofledger_types::{Digest, Fragment, Limits, Round, StreamHeader};
+use proofledger_types::{Digest, Fragment, ProtocolConfig, Round, StreamHeader};
 
 pub(crate) use assembler::{Assembler, CompleteCommit};
 pub(crate) use attestations::Attestations;
@@ -73,7 +73,7 @@ impl EvaluatedFragment {
 }
 
 /// Returns what `block` says about fragments. A malformed header counts as empty.
-pub fn decode_stream_header(block: &Block, limits: &Limits) -> StreamHeader {
-    split_payload(block.payload(), limits)
+pub fn decode_stream_header(block: &Block, config: &ProtocolConfig) -> StreamHeader {
+    split_payload(block.payload(), config)
         .map_or_else(StreamHeader::default, |(_, rest)| StreamHeader::decode_or_default(rest))
 }

@@ -93,6 +93,6 @@ impl VoteOutbox {
             *due_round = round + CERTIFICATE_RESEND_ROUNDS;
             certificate.clone()
         });
-        PayloadHeader { votes, certificate }
+        PayloadHeader { votes, certificate, ..PayloadHeader::default() }
     }
 }

@@ -115,7 +115,7 @@ impl Adversary {
 /// Returns the payload of `block` without the last entry of its list, if it has one.
 fn remove_last_fragment(epoch: &Epoch, block: &Block) -> Vec<u8> {
     let mut header = match epoch.config().uses_streams {
-        true => decode_stream_header(block, epoch.limits()),
+        true => decode_stream_header(block, epoch.config()),
         false => StreamHeader::default(),
     };
     let header_bytes = encode(&header).len();

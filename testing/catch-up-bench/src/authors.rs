@@ -8,10 +8,10 @@ use proofledger_consensus::{Block, CommitState};
 use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Bitmap, Certificate, Chain, CustomerId, Digest, Fragment, FragmentBody, Obligation,
-    OrderedSubmission, Period, ProofScheme, ProviderId, Registry, Round, SigningKey, SlotId,
-    SlotProof, SlotRecord, Statement, StreamHeader, SubmissionBody, ValidatorIndex, ValidatorKeys,
-    Vote, encode,
+    Bitmap, Certificate, Chain, CustomerId, Digest, Fragment, FragmentBody, FragmentEpoch,
+    Obligation, OrderedSubmission, Period, ProofScheme, ProviderId, Registry, Round, SigningKey,
+    SlotId, SlotProof, SlotRecord, Statement, StreamHeader, SubmissionBody, ValidatorIndex,
+    ValidatorKeys, Vote, encode,
 };
 use rayon::prelude::*;
 
@@ -147,7 +147,11 @@ impl Authors {
             Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, vote.index, vote.digest)
         };
         let votes = feedback.votes.iter().map(sign_vote).collect();
-        let mut header = PayloadHeader { votes, certificate: feedback.certificate.clone() };
+        let mut header = PayloadHeader {
+            votes,
+            certificate: feedback.certificate.clone(),
+            ..Default::default()
+        };
         let epoch = self.chain.genesis_epoch();
         if CommitState::new(epoch).get_first_leader(epoch, round) == *author {
             header.add_reveal(epoch, &keys.bls_key, round);
@@ -174,9 +178,15 @@ impl Authors {
         };
         let submissions: Vec<_> = bodies.map(encode_submission).collect();
         let chunks = submissions.chunks(submissions.len().div_ceil(TICKS_PER_ROUND).max(1));
+        let epoch = FragmentEpoch::new(self.chain.genesis_epoch());
         let build_fragment = |chunk: &[_]| {
-            let body =
-                FragmentBody { author, round, submissions: chunk.to_vec(), ..Default::default() };
+            let body = FragmentBody {
+                epoch,
+                author,
+                round,
+                submissions: chunk.to_vec(),
+                ..Default::default()
+            };
             Arc::new(Fragment::new(body))
         };
         chunks.map(build_fragment).collect()

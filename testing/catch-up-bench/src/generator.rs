@@ -15,7 +15,8 @@ use proofledger_consensus::{
 use proofledger_storage::{LogWriter, Storage};
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
-    Chain, Checkpoint, Digest, Fragment, Limits, Registry, Round, ValidatorId, decode, encode,
+    Chain, Checkpoint, Digest, Fragment, ProtocolConfig, Registry, Round, ValidatorId, decode,
+    encode,
 };
 use proofledger_validator::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
@@ -157,7 +158,7 @@ impl Recorder<'_> {
         for event in events {
             match event {
                 Event::Accepted(envelope) => {
-                    votes.extend(extract_votes(&envelope.block, &Limits::default()));
+                    votes.extend(extract_votes(&envelope.block, &ProtocolConfig::default()));
                     self.log_writer.execute([LogCommand::AppendBlock(envelope)])?;
                 }
                 Event::Committed(commit) => self.record_commit(commit)?,

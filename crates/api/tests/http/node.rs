@@ -212,9 +212,9 @@ impl TestNode {
     pub fn commit_submissions(&mut self, submissions: &[Submission]) {
         let round = self.ledger.read().get_status().commit_round + 1;
         let mut header =
-            PayloadHeader { votes: Vec::new(), certificate: self.unordered_certificate.take() };
+            PayloadHeader { certificate: self.unordered_certificate.take(), ..Default::default() };
         header.add_reveal(self.chain.latest_epoch(), &derive_keys().bls_key, round);
-        let payload = encode(&header);
+        let payload = header.encode(self.chain.latest_epoch().config());
         let order_submission =
             |signed: &Submission| encode(&OrderedSubmission::from(signed.clone())).into();
         let submissions = submissions.iter().map(order_submission).collect();

@@ -149,6 +149,7 @@ impl Finding {
             }
             Self::CertifiedReceipt { header, signer_count, obligations } => {
                 let FragmentHeader { epoch, round, due_round, .. } = header;
+                let epoch = epoch.index();
                 let contents = match obligations.is_empty() {
                     true => "The file shows none of its evidence".into(),
                     false => format!(

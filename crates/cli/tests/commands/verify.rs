@@ -420,7 +420,7 @@ fn certified_receipt_is_checked_with_or_without_its_submission() {
     let submission = OrderedSubmission::from(body.sign(&CHAIN, &derive_keys(0).signing_key));
     // The genesis file alone must suffice after an upgrade, which starts an epoch.
     let fragment = FragmentBody {
-        epoch: EpochIndex(1),
+        epoch: FragmentEpoch::V3 { epoch: EpochIndex(1) },
         round: Round(10),
         due_round: Round(74),
         submissions: vec![vec![0].into(), encode(&submission).into()],

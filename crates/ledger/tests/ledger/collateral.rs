@@ -1,6 +1,5 @@
 //! Each owed slot is covered by collateral.
 
-use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -153,8 +152,7 @@ fn version_2_starts_without_unaccepted_or_uncovered_slots() {
     registry.providers[0].collateral = Amount(100);
     let mut harness = Harness::from_version(1, build_parameters(), registry);
     harness.is_revealing = false;
-    let header = PayloadHeader { votes: vec![Vote::announce_version(2)], certificate: None };
-    let support = [encode(&header)];
+    let support = [harness.build_support_payload(2, &[])];
     harness.commit_payloads(Round(1), &support);
     harness.apply_operations(&[MarketOperation::ScheduleUpgrade {
         protocol_version: 2,

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use proofledger_ledger::{OrderedCommit, split_payload};
+use proofledger_ledger::OrderedCommit;
 use proofledger_types::*;
 
 use crate::harness::*;
 
 fn sign_proofs(harness: &Harness, slots: &[u32]) -> OrderedSubmission {
     let payload = harness.build_payload(None, &[harness.build_proofs(slots)]);
-    decode::<Submission>(split_payload(&payload, &Limits::default()).unwrap().1).unwrap().into()
+    decode::<Submission>(harness.skip_header(&payload)).unwrap().into()
 }
 
 /// Commits a block with an inline proof for slot 2, a fragment with a proof for slot 0 followed by

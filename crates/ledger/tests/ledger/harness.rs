@@ -278,7 +278,8 @@ impl Harness {
         certificate: Option<Certificate>,
         bodies: &[SubmissionBody],
     ) -> Vec<u8> {
-        let mut payload = encode(&PayloadHeader { votes: Vec::new(), certificate });
+        let mut payload =
+            self.encode_header(&PayloadHeader { certificate, ..PayloadHeader::default() });
         let mut keys = std::collections::BTreeMap::new();
         for body in bodies {
             let seed = match *body {
@@ -297,13 +298,43 @@ impl Harness {
         payload
     }
 
+    pub fn get_config(&self) -> ProtocolConfig {
+        self.read_ledger().epoch().config().clone()
+    }
+
+    pub fn encode_header(&self, header: &PayloadHeader) -> Vec<u8> {
+        header.encode(&self.get_config())
+    }
+
+    /// Returns the submissions that follow the header of `payload`.
+    pub fn skip_header<'a>(&self, payload: &'a [u8]) -> &'a [u8] {
+        split_payload(payload, &self.get_config()).unwrap().1
+    }
+
+    /// Returns a payload that announces `max_version`, with `bodies`.
+    pub fn build_support_payload(
+        &self,
+        max_version: ProtocolVersion,
+        bodies: &[SubmissionBody],
+    ) -> Vec<u8> {
+        let mut header = PayloadHeader::default();
+        header.announce_version(max_version, &self.get_config());
+        [&self.encode_header(&header), self.skip_header(&self.build_payload(None, bodies))].concat()
+    }
+
+    pub fn build_reveal_payload(&self, round: Round) -> Vec<u8> {
+        let mut header = PayloadHeader::default();
+        header.set_reveal(self.sign_reveal(round), &self.get_config());
+        self.encode_header(&header)
+    }
+
     pub fn sign_reveal(&self, round: Round) -> Vote {
         sign_reveal(self.chain.latest_epoch(), &LEADER_KEY, round)
     }
 
     /// Returns a fragment with the submissions that follow the header of `payload`, if there are any.
     fn build_fragment(&self, author: ValidatorIndex, payload: &[u8]) -> Option<Arc<Fragment>> {
-        let mut unread = split_payload(payload, self.chain.latest_epoch().limits())?.1;
+        let mut unread = split_payload(payload, &self.get_config())?.1;
         let submissions: Vec<_> = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok())
             .map(|submission| encode(&OrderedSubmission::from(submission)).into())
             .collect();
@@ -326,8 +357,7 @@ impl Harness {
         known_ignored_blocks: Option<&[u32]>,
     ) -> Result<CommitOutput, Divergence> {
         let authors = self.chain.genesis_epoch().committee().iter_validators().cycle();
-        let votes = vec![self.sign_reveal(leader_round)];
-        let leader_payload = encode(&PayloadHeader { votes, certificate: None });
+        let leader_payload = self.build_reveal_payload(leader_round);
         let leader_block = self.is_revealing.then_some((LEADER, leader_payload.as_slice()));
         let mut commit = OrderedCommit {
             index: self.get_status().commit_index + 1,

@@ -23,18 +23,15 @@ fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
             sign_vote(&harness.chain, 0, CheckpointIndex(1), Digest::default());
             Limits::default().block_votes + 1
         ];
-        let oversized_header = encode(&PayloadHeader { votes, certificate: None });
+        let oversized_header =
+            harness.encode_header(&PayloadHeader { votes, ..Default::default() });
         let payloads = [
             harness.build_payload(None, &[harness.build_proofs(&[1])]),
             corrupt_last_signature(valid.clone()),
             valid[..valid.len() - 1].to_vec(),
             [&valid[..], &[0]].concat(),
             harness.build_payload(None, &[proof.clone(), replace_provider(proof, 2)]),
-            [
-                &oversized_header,
-                split_payload(&valid, harness.chain.genesis_epoch().limits()).unwrap().1,
-            ]
-            .concat(),
+            [&oversized_header, harness.skip_header(&valid)].concat(),
             Vec::new(),
             harness.build_payload(None, &[harness.build_proofs(&[2])]),
         ];

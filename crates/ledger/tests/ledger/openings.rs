@@ -2,7 +2,7 @@
 //!
 //! The intervals of slot `s` end at the rounds that equal `s` modulo 10.
 
-use proofledger_ledger::{ItemCheck, PayloadHeader};
+use proofledger_ledger::ItemCheck;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -155,8 +155,7 @@ fn period_close_splits_an_interval() {
 #[test]
 fn challenges_of_version_1_keep_their_evidence_and_remaining_window_after_the_upgrade() {
     let mut harness = Harness::with_version(1);
-    let votes = vec![Vote::announce_version(2)];
-    let support = [encode(&PayloadHeader { votes, certificate: None })];
+    let support = [harness.build_support_payload(2, &[])];
     harness.commit_payloads(Round(1), &support);
     let schedule = MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 2 };
     harness.commit_bodies(Round(2), &harness.build_operations(&[schedule]));

@@ -1,6 +1,5 @@
 //! Slots that are released or evicted, and also moved, in the last period of protocol version 1.
 
-use proofledger_ledger::PayloadHeader;
 use proofledger_types::*;
 
 use crate::harness::*;
@@ -18,10 +17,7 @@ const DEPOSIT: MarketOperation =
 impl Harness {
     /// Commits a block of each validator, which announces its entry of `versions`.
     fn commit_versions(&mut self, round: u64, versions: [ProtocolVersion; 4]) {
-        let payloads = versions.map(|version| {
-            let votes = vec![Vote::announce_version(version)];
-            encode(&PayloadHeader { votes, certificate: None })
-        });
+        let payloads = versions.map(|version| self.build_support_payload(version, &[]));
         self.commit_payloads(Round(round), &payloads);
     }
 

@@ -1,7 +1,7 @@
 //! From protocol version 3, nothing advances on a seed chain that has stopped.
 
 use proofledger_expected_failure::expect_failure;
-use proofledger_ledger::{OrderedCommit, PayloadHeader};
+use proofledger_ledger::OrderedCommit;
 use proofledger_types::*;
 
 use crate::harness::*;
@@ -61,8 +61,7 @@ fn seeds_depend_on_every_64th_commit_digest_only_64_commits_later() {
     let compute_seeds = |varied_round| {
         let mut harness = Harness::with_version(3);
         harness.certify_each_round(Round(varied_round - 1));
-        let votes = vec![harness.sign_reveal(Round(varied_round))];
-        let payload = encode(&PayloadHeader { votes, certificate: None });
+        let payload = harness.build_reveal_payload(Round(varied_round));
         let commit = OrderedCommit {
             index: CommitIndex(varied_round),
             leader_round: Round(varied_round),

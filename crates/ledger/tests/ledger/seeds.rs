@@ -30,7 +30,7 @@ fn start_harness() -> Harness {
 
 impl Variant {
     fn from_votes(votes: &[Vote]) -> Self {
-        let header = PayloadHeader { votes: votes.to_vec(), certificate: None };
+        let header = PayloadHeader { votes: votes.to_vec(), ..PayloadHeader::default() };
         Self { leader: LEADER, is_first_rank: true, header, bodies: Vec::new() }
     }
 
@@ -38,8 +38,12 @@ impl Variant {
     fn execute_commit(&self, known_ignored_blocks: Option<&[u32]>) -> (Digest, bool) {
         let mut harness = start_harness();
         let submissions = harness.build_payload(None, &self.bodies);
-        let header_length = encode(&PayloadHeader::default()).len();
-        let payload = [&encode(&self.header), &submissions[header_length..]].concat();
+        let mut header = self.header.clone();
+        // In protocol version 5, the vote that an earlier version takes for the reveal is a field.
+        let message = hash_reveal(harness.chain.latest_epoch(), CLOSING_ROUND);
+        header.reveal =
+            header.votes.iter().find(|vote| vote.digest == message).map(|vote| vote.share);
+        let payload = [&harness.encode_header(&header), harness.skip_header(&submissions)].concat();
         let commit = OrderedCommit {
             index: harness.get_status().commit_index + 1,
             digest: Digest::hash_bytes(&payload),
@@ -147,8 +151,7 @@ fn short_rounds_add_a_reveal_only_at_multiples_of_the_interval() {
 /// Returns a chain that left version 1 with period 1, at a commit of `closing_round` without a reveal.
 pub fn upgrade_from_version_1(last_reveal_round: Round, closing_round: Round) -> Harness {
     let mut harness = start_in_version(1, build_parameters(), [7, 1, 1, 1], build_registry());
-    let support =
-        [encode(&PayloadHeader { votes: vec![Vote::announce_version(2)], certificate: None })];
+    let support = [harness.build_support_payload(2, &[])];
     harness.commit_payloads(Round(1), &support);
     let schedule = MarketOperation::ScheduleUpgrade { protocol_version: 2, first_period: 2 };
     harness.commit_bodies(Round(2), &harness.build_operations(&[schedule]));

@@ -1,7 +1,7 @@
 //! Announcements, schedules and the end of an epoch.
 
 use proofledger_expected_failure::expect_failure;
-use proofledger_ledger::{CommitOutput, PayloadHeader, split_payload};
+use proofledger_ledger::{CommitOutput, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -30,13 +30,9 @@ impl Harness {
 
     /// Returns one payload per validator. That of validator 2 holds `bodies`.
     fn build_announcements(&self, supporters: &[usize], bodies: &[SubmissionBody]) -> Vec<Vec<u8>> {
-        let header_length = encode(&PayloadHeader::default()).len();
         let build_payload = |author| {
-            let vote =
-                supporters.contains(&author).then(|| Vote::announce_version(TEST_PROTOCOL_VERSION));
-            let header = PayloadHeader { votes: vote.into_iter().collect(), certificate: None };
-            let payload = self.build_payload(None, if author == 2 { bodies } else { &[] });
-            [&encode(&header), &payload[header_length..]].concat()
+            let max_version = if supporters.contains(&author) { TEST_PROTOCOL_VERSION } else { 0 };
+            self.build_support_payload(max_version, if author == 2 { bodies } else { &[] })
         };
         (0..4).map(build_payload).collect()
     }
@@ -89,9 +85,9 @@ impl Harness {
                 .filter(|author| !authors.contains(author))
                 .for_each(|author| payloads[author].clear());
             let certificate = self.certify_checkpoint(self.get_status().checkpoint_index);
-            let (mut header, _) = split_payload(&payloads[0], &Limits::default()).unwrap();
+            let (mut header, _) = split_payload(&payloads[0], &self.get_config()).unwrap();
             header.certificate = Some(certificate);
-            payloads[0] = encode(&header);
+            payloads[0] = self.encode_header(&header);
             if self.commit_payloads(Round(round), &payloads).next_epoch.is_some() {
                 return;
             }

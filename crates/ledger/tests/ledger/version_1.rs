@@ -3,7 +3,6 @@
 //! Those releases computed the expected digests from the same histories, so neither the digests nor
 //! the generator may change.
 
-use proofledger_ledger::PayloadHeader;
 use proofledger_types::*;
 
 use crate::harness::*;
@@ -220,10 +219,7 @@ impl History {
             let sequence = ledger.get_status().market_sequence;
             bodies.push(SubmissionBody::Market { sequence, operation });
         }
-        let votes = vec![Vote::announce_version(protocol_version)];
-        let header_length = encode(&PayloadHeader::default()).len();
-        let submissions = &self.harness.build_payload(None, &bodies)[header_length..];
-        [&encode(&PayloadHeader { votes, certificate: None }), submissions].concat()
+        self.harness.build_support_payload(protocol_version, &bodies)
     }
 
     /// Like [`Self::compute_digest`], up to the checkpoint that ends version 2.

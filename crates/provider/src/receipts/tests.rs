@@ -16,7 +16,12 @@ impl ReceiptLog {
 
 fn build_receipt(challenge: u64) -> Receipt {
     let obligations = vec![Obligation::Response { challenge: ChallengeId(challenge) }];
-    Receipt { validator: ValidatorId(0), obligations, signature: Signature([0; 64]) }
+    Receipt {
+        validator: ValidatorId(0),
+        obligations,
+        signature: Signature([0; 64]),
+        identity: None,
+    }
 }
 
 fn append_receipt(log: &mut ReceiptLog, challenge: u64) {

@@ -95,10 +95,10 @@ fn another_chain_validator_or_version_is_refused() {
     assert!(matches!(outcome, Err(StorageError::WrongChain { .. })));
 
     let mut writer = RecordWriter::open(directory.path().join("identity"), 0, 0).unwrap();
-    writer.append_record(&5_u32).and_then(|()| writer.flush_buffer()).unwrap();
+    writer.append_record(&6_u32).and_then(|()| writer.flush_buffer()).unwrap();
     assert!(matches!(
         directory.open_storage(),
-        Err(StorageError::UnsupportedVersion { actual: 5, .. })
+        Err(StorageError::UnsupportedVersion { actual: 6, .. })
     ));
 }
 
@@ -108,7 +108,7 @@ fn the_format_version_rises_only_when_an_earlier_release_cannot_read_the_data() 
         let file = RecordFile::open(directory.path().join("identity"), 0).unwrap();
         file.read_record::<u32>(0).unwrap().0
     };
-    for (protocol_version, expected) in [(1, 3), (2, 1), (3, 3), (4, 4)] {
+    for (protocol_version, expected) in [(1, 3), (2, 1), (3, 3), (4, 4), (5, 5)] {
         let chain =
             Chain::new(Genesis { version: protocol_version, ..CHAIN.genesis().clone() }).unwrap();
         let directory = DataDirectory::new();
@@ -122,7 +122,7 @@ fn the_format_version_rises_only_when_an_earlier_release_cannot_read_the_data() 
         next_epoch.protocol_version += 1;
         let certified = build_snapshot_at(Round(1), 1).certified.clone();
         save_handover(&locked, &Handover { certified, next_epoch }).unwrap();
-        assert_eq!(read_version(&directory), (protocol_version + 1).clamp(3, 4));
+        assert_eq!(read_version(&directory), (protocol_version + 1).clamp(3, 5));
     }
 }
 

@@ -46,7 +46,7 @@ fn proof_of_possession_is_bound_to_its_key() {
 #[test]
 fn invalid_genesis_is_rejected_with_its_cause() {
     let small_order_key = PublicKey([0; 32]);
-    assert_rejected("format version 5", |genesis| genesis.version = 5);
+    assert_rejected("format version 6", |genesis| genesis.version = 6);
     assert_rejected("validator count is 0", |genesis| genesis.validators.clear());
     assert_rejected("period_rounds is 0", |genesis| genesis.parameters.period_rounds = 0);
     assert_rejected("stake", |genesis| genesis.validators[0].stake = Stake(0));

@@ -250,9 +250,10 @@ impl Author {
     /// Evaluates a commit whose leader is the next own block, with the `inline` submissions.
     pub fn execute_commit(&mut self, fragments: &[Arc<Fragment>], inline: &[u8]) {
         self.own_round += 1;
-        let mut header = PayloadHeader { votes: Vec::new(), certificate: self.certificate.take() };
+        let mut header =
+            PayloadHeader { certificate: self.certificate.take(), ..Default::default() };
         header.add_reveal(&self.epoch, &derive_keys(OWN_INDEX).bls_key, self.own_round);
-        let payload = [&encode(&header)[..], inline].concat();
+        let payload = [&header.encode(self.epoch.config())[..], inline].concat();
         let commit = OrderedCommit {
             index: self.executor.ledger().read().get_status().commit_index + 1,
             leader_round: self.own_round,

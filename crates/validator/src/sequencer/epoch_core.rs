@@ -60,7 +60,7 @@ impl EpochCore {
             leader_timeout: config.leader_timeout,
         };
         let new_votes =
-            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.limits())).collect();
+            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.config())).collect();
         Ok(Self {
             own_index,
             consensus: Consensus::new(consensus_config, state, blocks, now),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
-use proofledger_types::{Round, Vote, encode};
+use proofledger_types::{QueueDelay, Round, Vote, encode};
 use tracing::error;
 
 use super::Sequencer;
@@ -60,7 +60,8 @@ impl<Ticket> Sequencer<Ticket> {
         {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }
-        let mut payload = encode(&header);
+        header.is_pause_requested = self.get_queue_delay() >= QueueDelay::SATURATED;
+        let mut payload = header.encode(epoch.config());
         if self.is_closed() {
             // This block is never ordered. It only helps the peers to decide the closing leader.
         } else if epoch.config().uses_streams {
@@ -83,7 +84,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.mempool.fill_payload(now, round, payload, item_count);
         payload.extend(forwarded.iter().flat_map(encode));
         if payload.len() > self.core.epoch.config().max_payload_bytes
-            || !is_well_formed(payload, self.core.epoch.limits())
+            || !is_well_formed(payload, self.core.epoch.config())
         {
             error!(
                 round = round.0,

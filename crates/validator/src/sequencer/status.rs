@@ -76,7 +76,7 @@ impl<Ticket> Sequencer<Ticket> {
         let (epoch, consensus) = (&self.core.epoch, &self.core.consensus);
         let block = consensus.get_latest_block(validator)?;
         (epoch.config().uses_streams && block.round() + RECENT_ROUNDS >= consensus.highest_round())
-            .then(|| decode_stream_header(block, epoch.limits()).queue_delay.max(self.stall_delay))
+            .then(|| decode_stream_header(block, epoch.config()).queue_delay.max(self.stall_delay))
     }
 
     /// A slow disk or evaluator stops the blocks while the mempools are empty. Clients would take

@@ -209,7 +209,7 @@ impl<Ticket> Sequencer<Ticket> {
         let no_votes = Bitmap::new(epoch.committee().size());
         let (mut held_parents, mut held_predecessors) = (no_votes.clone(), no_votes.clone());
         let mut add_vote = |votes: &mut Bitmap, block: &Block| {
-            let list = decode_stream_header(block, epoch.limits()).fragments;
+            let list = decode_stream_header(block, epoch.config()).fragments;
             if witness.can_vote(block.round(), block.author(), &list) {
                 votes.insert(block.author().to_usize());
                 attestations.handle_vote(block.reference());

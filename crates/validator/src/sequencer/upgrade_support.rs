@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_ledger::UpgradeObstacle;
+use proofledger_ledger::{UpgradeObstacle, split_payload};
 use proofledger_types::{Round, StakeTally, ValidatorIndex};
 use tracing::warn;
 
-use super::{Sequencer, extract_votes};
+use super::Sequencer;
 
 /// A validator whose newest block is this many rounds below an own proposal may have stopped.
 const STALE_BLOCK_ROUNDS: u64 = 3;
@@ -63,8 +63,9 @@ impl<Ticket> Sequencer<Ticket> {
             .filter_map(|author| self.core.consensus.get_latest_block(author))
             .filter(|block| round < block.round() + config.support_lifetime_rounds)
             .filter(|block| {
-                extract_votes(block, epoch.limits())
-                    .any(|entry| entry.vote.get_announced_version() > Some(config.version))
+                split_payload(block.payload(), config).is_some_and(|(header, _)| {
+                    header.get_announced_version(config) > Some(config.version)
+                })
             });
         let (stale, live): (Vec<_>, Vec<_>) = supporting_blocks.partition(|block| {
             block.author() != own_index

@@ -120,7 +120,7 @@ impl Attestations {
             return;
         }
         let StreamHeader { fragments, attestations, .. } =
-            decode_stream_header(block, self.epoch.limits());
+            decode_stream_header(block, self.epoch.config());
         attestations.iter().for_each(|attestation| self.add_attestation(block, attestation));
         let lists = &mut self.authors[block.author().to_usize()].lists;
         if fragments.is_empty() {

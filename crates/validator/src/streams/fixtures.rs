@@ -37,7 +37,7 @@ pub fn build_block(
 ) -> Arc<Block> {
     let (round, author) = (Round(round), ValidatorIndex(author));
     let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(author)).signing_key;
-    let payload = [&encode(&PayloadHeader::default()), rest].concat().into();
+    let payload = [&PayloadHeader::default().encode(epoch.config()), rest].concat().into();
     Arc::new(Block::sign(epoch, &key, author, round, 0, parents, payload))
 }
 

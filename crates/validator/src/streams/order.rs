@@ -141,7 +141,7 @@ impl PayloadOrder {
         if !epoch.config().uses_streams {
             return OrderedPayload::default();
         }
-        let decode_header = |block| decode_stream_header(block, epoch.limits());
+        let decode_header = |block| decode_stream_header(block, epoch.config());
         let mut headers: Vec<_> = commit.blocks.iter().map(|block| decode_header(block)).collect();
         for (block, header) in commit.blocks.iter().zip(&mut headers) {
             self.add_entry(epoch, block, std::mem::take(&mut header.fragments));

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::{
-    Bitmap, Committee, Digest, Epoch, Fragment, FragmentBody, FragmentRef, MAX_LISTED_FRAGMENTS,
-    QueueDelay, Round, StakeTally, ValidatorIndex,
+    Bitmap, Committee, Digest, Epoch, Fragment, FragmentBody, FragmentEpoch, FragmentRef,
+    MAX_LISTED_FRAGMENTS, QueueDelay, Round, StakeTally, ValidatorIndex,
 };
 use tracing::{debug, error};
 
@@ -282,8 +282,9 @@ impl Sender {
     fn open_fragments<Ticket>(&mut self, tick: Tick, mempool: &mut Mempool<Ticket>) {
         let limits = self.epoch.limits();
         let byte_count = self.count_free_bytes().min(limits.get_max_fragment_bytes());
+        let empty = FragmentBody { epoch: FragmentEpoch::new(&self.epoch), ..Default::default() };
         let capacity = Capacity {
-            byte_count: byte_count.saturating_sub(FragmentBody::EMPTY_BYTES),
+            byte_count: byte_count.saturating_sub(empty.count_bytes()),
             item_count: limits.block_items,
         };
         let mut groups = BTreeMap::<_, Vec<_>>::new();
@@ -325,8 +326,7 @@ impl Sender {
         }
         let is_promised = !promised_batches.is_empty();
         let (fragment, tree) = Fragment::with_tree(FragmentBody {
-            version: Default::default(),
-            epoch: epoch.index(),
+            epoch: FragmentEpoch::new(epoch),
             author: self.own_index,
             round,
             due_round: if is_promised { due_round } else { Round(0) },

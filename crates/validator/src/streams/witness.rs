@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::{
-    Digest, Epoch, Fragment, FragmentRef, Round, Signature, SigningKey, ValidatorIndex,
+    Digest, Epoch, Fragment, FragmentEpoch, FragmentRef, Round, Signature, SigningKey,
+    ValidatorIndex,
 };
 
 use super::promises::Promises;
@@ -146,7 +147,8 @@ impl Witness {
         let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
         author.connection.as_ref()?;
         let byte_count = fragment.count_bytes();
-        let is_valid = (fragment.epoch, fragment.author) == (self.epoch.index(), sender)
+        let is_valid = (fragment.epoch, fragment.author)
+            == (FragmentEpoch::new(&self.epoch), sender)
             && fragment.is_within_limits(limits);
         let is_held = is_valid
             && byte_count <= author.window.count_free_bytes()

@@ -25,7 +25,7 @@ fn smallest_validator_relies_on_attestations_and_gives_none() {
                     };
                     verified_fragments.extend_from_slice(flags);
                     for block in &commit.blocks {
-                        let header = decode_stream_header(block, &Limits::default());
+                        let header = decode_stream_header(block, &ProtocolConfig::default());
                         attestation_counts[block.author().to_usize()] += header.attestations.len();
                     }
                 }
@@ -51,8 +51,14 @@ fn order_attested_challenge(key: SecretSeed) -> Vec<(usize, bool)> {
     let submission =
         OrderedSubmission::from(body.clone().sign(&cluster.chain, &key.to_signing_key()));
     let submissions = vec![encode(&submission).into()];
-    let fragment =
-        Arc::new(Fragment::new(FragmentBody { author, round, submissions, ..Default::default() }));
+    let epoch = FragmentEpoch::new(cluster.chain.genesis_epoch());
+    let fragment = Arc::new(Fragment::new(FragmentBody {
+        epoch,
+        author,
+        round,
+        submissions,
+        ..Default::default()
+    }));
     let header = StreamHeader { fragments: vec![fragment.reference()], ..Default::default() };
     let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
     for to in 0..AUTHOR {

@@ -74,8 +74,20 @@ pub fn to_id(index: usize) -> ValidatorId {
 impl Cluster {
     /// Starts the first `running_count` validators. Provider 0 owns slot 0; provider 1 owns no slot.
     pub fn start(parameters: Parameters, stakes: &[Stake], running_count: usize) -> Self {
+        Self::start_in_version(LATEST_PROTOCOL_VERSION, parameters, stakes, running_count)
+    }
+
+    pub fn start_in_version(
+        version: ProtocolVersion,
+        parameters: Parameters,
+        stakes: &[Stake],
+        running_count: usize,
+    ) -> Self {
         let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
-        Self::start_with_registry(parameters, registry, stakes, running_count)
+        let genesis = Genesis { version, ..SEED.build_genesis(parameters, stakes, &registry) };
+        let mut cluster = Self::new(genesis, registry);
+        cluster.initialize_validators(running_count);
+        cluster
     }
 
     pub fn start_with_registry(
@@ -339,7 +351,8 @@ impl Cluster {
         parents: &[BlockRef],
         submissions: &[u8],
     ) -> BlockEnvelope {
-        let payload = [&encode(&PayloadHeader::default()), submissions].concat().into();
+        let header = PayloadHeader::default().encode(self.chain.genesis_epoch().config());
+        let payload = [&header, submissions].concat().into();
         let (key, author) = (&self.keys[author].signing_key, to_validator(author));
         let block = Block::sign(
             self.chain.genesis_epoch(),

@@ -41,10 +41,10 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
     let (mut votes, mut first_certificate) = (Vec::new(), None);
     for round in [20, 21].into_iter().chain((110..400).step_by(10)).chain([420]).map(Round) {
         let certificate = first_certificate.take().filter(|_| period > 0);
-        let mut header = PayloadHeader { votes: Vec::new(), certificate };
+        let mut header = PayloadHeader { certificate, ..Default::default() };
         header.add_reveal(epoch, &keys.bls_key, round);
         let stream_header = StreamHeader { cleared_round: round, ..StreamHeader::default() };
-        let payload = encode(&(header, stream_header)).into();
+        let payload = [header.encode(epoch.config()), encode(&stream_header)].concat().into();
         let block = Block::sign(epoch, &keys.signing_key, author, round, 0, &[], payload);
         let state = evaluator.commit_state();
         let (index, previous_digest) = (state.index() + 1, state.digest());

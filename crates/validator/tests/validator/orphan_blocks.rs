@@ -78,13 +78,13 @@ fn get_recovery_wait(cluster: &mut Cluster, index: usize) -> Option<RecoveryWait
 
 #[test]
 fn cutoff_abandons_own_blocks_that_no_participant_has_accepted() {
-    let mut cluster = recover_with_orphan_blocks(LATEST_PROTOCOL_VERSION);
+    let mut cluster = recover_with_orphan_blocks(4);
     assert!(passes_lost_rounds(&mut cluster, |_| {}));
 }
 
 #[test]
 fn own_block_that_a_participant_has_accepted_is_still_awaited() {
-    let mut cluster = recover_with_orphan_blocks(LATEST_PROTOCOL_VERSION);
+    let mut cluster = recover_with_orphan_blocks(4);
     cluster.run_with_timeout(5, |cluster| {
         for packet in cluster.packets.iter_mut().filter(|packet| packet.from == SURVIVOR) {
             if let PeerMessage::Cutoffs(report) = &mut packet.message {
@@ -102,7 +102,7 @@ fn own_block_that_a_participant_has_accepted_is_still_awaited() {
 /// After the copy, `SURVIVOR` accepts one more block of validator 0, and receives a later one without parents.
 #[test]
 fn accepted_block_below_an_orphan_reaches_its_author() {
-    let (mut cluster, orphans) = run_without_survivor(LATEST_PROTOCOL_VERSION);
+    let (mut cluster, orphans) = run_without_survivor(4);
     let blocks = cluster.get_validator(0).storage.read_blocks(Round(20)).unwrap();
     (0..SURVIVOR).for_each(|index| cluster.stop_validator(index));
     let source = cluster.take_backup(SURVIVOR);
@@ -141,7 +141,7 @@ fn known_issue_orphan_blocks_halt_a_recovery_in_version_3_until_a_restart() {
 
 #[test]
 fn excluded_validator_cannot_halt_a_recovery_by_sending_importers_their_lost_blocks() {
-    for version in [3, LATEST_PROTOCOL_VERSION] {
+    for version in [3, 4] {
         let (mut cluster, blocks) = run_without_survivor(version);
         start_recovery(&mut cluster);
         cluster.start_validator(SURVIVOR);
@@ -159,7 +159,7 @@ fn excluded_validator_cannot_halt_a_recovery_by_sending_importers_their_lost_blo
 /// `SURVIVOR` has the summaries of the lost commits. After the cutoff, a faulty peer serves those commits.
 #[test]
 fn commits_that_were_attested_before_a_cutoff_are_not_applied_after_it() {
-    let (mut cluster, _) = run_without_survivor(LATEST_PROTOCOL_VERSION);
+    let (mut cluster, _) = run_without_survivor(4);
     let lost_disk = cluster.take_backup(0);
     let lost_storage = Storage::open_unshared(lost_disk.path(), &cluster.chain, to_id(0)).unwrap();
     let is_commit_request = |packet: &Packet| {

@@ -84,8 +84,13 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     messages.retain(|message| matches!(message, PeerMessage::RecoveryAnswer(_)));
     messages.extend(consensus.map(PeerMessage::Consensus));
     messages.extend(replication.map(PeerMessage::Replication));
-    let body =
-        FragmentBody { author: FLOODER, submissions: vec!["".into(); 100], ..Default::default() };
+    let epoch = FragmentEpoch::new(network.chain.genesis_epoch());
+    let body = FragmentBody {
+        epoch,
+        author: FLOODER,
+        submissions: vec!["".into(); 100],
+        ..Default::default()
+    };
     let promises = vec![(Digest::default(), Signature([0; 64])); 10];
     let streams = [
         StreamMessage::Ping,

@@ -64,7 +64,7 @@ fn generate_catch_up_request() -> impl Strategy<Value = CatchUpRequest> {
     ]
 }
 
-fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
+fn generate_catch_up_response(epoch: FragmentEpoch) -> impl Strategy<Value = CatchUpResponse> {
     let summary = (generate_integer(), generate_integer(), vec(any::<u32>(), 0..3)).prop_map(
         |(index, byte_count, ignored_blocks)| CommitSummary {
             index: CommitIndex(index),
@@ -88,7 +88,7 @@ fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
             digest,
             customers: vec![CustomerId(u32::MAX); count],
         });
-    let fragments = (generate_integer(), vec(generate_fragment(), 0..3))
+    let fragments = (generate_integer(), vec(generate_fragment(epoch), 0..3))
         .prop_map(|(request_id, fragments)| FragmentResponse { request_id, fragments });
     prop_oneof![
         page.prop_map(CatchUpResponse::Summaries),
@@ -98,24 +98,25 @@ fn generate_catch_up_response() -> impl Strategy<Value = CatchUpResponse> {
     ]
 }
 
-fn generate_fragment() -> impl Strategy<Value = Arc<Fragment>> {
+fn generate_fragment(epoch: FragmentEpoch) -> impl Strategy<Value = Arc<Fragment>> {
     let author = prop_oneof![3 => Just(BYZANTINE), 1 => any::<u16>().prop_map(ValidatorIndex)];
     let submissions = vec(any::<Vec<u8>>().prop_map_into(), 0..3);
     (author, generate_integer(), generate_integer(), submissions).prop_map(
-        |(author, round, distance, submissions)| {
+        move |(author, round, distance, submissions)| {
             let (round, due_round) = (Round(round), Round(round.wrapping_add(distance)));
-            let body = FragmentBody { author, round, due_round, submissions, ..Default::default() };
+            let body =
+                FragmentBody { epoch, author, round, due_round, submissions, ..Default::default() };
             Arc::new(Fragment::new(body))
         },
     )
 }
 
-fn generate_stream_message() -> impl Strategy<Value = StreamMessage> {
+fn generate_stream_message(epoch: FragmentEpoch) -> impl Strategy<Value = StreamMessage> {
     let offsets = (generate_integer(), generate_integer());
     prop_oneof![
         Just(StreamMessage::Ping),
         Just(StreamMessage::Pong),
-        (generate_integer(), generate_fragment())
+        (generate_integer(), generate_fragment(epoch))
             .prop_map(|(offset, fragment)| StreamMessage::Fragment { offset, fragment }),
         offsets.prop_map(|(synced_offset, limit_offset)| {
             let promises = Vec::new();
@@ -205,6 +206,7 @@ fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<
 }
 
 fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + use<> {
+    let epoch = FragmentEpoch::new(network.chain.genesis_epoch());
     let query = (generate_integer(), generate_integer(), option::of(Just(Digest::default())))
         .prop_map(|(round, author, digest)| BlockQuery {
             round: Round(round),
@@ -250,9 +252,9 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         1 => Just(PeerMessage::RecoveryQuery),
         1 => answer.prop_map(PeerMessage::RecoveryAnswer),
         1 => generate_catch_up_request().prop_map(PeerMessage::CatchUpRequest),
-        2 => generate_catch_up_response().prop_map(PeerMessage::CatchUpResponse),
+        2 => generate_catch_up_response(epoch).prop_map(PeerMessage::CatchUpResponse),
         3 => generate_replication().prop_map(PeerMessage::Replication),
-        3 => generate_stream_message().prop_map(PeerMessage::Stream),
+        3 => generate_stream_message(epoch).prop_map(PeerMessage::Stream),
         2 => generate_cutoff_report().prop_map(|report| PeerMessage::Cutoffs(Box::new(report))),
     ]
 }

@@ -49,7 +49,7 @@ impl Cluster {
     fn run_until_proposal(&mut self, round: Round) -> Vec<u8> {
         self.run_until(|cluster| cluster.get_consensus(0).own_round() == round);
         let block = self.get_consensus(0).get_latest_block(to_validator(0)).unwrap();
-        split_payload(block.payload(), self.chain.genesis_epoch().limits()).unwrap().1.to_vec()
+        split_payload(block.payload(), self.chain.genesis_epoch().config()).unwrap().1.to_vec()
     }
 }
 

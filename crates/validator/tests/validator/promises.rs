@@ -61,10 +61,16 @@ impl Cluster {
         encode_ordered(self.sign_valid_proof(0))
     }
 
+    /// Returns the fragment with `body` in the cluster's epoch.
+    fn build_fragment(&self, body: &FragmentBody) -> Fragment {
+        let epoch = FragmentEpoch::new(self.chain.genesis_epoch());
+        Fragment::new(FragmentBody { epoch, ..body.clone() })
+    }
+
     /// Sends `body` to `witness`, and returns the acknowledgement.
     fn send_fragment(&mut self, witness: usize, body: &FragmentBody) -> StreamAcknowledgement {
         let (from, offset) = (body.author.to_usize(), self.now.as_micros() as u64 * 1000);
-        let fragment = Arc::new(Fragment::new(body.clone()));
+        let fragment = Arc::new(self.build_fragment(body));
         let message = PeerMessage::Stream(StreamMessage::Fragment { offset, fragment });
         self.packets.push(Packet { epoch: EpochIndex(0), from, to: witness, message });
         let mut answer = None;
@@ -89,7 +95,7 @@ impl Cluster {
         promises.into_iter().any(|(digest, signature)| {
             let promise = (to_validator(witness), signature);
             assert!(self.chain.genesis_epoch().verify_promises(&digest, [promise]));
-            digest == Fragment::new(body.clone()).digest()
+            digest == self.build_fragment(body).digest()
         })
     }
 
@@ -97,7 +103,7 @@ impl Cluster {
     fn list_fragment(&mut self, body: &FragmentBody) {
         let round = self.get_consensus(0).own_round() + 1;
         let parents = self.run_until_round(round);
-        let fragments = vec![Fragment::new(body.clone()).reference()];
+        let fragments = vec![self.build_fragment(body).reference()];
         let header = encode(&StreamHeader { fragments, ..StreamHeader::default() });
         self.send_block(&self.sign_block(AUTHOR, round + 1, 0, &parents, &header), WITNESSES);
     }
@@ -110,7 +116,7 @@ impl Cluster {
 
     fn get_stream_header(&self, index: usize) -> StreamHeader {
         let block = self.get_consensus(index).get_latest_block(to_validator(index)).unwrap();
-        decode_stream_header(block, self.chain.genesis_epoch().limits())
+        decode_stream_header(block, self.chain.genesis_epoch().config())
     }
 
     fn get_period(&mut self) -> Period {
@@ -370,7 +376,8 @@ fn fragment_whose_submissions_are_shorter_than_any_valid_one_is_refused() {
 #[test]
 fn promise_waits_for_the_sync_of_its_fragment() {
     let mut cluster = start_cluster();
-    let fragment = Arc::new(Fragment::new(build_body(vec![cluster.encode_proof()])));
+    let body = build_body(vec![cluster.encode_proof()]);
+    let fragment = Arc::new(cluster.build_fragment(&body));
     let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
     let mut now = cluster.now;
     let sequencer = &mut cluster.get_validator(0).sequencer;
@@ -458,7 +465,8 @@ fn copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit() {
     let proof = cluster.encode_proof();
     let max_count = Limits::default().submit_bytes / (proof.len() + 4);
     for index in 0..30 {
-        let fragment = Fragment::new(build_body(vec![proof.clone(); max_count - index])).into();
+        let fragment =
+            cluster.build_fragment(&build_body(vec![proof.clone(); max_count - index])).into();
         let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
         cluster.packets.push(Packet { epoch: EpochIndex(0), from: AUTHOR, to: 0, message });
     }

@@ -20,9 +20,27 @@ fn start_cluster(validator_count: usize) -> Cluster {
 }
 
 fn start_cluster_with_parameters(validator_count: usize, parameters: Parameters) -> Cluster {
+    start_cluster_in_version(LATEST_PROTOCOL_VERSION, validator_count, parameters)
+}
+
+/// Only protocol version 4 has the agreement on a cutoff.
+fn start_cluster_with_cutoffs(parameters: Parameters) -> Cluster {
+    start_cluster_in_version(4, 4, parameters)
+}
+
+fn start_cluster_in_version(
+    version: ProtocolVersion,
+    validator_count: usize,
+    parameters: Parameters,
+) -> Cluster {
     let parameters =
         Parameters { period_rounds: 100, signatures: SignatureMode::Simulated, ..parameters };
-    let mut cluster = Cluster::start(parameters, &vec![Stake(1); validator_count], validator_count);
+    let mut cluster = Cluster::start_in_version(
+        version,
+        parameters,
+        &vec![Stake(1); validator_count],
+        validator_count,
+    );
     cluster.run_until_round(Round(20));
     cluster
 }
@@ -264,7 +282,7 @@ fn planned_recovery_keeps_the_promises_of_the_survivor_and_ends_once() {
 #[test]
 fn planned_recovery_keeps_a_receipt_whose_fragment_no_survivor_has_promised() {
     for is_in_source in [true, false] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         cluster.run_bare_quorum();
         let early_copy = cluster.take_backup(2);
         cluster.drops_blocks = true;
@@ -444,7 +462,7 @@ fn abandoned_own_blocks_do_not_halt_the_recovered_chain() {
 
 #[test]
 fn abandoned_own_blocks_do_not_halt_the_recovered_chain_after_a_restart() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let blocks = cluster.abandon_history().1;
     cluster.restart_recovered_validators();
     assert!(cluster.replay_abandoned_blocks(blocks));
@@ -503,7 +521,9 @@ fn snapshot_of_an_abandoned_history_that_the_chain_has_not_reached_is_refused() 
 
 #[test]
 fn snapshot_of_an_abandoned_history_at_the_current_height_is_refused() {
-    assert!(!start_cluster(4).offer_abandoned_snapshot(Round(260)));
+    assert!(
+        !start_cluster_with_cutoffs(Parameters::default()).offer_abandoned_snapshot(Round(260))
+    );
 }
 
 #[test]
@@ -534,7 +554,7 @@ fn backup_of_a_longer_abandoned_history_does_not_disturb_the_other_validators() 
 
 #[test]
 fn chain_passes_the_rounds_of_a_restored_backup_of_an_abandoned_history() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let backup = cluster.abandon_history().0;
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 50);
     cluster.restart_with_disk(0, backup);
@@ -610,7 +630,7 @@ impl Cluster {
 
 #[test]
 fn blocks_of_both_abandoned_histories_are_refused_after_a_second_recovery() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let mut blocks = recover_and_list_abandoned_blocks(&mut cluster, Round(120));
     cluster.replay_near_blocks(&blocks, Round(60));
     blocks.extend(recover_and_list_abandoned_blocks(&mut cluster, Round(100)));
@@ -619,7 +639,7 @@ fn blocks_of_both_abandoned_histories_are_refused_after_a_second_recovery() {
 
 #[test]
 fn replaced_disk_learns_the_cutoff_from_its_peers() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let blocks = recover_and_list_abandoned_blocks(&mut cluster, Round(150));
     cluster.restart_with_empty_disk(1);
     cluster.run_step();
@@ -632,7 +652,7 @@ fn replaced_disk_learns_the_cutoff_from_its_peers() {
 
 #[test]
 fn empty_disk_in_a_second_recovery_keeps_the_first_cutoff() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     recover_and_list_abandoned_blocks(&mut cluster, Round(40));
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 60);
     (0..3).for_each(|index| cluster.stop_validator(index));
@@ -679,7 +699,7 @@ fn cutoff_keeps_the_blocks_of_a_validator_that_stopped_early() {
 /// Validator 0 has completed the first recovery's plan, and survives the second without a restart.
 #[test]
 fn plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     cluster.abandon_history_through(Round(40));
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 40);
     (1..4).for_each(|index| cluster.stop_validator(index));
@@ -703,7 +723,7 @@ fn plan_of_an_earlier_recovery_does_not_count_as_completed_in_the_next() {
 
 #[test]
 fn abandoned_backup_is_marked_during_a_second_recovery() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let backup = cluster.abandon_history_through(Round(40)).0;
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 70);
     (0..3).for_each(|index| cluster.stop_validator(index));
@@ -750,7 +770,7 @@ fn one_validator_cannot_impose_a_cutoff() {
 
 #[test]
 fn checkpoints_after_a_recovery_contradict_only_the_abandoned_ones() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let directory = cluster.abandon_history().0;
     let abandoned = Storage::open_unshared(directory.path(), &cluster.chain, to_id(0)).unwrap();
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= 220);
@@ -771,7 +791,7 @@ fn checkpoints_after_a_recovery_contradict_only_the_abandoned_ones() {
 
 #[test]
 fn nodes_that_run_on_empty_disks_and_recover_in_turn_agree_on_a_cutoff() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     cluster.stop_validator(3);
     cluster.run_until_round(Round(60));
     (0..3).for_each(|index| cluster.restart_with_empty_disk(index));
@@ -818,7 +838,7 @@ fn drop_adoption_reports(cluster: &mut Cluster) {
 #[test]
 fn participant_that_the_quorum_overtakes_is_available_after_the_next_crash() {
     for has_restart in [false, true] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         resume_before_last_participant(&mut cluster);
         if has_restart {
             cluster.stop_validator(3);
@@ -838,7 +858,7 @@ fn participant_that_the_quorum_overtakes_is_available_after_the_next_crash() {
 
 #[test]
 fn backup_of_a_participant_that_awaited_the_cutoff_is_found_stale() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     resume_before_last_participant(&mut cluster);
     let backup = cluster.take_backup(3);
     cluster.run_until(|cluster| cluster.get_consensus(3).own_round() > 50);
@@ -877,7 +897,7 @@ fn inflate_held_rounds(cluster: &mut Cluster, deceives: bool) {
 fn faulty_participant_cannot_keep_abandoned_blocks_valid_by_claiming_them() {
     // In the later runs, validator 0 waits while the others resume. In the last it also restarts.
     for (deceives, has_restart) in [(false, false), (true, false), (true, true)] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         cluster.stop_validator(3);
         cluster.run_until_round(Round(40));
         let abandoned = cluster.get_validator(0).storage.read_blocks(Round(0)).unwrap();
@@ -912,7 +932,7 @@ fn faulty_participant_cannot_keep_abandoned_blocks_valid_by_claiming_them() {
 /// faulty validator 3 tells it of a lost disk.
 #[test]
 fn repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signed() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     cluster.stop_validator(3);
     cluster.run_until_round(Round(21));
     let abandoned = cluster.get_consensus(1).get_latest_block(to_validator(1)).unwrap().clone();
@@ -963,7 +983,7 @@ fn repeated_recover_keeps_the_cutoff_under_which_restarted_validators_have_signe
 #[test]
 fn faulty_participant_cannot_add_a_cutoff_against_the_continued_chain() {
     for is_cut in [false, true] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         (2..4).for_each(|index| cluster.stop_validator(index));
         cluster.run_with_timeout(1, |_| false);
         let source = cluster.take_backup(1);
@@ -1012,7 +1032,7 @@ fn faulty_participant_cannot_add_a_cutoff_against_the_continued_chain() {
 #[test]
 fn abandoned_backup_is_marked_while_another_validator_is_down() {
     for (round, has_second_recovery) in [(30, false), (70, false), (70, true)] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         let backup = cluster.abandon_history_through(Round(40)).0;
         cluster.run_until(|cluster| cluster.get_consensus(3).own_round() >= round);
         if has_second_recovery {
@@ -1093,7 +1113,7 @@ fn only_intact_disks_make_a_validator_discard_its_data() {
 #[test]
 fn recovery_ends_once_a_clock_that_was_ahead_is_corrected() {
     for plan_count in [2, 3] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         (0..plan_count).for_each(|index| cluster.stop_validator(index));
         let survivor = cluster.take_backup(3);
         (0..plan_count).for_each(|index| cluster.recover_from(index, &survivor, &[]));
@@ -1128,7 +1148,7 @@ fn recover_from_restored_backup(cluster: &mut Cluster, is_excluded: bool) -> Vec
 
 #[test]
 fn recovery_from_a_restored_backup_agrees_on_a_cutoff() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     let blocks = recover_from_restored_backup(&mut cluster, false);
     for validator in cluster.validators.iter().flatten() {
         assert_eq!(validator.storage.read_cutoffs().unwrap().len(), 1);
@@ -1193,7 +1213,7 @@ fn abandoned_own_blocks_do_not_halt_a_chain_of_version_3_after_a_restart() {
 
 #[test]
 fn abandoned_blocks_from_clocks_that_were_ahead_do_not_halt_the_recovered_chain() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = 3_600_000);
     let blocks = cluster.abandon_history().1;
     cluster.restart_recovered_validators();
@@ -1224,7 +1244,7 @@ fn second_recovery_from_the_same_copy_refuses_blocks_from_clocks_that_were_ahead
 
 #[test]
 fn abandoned_snapshot_from_clocks_that_were_ahead_is_refused() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     (0..3).for_each(|index| cluster.get_validator(index).clock_offset_ms = 3_600_000);
     assert!(!cluster.offer_abandoned_snapshot(Round(260)));
 }
@@ -1232,7 +1252,7 @@ fn abandoned_snapshot_from_clocks_that_were_ahead_is_refused() {
 #[test]
 fn abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused() {
     let parameters = Parameters { snapshot_interval_checkpoints: 3, ..Parameters::default() };
-    let mut cluster = start_cluster_with_parameters(4, parameters);
+    let mut cluster = start_cluster_with_cutoffs(parameters);
     cluster.run_until_round(Round(28));
     let directory = cluster.abandon_history_through(Round(45)).0;
     let read_checkpoint = |storage: &Storage| storage.read_snapshot_checkpoint().unwrap();
@@ -1254,7 +1274,7 @@ fn abandoned_snapshot_within_two_rounds_of_the_cutoff_is_refused() {
 fn abandoned_handover_is_refused() {
     // Only in the first case does the checkpoint's time and round prove that it is abandoned.
     for (stop_round, clock_offset_ms) in [(150, 0), (150, 3_600_000), (199, 0)] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         cluster.max_protocol_version = TEST_PROTOCOL_VERSION;
         cluster.stop_validator(3);
         cluster.start_validator(3);
@@ -1326,7 +1346,7 @@ fn split_agreement(cluster: &mut Cluster, planner: usize) {
 #[test]
 fn faulty_participant_cannot_split_the_agreement_on_a_cutoff() {
     for has_restart in [false, true] {
-        let mut cluster = start_cluster(4);
+        let mut cluster = start_cluster_with_cutoffs(Parameters::default());
         (1..3).for_each(|index| cluster.stop_validator(index));
         cluster.recover_from(1, &cluster.take_backup(0), &[2]);
         split_agreement(&mut cluster, 1);
@@ -1351,7 +1371,7 @@ fn faulty_participant_cannot_split_the_agreement_on_a_cutoff() {
 #[test]
 fn faulty_participant_cannot_split_two_validators_with_a_plan() {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
-    let mut cluster = Cluster::start(parameters, &[1, 4, 1, 4, 4, 1].map(Stake), 6);
+    let mut cluster = Cluster::start_in_version(4, parameters, &[1, 4, 1, 4, 4, 1].map(Stake), 6);
     cluster.run_until_round(Round(20));
     [1, 2, 5].into_iter().for_each(|index| cluster.stop_validator(index));
     let source = cluster.take_backup(0);
@@ -1366,7 +1386,7 @@ fn faulty_participant_cannot_split_two_validators_with_a_plan() {
 /// without it, and lose their disks again.
 #[test]
 fn second_loss_gets_a_cutoff_although_the_survivor_has_no_commit_after_the_first() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     (0..3).for_each(|index| cluster.stop_validator(index));
     let source = cluster.take_backup(3);
     (0..3).for_each(|index| cluster.recover_from(index, &source, &[]));
@@ -1411,7 +1431,7 @@ fn assert_agreement_with_random_delays(seed: u64) {
     let max_skew_ms = [1, 20, 200][draw_below((5, 0, 0), 3) as usize];
     let max_delay_steps = [3, 10, 30][draw_below((6, 0, 0), 3) as usize];
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
-    let mut cluster = Cluster::start(parameters, &vec![Stake(1); count], count);
+    let mut cluster = Cluster::start_in_version(4, parameters, &vec![Stake(1); count], count);
     cluster.run_until_round(Round(6));
     (1..draw_below((4, 0, 0), 8)).for_each(|_| cluster.run_step());
     (0..count).for_each(|index| cluster.stop_validator(index));
@@ -1499,7 +1519,7 @@ fn earlier_cutoff_replaces_only_one_that_has_lost_its_support() {
 #[test]
 fn unused_cutoff_of_an_interrupted_agreement_is_replaced() {
     let parameters = Parameters { min_round_interval_ms: 100, ..Parameters::default() };
-    let mut cluster = start_cluster_with_parameters(4, parameters);
+    let mut cluster = start_cluster_with_cutoffs(parameters);
     cluster.run_until(|cluster| cluster.get_consensus(3).list_held_rounds() == [Round(20); 4]);
     cluster.get_validator(3).writer.execute([LogCommand::Sync]).unwrap();
     (0..4).for_each(|index| cluster.stop_validator(index));
@@ -1533,7 +1553,7 @@ fn unused_cutoff_of_an_interrupted_agreement_is_replaced() {
 /// Validator 1 restarts after validator 0 has adopted their proposal, and before it has done so itself.
 #[test]
 fn agreement_continues_after_the_restart_of_a_proposer() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     (0..2).for_each(|index| cluster.stop_validator(index));
     cluster.run_with_timeout(1, |_| false);
     let source = cluster.take_backup(3);
@@ -1558,7 +1578,7 @@ fn agreement_continues_after_the_restart_of_a_proposer() {
 /// Validator 0 tells each importer that it has adopted that importer's proposal, before the other's arrives.
 #[test]
 fn excluded_validator_cannot_split_the_agreement_on_a_cutoff() {
-    let mut cluster = start_cluster(4);
+    let mut cluster = start_cluster_with_cutoffs(Parameters::default());
     [0, 2, 3].into_iter().for_each(|index| cluster.stop_validator(index));
     let source = cluster.take_backup(1);
     (2..4).for_each(|index| cluster.recover_from(index, &source, &[0]));

@@ -39,7 +39,7 @@ impl BlockForger {
     ) {
         let BlockEnvelope { block, parent_digests: Some(digests) } = envelope else { return };
         // The author's latest block can be one that a coalition signed, with any payload.
-        if split_payload(block.payload(), self.epoch.limits()).is_none() {
+        if split_payload(block.payload(), self.epoch.config()).is_none() {
             return;
         }
         let mut payload = block.payload().to_vec();
@@ -51,24 +51,25 @@ impl BlockForger {
                 payload.resize(payload.len() + byte_count, 0xff)
             }
             PayloadDefect::ForgedCertificate => {
-                let (mut header, _) = split_payload(&payload, self.epoch.limits())
+                let (mut header, _) = split_payload(&payload, self.epoch.config())
                     .expect("an own payload has a header");
                 // The reference ledger does not know whether this block is ignored.
                 let reveal_message = hash_reveal(&self.epoch, block.round());
                 header.votes.retain(|vote| vote.digest != reveal_message);
+                header.reveal = None;
                 header.certificate =
                     header.votes.last().map(|vote| self.forge_certificate(vote, block.round()));
-                payload = encode(&header);
+                payload = header.encode(self.epoch.config());
             }
             PayloadDefect::InvalidReveal => {
                 let epoch = &self.epoch;
                 let (mut header, submissions) =
-                    split_payload(&payload, epoch.limits()).expect("an own payload has a header");
+                    split_payload(&payload, epoch.config()).expect("an own payload has a header");
                 let next_reveal = sign_reveal(epoch, &self.keys.bls_key, block.round() + 1);
                 let digest = hash_reveal(epoch, block.round());
                 header.votes.retain(|vote| vote.digest != digest);
-                header.append_vote(Vote { digest, ..next_reveal }, epoch.limits());
-                payload = [&encode(&header), submissions].concat();
+                header.set_reveal(Vote { digest, ..next_reveal }, epoch.config());
+                payload = [&header.encode(epoch.config()), submissions].concat();
             }
         }
         let digests = digests.iter().map(|digest| *self.replacements.get(digest).unwrap_or(digest));

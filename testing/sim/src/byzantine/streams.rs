@@ -34,8 +34,12 @@ pub fn build_hostile_messages(
         unauthorized_proof.map(|proof| encode(&OrderedSubmission::from(proof.clone())));
     let submissions = unauthorized.into_iter().chain([random.random::<[u8; 5]>().into()]);
     let rounds = [Round(0), round, round + 40, round + 1000, Round::MAX];
+    let own_epoch = FragmentEpoch::new(epoch);
     let fragment = Arc::new(Fragment::new(FragmentBody {
-        epoch: choose_item(&[epoch.index(), epoch.index(), EpochIndex(u32::MAX)], random),
+        epoch: choose_item(
+            &[own_epoch, own_epoch, FragmentEpoch::V3 { epoch: EpochIndex(u32::MAX) }],
+            random,
+        ),
         author: choose_item(&[author, author, ValidatorIndex(0), ValidatorIndex(u16::MAX)], random),
         round: choose_item(&rounds, random),
         due_round: choose_item(&rounds, random),

@@ -170,14 +170,15 @@ impl EvidenceChecker {
         fragment: &Fragment,
         counters: &mut Counters,
     ) -> Checked {
-        let (digest, due) = (fragment.digest(), (fragment.epoch, fragment.due_round));
+        let (digest, due) = (fragment.digest(), (fragment.epoch.index(), fragment.due_round));
         if self.unreliable.contains(&witness) {
             return Ok(());
         }
         if !self.fragments.contains_key(&digest) {
             self.fragments.insert(digest, self.inspect_fragment(fragment));
         }
-        let epoch = self.chain.get_epoch(fragment.epoch).expect("the witness is in this epoch");
+        let epoch =
+            self.chain.get_epoch(fragment.epoch.index()).expect("the witness is in this epoch");
         let is_certifiable = |signers: &BTreeSet<_>| {
             epoch.committee().is_quorum(sum_stake(epoch, signers.union(&self.unreliable).copied()))
         };
@@ -203,7 +204,7 @@ impl EvidenceChecker {
             return Ok(());
         }
         let (due, cleared) =
-            ((fragment.epoch, fragment.due_round), self.cleared[witness.to_usize()]);
+            ((fragment.epoch.index(), fragment.due_round), self.cleared[witness.to_usize()]);
         let max_rounds = self.chain.latest_epoch().config().max_promise_rounds;
         ensure!(
             Coverage,
@@ -212,7 +213,7 @@ impl EvidenceChecker {
              round {}",
             fragment.round
         );
-        let max_due_round = self.max_due_rounds.entry(fragment.epoch).or_default();
+        let max_due_round = self.max_due_rounds.entry(fragment.epoch.index()).or_default();
         *max_due_round = fragment.due_round.max(*max_due_round);
         self.check_epoch_ends()
     }
@@ -277,7 +278,7 @@ impl EvidenceChecker {
             Obligation::Proof { period, .. } => self.period_seeds.get(period as usize),
             Obligation::Response { challenge } => self.challenge_seeds.get(&challenge),
         };
-        seeded.is_some_and(|&leader| leader < (header.epoch, header.round))
+        seeded.is_some_and(|&leader| leader < (header.epoch.index(), header.round))
     }
 
     /// `items` are the results of [`Self::list_valid_items`] for the request.
@@ -352,7 +353,8 @@ impl EvidenceChecker {
         let message = || format!("{obligation} was missed at {close:?}, despite {claim:?}");
         match claim {
             Claim::Certified(header) => {
-                let is_due = (header.epoch, header.due_round) <= (close.epoch, close.closed_round);
+                let is_due =
+                    (header.epoch.index(), header.due_round) <= (close.epoch, close.closed_round);
                 let is_covered = is_due && self.precedes_fragment(obligation, header);
                 ensure!(Coverage, !is_covered, "{}", message());
             }

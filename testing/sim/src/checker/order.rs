@@ -47,7 +47,7 @@ pub struct ReferenceOrder {
 
 /// Returns the stream header of `block`, which is empty if it is malformed.
 pub fn read_stream_header(epoch: &Epoch, block: &Block) -> StreamHeader {
-    let rest = split_payload(block.payload(), epoch.limits()).map(|(_, rest)| rest);
+    let rest = split_payload(block.payload(), epoch.config()).map(|(_, rest)| rest);
     let header = rest.and_then(|rest| decode::<StreamHeader>(rest).ok());
     header.filter(|header| header.fragments.len() <= MAX_LISTED_FRAGMENTS).unwrap_or_default()
 }
@@ -172,7 +172,7 @@ impl ReferenceOrder {
                 let held = self.logged.get(&listed.digest).filter(|(fragment, holders)| {
                     honest.is_subset(holders)
                         && (fragment.reference(), fragment.author) == (listed, author)
-                        && fragment.epoch == epoch.index()
+                        && fragment.epoch == FragmentEpoch::new(epoch)
                         && (fragment.round..=fragment.round + lifetime_rounds).contains(&round)
                 });
                 ensure!(

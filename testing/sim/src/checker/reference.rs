@@ -278,9 +278,13 @@ impl ReferenceLedger {
     /// Applies the header of `block`. Returns its submissions, unless it is ignored.
     fn apply_block(&mut self, commit: &Commit, block: &Block) -> Option<Vec<SubmissionBody>> {
         let (epoch, author) = (self.epoch.clone(), block.author());
-        let (header, rest) = split_payload(block.payload(), epoch.limits())?;
+        let (header, rest) = split_payload(block.payload(), epoch.config())?;
         let bodies =
             self.authenticate_inline(if epoch.config().version >= 3 { &[] } else { rest })?;
+        let max_version = match epoch.config().version {
+            ..5 => header.votes.iter().filter_map(Vote::get_announced_version).max(),
+            _ => header.supported_version,
+        };
         let has_seed_chain = epoch.config().version >= 2 || self.upgrades.schedule.is_some();
         let reveal = (has_seed_chain && block.reference() == commit.leader().reference())
             .then(|| self.seeds.find_reveal(&epoch, block, &header))
@@ -300,7 +304,7 @@ impl ReferenceLedger {
         if let Some(vote) = reveal {
             self.seeds.add_reveal(vote.share);
         }
-        self.record_support(author, &header.votes);
+        self.record_support(author, max_version);
         Some(bodies)
     }
 }

@@ -110,11 +110,18 @@ impl BlockFactory {
         let key = self.keys.get(&author).filter(|_| committee.is_quorum(stake))?;
         parents.sort_by_key(|parent| parent.author);
         // Support for the next version comes and goes, so that the end of the epoch is uncertain.
-        let support = Vote::announce_version(self.epoch.config().version + 1);
-        let mut votes =
-            Vec::from_iter((round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2).then_some(support));
-        votes.append(&mut self.next_votes);
-        let mut payload = encode(&PayloadHeader { votes, certificate: None });
+        let (config, mut header) = (self.epoch.config(), PayloadHeader::default());
+        if (round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2) {
+            header.announce_version(config.version + 1, config);
+        }
+        for vote in self.next_votes.drain(..) {
+            if vote.index == 0 && config.has_header_fields {
+                header.set_reveal(vote, config);
+            } else {
+                header.votes.push(vote);
+            }
+        }
+        let mut payload = header.encode(config);
         if self.epoch.config().uses_streams {
             let (position, members) = ((round, author), self.keys.keys().copied());
             payload.extend(encode(&self.headers.draw_header(

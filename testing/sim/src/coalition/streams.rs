@@ -177,8 +177,7 @@ impl Coalition {
             .saturating_add_signed(choose_item(&streams.round_offsets, random));
         let due_round = Round(round + choose_item(&streams.due_offsets, random));
         let body = FragmentBody {
-            version: FormatVersion::default(),
-            epoch: self.dag.epoch.index(),
+            epoch: FragmentEpoch::new(&self.dag.epoch),
             author,
             round: Round(round),
             due_round,

@@ -22,7 +22,7 @@ pub fn build_non_covering_receipt(
     };
     let submission = OrderedSubmission::from(request.submissions[0].clone());
     let body = FragmentBody {
-        epoch: epoch.index(),
+        epoch: FragmentEpoch::new(epoch),
         author,
         round,
         due_round: round + promise_rounds,

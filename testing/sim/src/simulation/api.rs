@@ -121,7 +121,7 @@ impl Simulation<'_> {
         let epoch = match response {
             ApiResponse::CertifiedStatus(answer) => Some(answer.checkpoint.get_epoch()),
             ApiResponse::Results(answer) => {
-                answer.certified_receipts.iter().map(|receipt| receipt.header.epoch).max()
+                answer.certified_receipts.iter().map(|receipt| receipt.header.epoch.index()).max()
             }
             _ => None,
         };

@@ -62,8 +62,9 @@ impl Simulation<'_> {
         match (recipient, message) {
             (None, PeerMessage::Consensus(Message::Block(envelope))) => {
                 coalition.dag.factory.add_citable(envelope.block.reference());
-                let votes =
-                    extract_votes(&envelope.block, &self.schedule.limits).map(|each| each.vote);
+                let config =
+                    self.chain.get_epoch(epoch).expect("the checker knows the epoch").config();
+                let votes = extract_votes(&envelope.block, config).map(|each| each.vote);
                 let votes = votes.filter(|vote| vote.index > 0).chain(coalition.dag.newest_vote);
                 coalition.dag.newest_vote = votes.max_by_key(|vote| vote.index);
                 self.report_occasion(from, Occasion::Broadcast);

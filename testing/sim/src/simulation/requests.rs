@@ -231,7 +231,7 @@ impl Simulation<'_> {
         answer: &CertifiedResponse,
     ) -> Checked {
         for receipt in &answer.certified_receipts {
-            let epoch = self.chain.get_epoch(receipt.header.epoch);
+            let epoch = self.chain.get_epoch(receipt.header.epoch.index());
             let has_submissions = receipt.submission_paths.iter().all(|path| {
                 let submission = request.submissions[path.request_index as usize].clone();
                 receipt.contains_submission(path, &OrderedSubmission::from(submission))

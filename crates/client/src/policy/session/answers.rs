@@ -121,7 +121,7 @@ impl Session {
     fn confirm_covered(&mut self, context: Context, attempt: &Attempt, answer: &Answer) {
         let (Some(certified), Some(status)) = (&answer.certified, &self.certified) else { return };
         let (header, batch) = (&certified.certified_receipt.header, &attempt.batch);
-        if header.epoch < status.epoch {
+        if header.epoch.index() < status.epoch {
             return;
         }
         let statements = batch.jobs.iter().map(|job| job.statement);

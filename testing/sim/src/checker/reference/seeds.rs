@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use proofledger_consensus::{Block, Commit, CommitState};
 use proofledger_ledger::PayloadHeader;
-use proofledger_types::{BlsSignature, Digest, Epoch, Round, Vote, hash_reveal};
+use proofledger_types::{BlsSignature, CheckpointIndex, Digest, Epoch, Round, Vote, hash_reveal};
 
 use crate::violation::Checked;
 
@@ -55,7 +55,15 @@ impl Seeds {
         let (round, message) = (leader.round(), hash_reveal(epoch, leader.round()));
         let is_due = epoch.config().is_reveal_round(round)
             && self.commit_state.get_first_leader(epoch, round) == leader.author();
-        header.votes.iter().copied().find(|vote| is_due && vote.digest == message)
+        let reveal = match epoch.config().version {
+            ..5 => header.votes.iter().copied().find(|vote| vote.digest == message),
+            _ => header.reveal.map(|share| Vote {
+                index: CheckpointIndex(0),
+                digest: message,
+                share,
+            }),
+        };
+        reveal.filter(|_| is_due)
     }
 
     pub fn add_reveal(&mut self, reveal: BlsSignature) {

@@ -25,8 +25,11 @@ pub struct Upgrades {
 }
 
 impl ReferenceLedger {
-    pub(super) fn record_support(&mut self, author: ValidatorIndex, votes: &[Vote]) {
-        let max_version = votes.iter().filter_map(Vote::get_announced_version).max();
+    pub(super) fn record_support(
+        &mut self,
+        author: ValidatorIndex,
+        max_version: Option<ProtocolVersion>,
+    ) {
         match max_version > Some(self.epoch.config().version) {
             true => self.upgrades.support_rounds.insert(author, self.last_commit.2),
             false => self.upgrades.support_rounds.remove(&author),
