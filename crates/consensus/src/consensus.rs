@@ -29,16 +29,15 @@ const REBROADCAST_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub struct Config {
     pub epoch: Arc<Epoch>,
-    pub own_index: ValidatorIndex,
-    pub signing_key: SigningKey,
+    /// `None` outside the committee. Such a node decides commits, but never proposes.
+    pub own_index: Option<ValidatorIndex>,
     /// How long after a round's quorum a block of that round is still waited for. It grows while
     /// commits stall.
     pub leader_timeout: Duration,
 }
 
-/// One validator's consensus. Every `now` is the monotonic time since a fixed instant.
+/// One node's consensus. It holds no key. Every `now` is the monotonic time since a fixed instant.
 pub struct Consensus {
-    signing_key: SigningKey,
     view: View,
     intake: Intake,
     pacemaker: Pacemaker,
@@ -68,7 +67,6 @@ impl Consensus {
         let mut view = View::new(config.epoch, config.own_index, state);
         restore_dag(now, &mut view, logged);
         let mut consensus = Self {
-            signing_key: config.signing_key,
             view,
             intake: Intake::new(validator_count),
             pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
@@ -116,7 +114,9 @@ impl Consensus {
                 }
             }
             Message::HistoryRequest { known_rounds } => {
-                self.view.dag.mark_own_history(self.view.own_index);
+                if let Some(own_index) = self.view.own_index {
+                    self.view.dag.mark_own_history(own_index);
+                }
                 let dag = &self.view.dag;
                 let nodes =
                     select_history(dag, self.view.state.get_floor(&self.view.epoch), known_rounds);
@@ -277,7 +277,7 @@ impl Consensus {
         let authors = self.view.epoch.committee().iter_validators();
         let mut rounds: Vec<_> = authors.map(|author| self.get_accepted_round(author)).collect();
         if let Some(proposal) = &self.unsynced_proposal {
-            rounds[self.view.own_index.to_usize()] = proposal.envelope.block.round();
+            rounds[proposal.envelope.block.author().to_usize()] = proposal.envelope.block.round();
         }
         rounds
     }
@@ -294,12 +294,18 @@ impl Consensus {
         blocks.collect()
     }
 
-    /// Signs the next block. The host logs it after the blocks of all earlier events, syncs the
+    /// Signs the next block with `key`. The host logs it after the blocks of all earlier events, syncs the
     /// log and then calls [`Self::handle_proposal_synced`].
     ///
     /// # Panics
     /// If [`Self::get_proposal_round`] is `None`, or `payload` exceeds `max_payload_bytes`.
-    pub fn propose(&mut self, now: Duration, timestamp_ms: u64, payload: Bytes) -> BlockEnvelope {
+    pub fn propose(
+        &mut self,
+        now: Duration,
+        key: &SigningKey,
+        timestamp_ms: u64,
+        payload: Bytes,
+    ) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
         let View { epoch, own_index, dag, cutoffs, .. } = &self.view;
         let timestamp_ms = cutoffs
@@ -309,8 +315,8 @@ impl Consensus {
         let parents = self.pacemaker.select_parents(&self.view, round);
         let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
         self.pacemaker.record_proposal(now, &self.view, round, &parents);
-        let key = &self.signing_key;
-        let block = Block::sign(epoch, key, *own_index, round, timestamp_ms, &parents, payload);
+        let author = own_index.expect("only a member has a proposal round");
+        let block = Block::sign(epoch, key, author, round, timestamp_ms, &parents, payload);
         block.check_structure(epoch).expect("an own block is valid");
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let block = VerifiedBlock::from_trusted(Arc::new(block));
@@ -332,7 +338,7 @@ impl Consensus {
     /// Reports that the commits through the leader of `leader_round` are durable.
     pub fn handle_commits_synced(&mut self, leader_round: Round) {
         let floor = compute_announced_floor(&self.view.epoch, leader_round);
-        if self.view.record_floor(self.view.own_index, floor) {
+        if self.view.own_index.is_some_and(|own_index| self.view.record_floor(own_index, floor)) {
             self.view.events.push_back(Event::Broadcast(Message::Floor(floor)));
         }
     }
@@ -346,8 +352,8 @@ impl Consensus {
     /// Returns the own floor and the latest synced own block.
     fn build_progress_messages(&self) -> impl Iterator<Item = Message> + use<> {
         let View { dag, own_index, shared_floor, .. } = &self.view;
-        let floor = Some(shared_floor.get_announced(*own_index)).filter(|&floor| floor > 0);
-        let node = dag.find_first(dag.get_accepted_round(*own_index), *own_index);
+        let floor = own_index.map(|own| shared_floor.get_announced(own)).filter(|&floor| floor > 0);
+        let node = own_index.and_then(|own| dag.find_first(dag.get_accepted_round(own), own));
         let block = node.and_then(|node| dag.expand_node(node));
         floor.map(Message::Floor).into_iter().chain(block.map(Message::Block))
     }

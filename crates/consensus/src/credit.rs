@@ -115,7 +115,7 @@ impl Credit {
             _ => 0,
         };
         // Every leader holds an honest author's backlog, but few hold a withheld one.
-        if view.state.get_first_leader(&view.epoch, key.round) == view.own_index {
+        if view.is_own(view.state.get_first_leader(&view.epoch, key.round)) {
             planner.spend_shared_credit();
         }
         // The blocks that were paid for meanwhile make their descendants cheaper.

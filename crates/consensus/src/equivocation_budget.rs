@@ -160,7 +160,7 @@ impl Growth {
         }
         let (committee, round) = (view.epoch.committee(), view.dag.quorum_round());
         let signers = (committee.iter_validators())
-            .filter(|&author| author == view.own_index || view.get_signed_round(author) > round);
+            .filter(|&author| view.is_own(author) || view.get_signed_round(author) > round);
         let has_live_quorum = round > self.progress.1
             || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
         if view.state.leader_round() > self.progress.0 {

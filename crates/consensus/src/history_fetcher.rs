@@ -146,7 +146,7 @@ impl HistoryFetcher {
         candidates: &[ValidatorIndex],
     ) -> Vec<ValidatorIndex> {
         let committee = view.epoch.committee();
-        let seed = now.as_nanos() as u64 + u64::from(view.own_index.0);
+        let seed = now.as_nanos() as u64 + u64::from(view.own_index.unwrap_or_default().0);
         let mut ranking = Ranking::new(committee, Round(seed), &[]);
         let mut peers = Vec::from_iter(std::iter::from_fn(|| ranking.draw_next(committee)));
         peers.retain(|peer| candidates.contains(peer));

@@ -55,7 +55,7 @@ impl Intake {
                 let sent_round = &mut view.peers[received.source.to_usize()].sent_round;
                 *sent_round = block.round().max(*sent_round);
             }
-            if !view.has_abandoned_blocks || received.envelope.block.author() != view.own_index {
+            if !view.has_abandoned_blocks || !view.is_own(received.envelope.block.author()) {
                 view.record_signed_block(&received.envelope.block);
             }
             self.admit_block(now, view, received);

@@ -90,7 +90,7 @@ impl Pacemaker {
 
     /// Like [`Self::plan_proposal`], but without the waits for the leader, for votes and for credit.
     pub fn pace_round(&self, view: &View) -> Option<(Round, Duration)> {
-        let round = self.select_round(view);
+        let round = self.select_round(view, view.own_index?);
         if round == view.epoch.descriptor().first_round {
             return Some((round, Duration::ZERO));
         }
@@ -115,12 +115,12 @@ impl Pacemaker {
 
     /// Round k is passed over only if round k - 1 is decided, because its blocks are the votes
     /// and precommits that the two rounds below it need.
-    fn select_round(&self, view: &View) -> Round {
+    fn select_round(&self, view: &View, own_index: ValidatorIndex) -> Round {
         let (head_round, leader_round) = (view.dag.quorum_round() + 1, view.state.leader_round());
         let mut last_round = view.get_own_round();
         // Receipts rely on each own block descending from those within the securing distance. The
         // signing floor after a disk loss covers that distance, so a recovered validator never waits.
-        if last_round > view.dag.get_accepted_round(view.own_index) {
+        if last_round > view.dag.get_accepted_round(own_index) {
             last_round += get_securing_distance(&view.epoch);
         }
         let last_round = last_round.max(self.signing_floor);

@@ -31,7 +31,7 @@ pub(crate) struct Peer {
 
 pub(crate) struct View {
     pub epoch: Arc<Epoch>,
-    pub own_index: ValidatorIndex,
+    pub own_index: Option<ValidatorIndex>,
     pub state: CommitState,
     pub dag: Dag,
     pub peers: Vec<Peer>,
@@ -48,7 +48,7 @@ pub(crate) struct View {
 }
 
 impl View {
-    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, state: CommitState) -> Self {
+    pub fn new(epoch: Arc<Epoch>, own_index: Option<ValidatorIndex>, state: CommitState) -> Self {
         let mut view = Self {
             own_index,
             state,
@@ -83,7 +83,12 @@ impl View {
 
     /// Returns the round of the latest own block, which may be known only from a snapshot.
     pub fn get_own_round(&self) -> Round {
-        self.get_signed_round(self.own_index).max(self.dag.get_accepted_round(self.own_index))
+        let get_round = |own| self.get_signed_round(own).max(self.dag.get_accepted_round(own));
+        self.own_index.map_or(Round(0), get_round)
+    }
+
+    pub fn is_own(&self, author: ValidatorIndex) -> bool {
+        self.own_index == Some(author)
     }
 
     /// Returns the highest round whose leader is decided, even if earlier rounds are not.
@@ -101,7 +106,7 @@ impl View {
 
     /// Returns whether `author` is another validator that equivocated recently.
     pub fn is_excluded(&self, author: ValidatorIndex) -> bool {
-        author != self.own_index && self.equivocators.is_excluded(author, self.get_shared_floor())
+        !self.is_own(author) && self.equivocators.is_excluded(author, self.get_shared_floor())
     }
 
     pub fn is_abandoned(&self, header: &BlockHeader) -> bool {
@@ -125,7 +130,7 @@ impl View {
         if self.equivocators.record_round(author, round) {
             self.events.push_back(Event::Equivocation { author, round });
         }
-        if author != self.own_index
+        if !self.is_own(author)
             && self.equivocators.needs_proof(author, round)
             && let Some(proof) = build_proof()
         {

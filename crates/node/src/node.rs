@@ -80,7 +80,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let api_context = ApiContext {
         chain: chain.clone(),
         validator: own_index,
-        admission: sequencer.admission().clone(),
+        admission: sequencer.admission().expect("a validator has keys").clone(),
         ledger: evaluator.ledger().clone(),
         history: storage.history().clone(),
         sequencing: extension.clone().wrap_sequencing(handle.clone()),

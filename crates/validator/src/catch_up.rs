@@ -25,7 +25,7 @@ use tracing::{debug, info};
 use crate::backlog::MAX_UNEVALUATED_COMMITS;
 use crate::sequence_state::SequenceState;
 use crate::{
-    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, Config, HistoryGap, Snapshot,
+    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, FollowerConfig, HistoryGap, Snapshot,
     SummaryPage,
 };
 use backfill::Backfill;
@@ -99,7 +99,7 @@ pub(crate) struct CatchUp {
     chain: Arc<Chain>,
     /// The epoch whose committee serves and attests.
     epoch: Arc<Epoch>,
-    own_index: ValidatorIndex,
+    own_index: Option<ValidatorIndex>,
     snapshot_threshold_commits: u64,
     claims: Vec<PeerClaims>,
     /// The highest values that more than 1/3 of stake claims, so at least one honest validator.
@@ -122,9 +122,9 @@ pub(crate) struct CatchUp {
 
 impl CatchUp {
     pub fn new(
-        config: &Config,
+        config: &FollowerConfig,
         epoch: Arc<Epoch>,
-        own_index: ValidatorIndex,
+        own_index: Option<ValidatorIndex>,
         now: Duration,
     ) -> Self {
         let (validator_count, limits) = (epoch.committee().size(), *epoch.limits());
@@ -422,7 +422,7 @@ impl CatchUp {
             && self.downloader.iter_responsive_peers().all(|peer| peers.contains(&peer))
             && !self.downloader.is_downloading(blob)
         {
-            let validators = self.backfill.answered_peers().iter().copied().chain([self.own_index]);
+            let validators = self.backfill.answered_peers().iter().copied().chain(self.own_index);
             let stake = StakeTally::from_validators(committee, validators).stake();
             self.backfill.finish_search(committee.is_quorum(stake));
         }

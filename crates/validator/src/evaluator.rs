@@ -90,6 +90,16 @@ pub enum EvaluatorReport {
     },
 }
 
+impl EvaluatorReport {
+    /// Returns the checkpoint that the report shows to be certified, or 0.
+    pub(crate) fn get_certified_index(&self) -> CheckpointIndex {
+        match self {
+            Self::Certified(Certificate { index, .. }) | Self::Settled(index) => *index,
+            _ => CheckpointIndex(0),
+        }
+    }
+}
+
 /// The provider statuses at a certified checkpoint.
 pub struct CertifiedView {
     pub certified: CertifiedCheckpoint,
@@ -119,12 +129,15 @@ struct Unsettled {
 pub struct Evaluator {
     chain: Arc<Chain>,
     epoch: Arc<Epoch>,
-    bls_key: BlsSecretKey,
+    /// Without it, the evaluator only aggregates the votes of others.
+    bls_key: Option<BlsSecretKey>,
     executor: Executor,
     certifier: Certifier,
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
     sequence: SequenceState,
     unsettled: VecDeque<Unsettled>,
+    /// The last own checkpoint that a certificate covers.
+    certified_index: CheckpointIndex,
     /// The statuses at the opening of the period, until a certificate covers it. That certificate
     /// starts the proof window however old it is, so providers must be able to use it.
     opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
@@ -133,7 +146,7 @@ pub struct Evaluator {
 
 impl Evaluator {
     /// Creates the state at genesis.
-    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: BlsSecretKey) -> Self {
+    pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: Option<BlsSecretKey>) -> Self {
         let epoch = chain.genesis_epoch().clone();
         Self {
             bls_key,
@@ -141,6 +154,7 @@ impl Evaluator {
             certifier: Certifier::new(epoch.clone()),
             sequence: SequenceState::new(&epoch, CommitState::new(&epoch)),
             unsettled: VecDeque::new(),
+            certified_index: CheckpointIndex(0),
             opening_view: None,
             effects: Vec::new(),
             chain,
@@ -162,6 +176,17 @@ impl Evaluator {
 
     pub(crate) fn payload_order(&self) -> &PayloadOrder {
         &self.sequence.payloads
+    }
+
+    pub(crate) fn certified_index(&self) -> CheckpointIndex {
+        self.certified_index
+    }
+
+    pub(crate) fn get_oldest_uncertified_round(&self) -> Option<Round> {
+        let mut checkpoints = self.unsettled.iter().map(|entry| &entry.checkpoint);
+        checkpoints
+            .find(|checkpoint| checkpoint.index > self.certified_index)
+            .map(|oldest| oldest.round)
     }
 
     /// Returns whether the last commit closed the epoch.
@@ -209,6 +234,7 @@ impl Evaluator {
     }
 
     fn send_report(&mut self, report: EvaluatorReport) {
+        self.certified_index = self.certified_index.max(report.get_certified_index());
         self.effects.push(EvaluatorEffect::Report(report));
     }
 
@@ -346,11 +372,13 @@ impl Evaluator {
     }
 
     fn vote_for_checkpoint(&mut self, checkpoint: &Checkpoint, closed_round: Round) {
-        let vote =
-            Vote::sign(&self.epoch, &self.bls_key, checkpoint.index, checkpoint.compute_digest());
-        self.certifier.add_checkpoint(vote.index, vote.digest);
-        let checkpoint_round = checkpoint.round;
-        self.send_report(EvaluatorReport::Voted { vote, checkpoint_round, closed_round });
+        let digest = checkpoint.compute_digest();
+        self.certifier.add_checkpoint(checkpoint.index, digest);
+        if let Some(bls_key) = &self.bls_key {
+            let vote = Vote::sign(&self.epoch, bls_key, checkpoint.index, digest);
+            let checkpoint_round = checkpoint.round;
+            self.send_report(EvaluatorReport::Voted { vote, checkpoint_round, closed_round });
+        }
         let checkpoint = checkpoint.clone();
         self.unsettled.push_back(Unsettled {
             checkpoint,

@@ -10,6 +10,8 @@
 //! - The [`Evaluator`] applies commits to the ledger, votes and builds certificates. The host
 //!   passes it each [`Effect::Evaluate`] and carries out the [`EvaluatorEffect`]s that it returns.
 //!
+//! A node without keys calls [`restore_follower`] instead, and has no [`Admission`].
+//!
 //! Each queue between two parts may be slow, but must keep its order and lose nothing. Messages
 //! between validators may be lost when a connection ends, and never outlive their connection.
 
@@ -20,10 +22,12 @@ mod cutoffs;
 mod deadline_clock;
 mod error;
 mod evaluator;
+mod follower;
 mod log_backlog;
 mod mempool;
 mod message;
 mod peer_budget;
+mod proposer;
 mod recovery;
 mod replication;
 mod sequence_state;
@@ -31,7 +35,6 @@ mod sequencer;
 mod startup;
 mod store;
 mod streams;
-mod vote_outbox;
 
 pub use admission::{Admission, PendingEvidence, PendingRequest};
 pub use catch_up::{SnapshotPins, serve_request};
@@ -41,6 +44,7 @@ pub use evaluator::{
     BlockVote, CertifiedView, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput,
     EvaluatorReport,
 };
+pub use follower::extract_votes;
 pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
 pub use peer_budget::PeerUsage;
@@ -48,8 +52,8 @@ pub use peer_budget::cost::estimate_answer_bytes;
 pub use recovery::{PlanCheck, RecoveryObstacle, RecoveryPlan};
 pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 pub use sequence_state::SequenceState;
-pub use sequencer::{Effect, Sequencer, extract_votes};
-pub use startup::{Config, restore};
+pub use sequencer::{Effect, Sequencer};
+pub use startup::{Config, FollowerConfig, restore, restore_follower};
 pub use store::*;
 pub use streams::{
     CertifiedFragment, CheckedLists, CheckedPromises, OrderedList, OrderedPayload, PayloadOrder,

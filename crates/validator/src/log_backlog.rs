@@ -38,6 +38,11 @@ impl LogBacklog {
         self.open.byte_count += byte_count;
     }
 
+    /// Notes that the next sync covers an own block.
+    pub fn add_proposal(&mut self) {
+        self.open.has_proposal = true;
+    }
+
     pub fn count_bytes(&self) -> usize {
         self.requested.iter().chain([&self.open]).map(|group| group.byte_count).sum()
     }
@@ -55,21 +60,25 @@ impl LogBacklog {
     }
 
     /// Returns the number of the sync, from 1.
-    pub fn start_sync(&mut self, now: Duration, has_proposal: bool, leader_round: Round) -> u64 {
+    pub fn start_sync(&mut self, now: Duration, leader_round: Round) -> u64 {
         self.requested.push_back(SyncGroup {
-            has_proposal,
             leader_round,
             requested_at: now,
             ..std::mem::take(&mut self.open)
         });
         self.last_sync_at = now;
+        self.count_started_syncs()
+    }
+
+    /// The next sync, which covers every write so far, has this number plus 1.
+    pub fn count_started_syncs(&self) -> u64 {
         self.finished_count + self.requested.len() as u64
     }
 
     /// Makes a sync due within the idle interval, and returns its number.
     pub fn request_sync(&mut self) -> u64 {
         self.add_bytes(1);
-        self.finished_count + self.requested.len() as u64 + 1
+        self.count_started_syncs() + 1
     }
 
     pub fn is_syncing(&self) -> bool {

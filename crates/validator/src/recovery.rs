@@ -274,7 +274,7 @@ impl Recovery {
         consensus: &Consensus,
         settled_round: Round,
         incomplete_index: Option<CommitIndex>,
-        is_connected: &[bool],
+        is_connected: impl Fn(ValidatorIndex) -> bool,
         poll_cutoff: impl FnOnce(&[ValidatorIndex], u64) -> Result<(), RecoveryWait>,
     ) -> Option<Round> {
         let mut outcome =
@@ -375,7 +375,7 @@ impl Recovery {
         consensus: &Consensus,
         settled_round: Round,
         incomplete_index: Option<CommitIndex>,
-        is_connected: &[bool],
+        is_connected: impl Fn(ValidatorIndex) -> bool,
     ) -> Result<Round, RecoveryWait> {
         if self.epoch.committee().is_quorum(self.sum_stake(DiskState::Confirmed))
             && let Some(plan) = self.plan.take()
@@ -445,10 +445,13 @@ impl Recovery {
 
     /// Returns a peer whose answer is worth a delay: a connected one, or any if the validators that
     /// have answered may all have started from backups.
-    fn find_expected_peer(&self, is_connected: &[bool]) -> Option<ValidatorIndex> {
+    fn find_expected_peer(
+        &self,
+        is_connected: impl Fn(ValidatorIndex) -> bool,
+    ) -> Option<ValidatorIndex> {
         let committee = self.epoch.committee();
         let is_network_running = committee.exceeds_one_third(self.sum_stake(DiskState::Confirmed));
-        self.iter_unanswered().find(|&peer| !is_network_running || is_connected[peer.to_usize()])
+        self.iter_unanswered().find(|&peer| !is_network_running || is_connected(peer))
     }
 
     /// Fails unless this validator holds every surviving own block, commit and round.

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion, Registry, ValidatorId,
-    ValidatorIndex, ValidatorKeys, decode,
+    BlsSecretKey, Chain, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion, PublicKey,
+    Registry, ValidatorId, ValidatorIndex, ValidatorKeys, decode,
 };
 
 use crate::evaluator::get_earliest_close;
-use crate::vote_outbox::VoteOutbox;
+use crate::follower::Follower;
+use crate::proposer::{Proposer, VoteOutbox};
 use crate::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
     FatalError, Sequencer, Snapshot, Store, StoreResult,
@@ -31,13 +32,47 @@ pub struct Config {
     pub max_protocol_version: ProtocolVersion,
 }
 
+/// The settings of a node that needs no key to follow the chain.
+#[derive(Clone)]
+pub struct FollowerConfig {
+    /// The node adds each handover to it, so no other node may share it.
+    pub chain: Arc<Chain>,
+    /// The committee member that the node is, which every epoch must then have.
+    pub member: Option<(ValidatorId, PublicKey)>,
+    pub leader_timeout: Duration,
+    /// Catch-up prefers a snapshot that skips at least this many commits.
+    pub snapshot_threshold_commits: u64,
+    /// The node stops at a later protocol version.
+    pub max_protocol_version: ProtocolVersion,
+}
+
 impl Config {
-    pub(crate) fn get_epoch(&self, index: EpochIndex) -> Result<&Arc<Epoch>, FatalError> {
-        self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))
+    pub fn to_follower_config(&self) -> FollowerConfig {
+        FollowerConfig {
+            chain: self.chain.clone(),
+            member: Some((self.own_id, self.keys.signing_key.public_key())),
+            leader_timeout: self.leader_timeout,
+            snapshot_threshold_commits: self.snapshot_threshold_commits,
+            max_protocol_version: self.max_protocol_version,
+        }
     }
 
     /// Fails if the validator cannot take part in `epoch`.
     pub fn find_own_index(&self, epoch: &Epoch) -> Result<ValidatorIndex, FatalError> {
+        Ok(self.to_follower_config().find_own_index(epoch)?.expect("member is set"))
+    }
+}
+
+impl FollowerConfig {
+    pub(crate) fn get_epoch(&self, index: EpochIndex) -> Result<&Arc<Epoch>, FatalError> {
+        self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))
+    }
+
+    /// Returns the index of `member`, and fails if the node cannot enter `epoch`.
+    pub(crate) fn find_own_index(
+        &self,
+        epoch: &Epoch,
+    ) -> Result<Option<ValidatorIndex>, FatalError> {
         let (required, supported) = (epoch.config().version, self.max_protocol_version);
         if required > supported {
             return Err(FatalError::UnsupportedVersion {
@@ -46,21 +81,21 @@ impl Config {
                 supported,
             });
         }
-        let (id, public_key) = (self.own_id, self.keys.signing_key.public_key());
+        let Some((id, public_key)) = self.member else { return Ok(None) };
         let index =
             epoch.find_member(|member| (member.id, member.entry.public_key) == (id, public_key));
-        index.ok_or(FatalError::NotInCommittee { epoch: epoch.index(), id })
+        index.map(Some).ok_or(FatalError::NotInCommittee { epoch: epoch.index(), id })
     }
 }
 
 /// What the sequencer needs from the replay of the log.
 #[derive(Default)]
 pub(crate) struct Replay {
-    pub outbox: VoteOutbox,
+    outbox: VoteOutbox,
     /// The summaries of the commits that were logged but not evaluated.
     pub new_summaries: Vec<CommitSummary>,
     /// A closing snapshot can become durable before its handover does.
-    pub handover: Option<Arc<Handover>>,
+    handover: Option<Arc<Handover>>,
     /// The logged commits from the first one whose fragments were incomplete.
     pub waiting_commits: Vec<Arc<Commit>>,
 }
@@ -72,15 +107,60 @@ pub fn restore<Ticket>(
     registry: Arc<Registry>,
     store: &impl Store,
     now: Duration,
-    mut handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
+    handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
 ) -> Result<(Sequencer<Ticket>, Evaluator), FatalError> {
+    restore_node(config.to_follower_config(), Some(config), registry, store, now, handle_effect)
+}
+
+/// Like [`restore`], for a node that follows the chain and signs nothing.
+pub fn restore_follower<Ticket>(
+    config: FollowerConfig,
+    registry: Arc<Registry>,
+    store: &impl Store,
+    now: Duration,
+    handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
+) -> Result<(Sequencer<Ticket>, Evaluator), FatalError> {
+    restore_node(config, None, registry, store, now, handle_effect)
+}
+
+fn restore_node<Ticket>(
+    config: FollowerConfig,
+    validator_config: Option<Config>,
+    registry: Arc<Registry>,
+    store: &impl Store,
+    now: Duration,
+    handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
+) -> Result<(Sequencer<Ticket>, Evaluator), FatalError> {
+    let bls_key = validator_config.as_ref().map(|config| config.keys.bls_key.clone());
+    let (evaluator, mut replay) = replay_log(&config, bls_key, registry, store, handle_effect)?;
+    let (outbox, handover) = (std::mem::take(&mut replay.outbox), replay.handover.take());
+    let mut follower = Follower::restore(config, &evaluator, &replay, store, now)?;
+    let proposer = validator_config
+        .map(|config| Proposer::restore(config, &mut follower, &evaluator, outbox, store, now))
+        .transpose()?;
+    follower.queue_replay(now, replay, &proposer);
+    let mut sequencer = Sequencer::new(follower, proposer);
+    if let Some(handover) = handover {
+        sequencer.handle_handover(now, None, handover);
+    }
+    Ok((sequencer, evaluator))
+}
+
+/// Evaluates the latest snapshot and the logged commits after it.
+fn replay_log(
+    config: &FollowerConfig,
+    bls_key: Option<BlsSecretKey>,
+    registry: Arc<Registry>,
+    store: &impl Store,
+    mut handle_effect: impl FnMut(EvaluatorEffect) -> StoreResult<()>,
+) -> Result<(Evaluator, Replay), FatalError> {
     for handover in store.read_handovers()? {
         let index = EpochIndex(config.chain.latest_epoch().index().0 + 1);
         config.chain.add_handover(&handover).or(Err(FatalError::MissingHandover(index)))?;
     }
     config.find_own_index(config.chain.latest_epoch())?;
     let log_epoch = config.get_epoch(store.get_log_epoch())?.index();
-    let mut evaluator = Evaluator::new(config.chain.clone(), registry, config.keys.bls_key.clone());
+    let mut evaluator = Evaluator::new(config.chain.clone(), registry, bls_key);
     let mut replay = Replay::default();
     let mut evaluate_input = |evaluator: &mut Evaluator, input| {
         let mut ignored = Vec::new();
@@ -93,7 +173,7 @@ pub fn restore<Ticket>(
                     replay.handover = Some(handover);
                 }
                 EvaluatorEffect::Report(report) => {
-                    replay.outbox.handle_report(report, evaluator.epoch().limits())
+                    replay.outbox.handle_report(&report, evaluator.epoch().limits())
                 }
                 effect => handle_effect(effect)?,
             }
@@ -145,5 +225,5 @@ pub fn restore<Ticket>(
     if evaluator.epoch().index() < log_epoch {
         return Err(FatalError::BrokenCommitChain(evaluator.commit_state().index() + 1));
     }
-    Ok((Sequencer::new(config, &evaluator, replay, store, now)?, evaluator))
+    Ok((evaluator, replay))
 }

@@ -78,14 +78,13 @@ fn generate_history(
     let keys = derive_keys(ABSENT_VALIDATOR);
     let config = Config {
         epoch: chain.genesis_epoch().clone(),
-        own_index: ABSENT_VALIDATOR,
-        signing_key: keys.signing_key,
+        own_index: None,
         leader_timeout: DEFAULT_LEADER_TIMEOUT,
     };
     let mut consensus =
         Consensus::new(config, CommitState::new(chain.genesis_epoch()), Vec::new(), Duration::ZERO);
     let mut authors = Authors::new(scenario, chain.clone(), registry.clone(), files);
-    let evaluator = Evaluator::new(chain.clone(), registry.clone(), keys.bls_key);
+    let evaluator = Evaluator::new(chain.clone(), registry.clone(), Some(keys.bls_key));
     let (order, (fragments, feedback)) =
         (PayloadOrder::new(chain.genesis_epoch()), Default::default());
     let mut recorder = Recorder { evaluator, order, fragments, storage, log_writer, feedback };

@@ -93,14 +93,11 @@ impl CostGraph {
             let members = committee.iter_validators().filter(|&member| authors.contains(member));
             let stake = members.map(|member| committee.get_stake(member)).sum();
             let entry = &mut graph.entries[index];
-            if !authors.contains(view.own_index) {
+            if !view.own_index.is_some_and(|own_index| authors.contains(own_index)) {
                 if !committee.exceeds_one_third(stake) {
                     (entry.payment, entry.parents) = (Payment::Unpaid, parents);
                 }
-            } else if !committee.is_quorum(stake)
-                && author != view.own_index
-                && id.round > own_floor
-            {
+            } else if !committee.is_quorum(stake) && !view.is_own(author) && id.round > own_floor {
                 let payer = payers.get(&id).copied().unwrap_or(author);
                 entry.payment = Payment::ChargedTo(payer);
                 graph.debts[payer.to_usize()] += byte_count;

@@ -85,8 +85,7 @@ impl Fixture {
     pub fn build_config(&self, index: usize) -> Config {
         Config {
             epoch: self.epoch.clone(),
-            own_index: to_validator(index),
-            signing_key: self.keys[index].clone(),
+            own_index: Some(to_validator(index)),
             leader_timeout: self.leader_timeout,
         }
     }

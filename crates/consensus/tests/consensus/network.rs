@@ -206,7 +206,12 @@ impl Network {
         if let Some(round) = proposal_round {
             assert!(round > validator.synced_round, "validator {index} signs round {round} again");
             let payload = validator.payload.clone();
-            events.push(Event::Accepted(consensus.propose(now, now.as_millis() as u64, payload)));
+            events.push(Event::Accepted(consensus.propose(
+                now,
+                &self.fixture.keys[index],
+                now.as_millis() as u64,
+                payload,
+            )));
             let proposal = Proposal { proposed_at: self.now, committed_at: None };
             validator.proposals.insert(round, proposal);
         }

@@ -177,7 +177,8 @@ impl Observer {
 
     /// Proposes and syncs a block, and adds it to `dag`.
     pub fn propose_block(&mut self, dag: &mut DagBuilder) -> BlockRef {
-        let envelope = self.consensus.propose(self.now, 0, "own".into());
+        let envelope =
+            self.consensus.propose(self.now, &self.fixture.keys[self.index], 0, "own".into());
         self.record_event(Event::Accepted(envelope));
         self.consensus.handle_proposal_synced(self.now);
         dag.insert_block(self.reconnect_peer().unwrap())

@@ -141,7 +141,7 @@ fn unsynced_proposal_is_neither_sent_nor_counted() {
     let mut dag = DagBuilder::with_rounds(4, 2);
     dag.add_rounds_by(&[1, 2], 1);
     let mut observer = Observer::observe(&dag);
-    observer.consensus.propose(observer.now, 0, "".into());
+    observer.consensus.propose(observer.now, &dag.fixture.keys[0], 0, "".into());
     assert_eq!((observer.consensus.own_round(), observer.get_proposal_round()), (Round(3), None));
     assert_eq!(observer.reconnect_peer().unwrap().block.round(), 2);
     assert_eq!((observer.commits.len(), observer.broadcasts.len()), (0, 0));

@@ -79,7 +79,7 @@ impl CustomerFetch {
         &mut self,
         now: Duration,
         round_trip: Duration,
-        (committee, own_index): (&Committee, ValidatorIndex),
+        (committee, own_index): (&Committee, Option<ValidatorIndex>),
         peers: &[ValidatorIndex],
     ) -> Vec<(ValidatorIndex, CustomerRequest)> {
         let has_failed = |query: &mut Query| query.has_failed(now, committee, own_index);
@@ -144,8 +144,13 @@ impl Query {
 
     /// Returns whether a quorum has answered without an attested digest. A single range also waits
     /// two attempts for the other peers, connected or not, if they could complete the attestation.
-    fn has_failed(&self, now: Duration, committee: &Committee, own_index: ValidatorIndex) -> bool {
-        let answered = self.answers.keys().copied().chain([own_index]);
+    fn has_failed(
+        &self,
+        now: Duration,
+        committee: &Committee,
+        own_index: Option<ValidatorIndex>,
+    ) -> bool {
+        let answered = self.answers.keys().copied().chain(own_index);
         let answered_stake = StakeTally::from_validators(committee, answered).stake();
         if self.attested.is_some() || !committee.is_quorum(answered_stake) {
             return false;

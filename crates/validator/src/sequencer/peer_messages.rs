@@ -7,15 +7,41 @@ use proofledger_consensus::Message;
 use proofledger_types::{ValidatorIndex, decode};
 use tracing::debug;
 
-use super::{Effect, EpochCore, Sequencer};
+use super::Sequencer;
 use crate::peer_budget::cost;
-use crate::{CatchUpRequest, CatchUpResponse, LogCommand, PeerEnvelope, PeerMessage, PeerUsage};
+use crate::proposer::UNCOMMITTED_REQUEST_ID;
+use crate::{CatchUpRequest, CatchUpResponse, PeerEnvelope, PeerMessage, PeerUsage};
 
 impl<Ticket> Sequencer<Ticket> {
+    /// Reports a new connection. It may replace one whose end was not reported.
+    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.follower.budgets_mut().charge_input(peer, cost::CONNECTION_COST);
+        self.set_connected(now, peer, true);
+        self.send_initial_messages(now, peer);
+    }
+
+    pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorIndex) {
+        self.set_connected(now, peer, false);
+    }
+
+    fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
+        self.follower.set_connected(now, peer, is_connected);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.set_connected(peer, is_connected);
+        }
+    }
+
+    fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.send_initial_messages(&mut self.follower, peer);
+        }
+        self.follower.send_initial_messages(now, peer);
+    }
+
     /// Handles a message from the authenticated validator `from`. A request, and any message of a
     /// throttled peer, is queued for [`Self::advance`].
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
-        if let Some(envelope) = self.core.budgets.admit_message(from, envelope) {
+        if let Some(envelope) = self.follower.budgets_mut().admit_message(from, envelope) {
             self.route_message(now, from, envelope);
         }
     }
@@ -26,146 +52,137 @@ impl<Ticket> Sequencer<Ticket> {
             Ok(envelope) => self.handle_message(now, from, envelope),
             Err(error) => {
                 debug!(peer = %from, %error, "ignoring a malformed message");
-                self.core.budgets.charge_input(from, cost::estimate_malformed(bytes.len()));
+                self.follower
+                    .budgets_mut()
+                    .charge_input(from, cost::estimate_malformed(bytes.len()));
             }
         }
     }
 
     /// Charges `peer` for a socket read, of which `overhead_bytes` belong to no message.
     pub fn charge_read(&mut self, peer: ValidatorIndex, byte_count: usize, overhead_bytes: usize) {
-        self.core.budgets.charge_input(peer, cost::estimate_read(byte_count, overhead_bytes));
+        let read_cost = cost::estimate_read(byte_count, overhead_bytes);
+        self.follower.budgets_mut().charge_input(peer, read_cost);
     }
 
-    /// Charges `peer` for the measured `cpu_time` of an [`Effect::Serve`] beyond its estimate. The
-    /// size of a stored item, which is read whole, is not known in advance.
+    /// Charges `peer` for the measured `cpu_time` of an [`crate::Effect::Serve`] beyond its estimate.
+    /// The size of a stored item, which is read whole, is not known in advance.
     pub fn charge_served(
         &mut self,
         peer: ValidatorIndex,
         request: &CatchUpRequest,
         cpu_time: Duration,
     ) {
-        let byte_count = cost::estimate_answer_bytes(self.core.epoch.limits(), request);
+        let byte_count = cost::estimate_answer_bytes(self.epoch().limits(), request);
         let excess = cpu_time.as_nanos() as cost::Cost - cost::estimate_answer(byte_count);
-        self.core.budgets.charge_answer(peer, excess.max(0), 0);
+        self.follower.budgets_mut().charge_answer(peer, excess.max(0), 0);
     }
 
     /// Reports, before [`Self::advance`], the bytes that are queued or being served for each peer.
     /// A host without send queues need not call it.
     pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorIndex) -> usize) {
-        self.core.budgets.update_unsent_bytes(count_bytes);
+        self.follower.budgets_mut().update_unsent_bytes(count_bytes);
     }
 
     /// Returns the peers from which the host should not read until the next [`Self::advance`].
     /// Otherwise their messages are dropped past `peer_deferred_bytes`.
     pub fn get_throttled_peers(&self) -> BTreeSet<ValidatorIndex> {
-        let peers = self.core.budgets.iter_backlogged_peers();
-        peers.filter(|&peer| self.core.budgets.is_throttled(peer)).collect()
+        let budgets = self.follower.budgets();
+        budgets.iter_backlogged_peers().filter(|&peer| budgets.is_throttled(peer)).collect()
     }
 
     /// Iterates in the order of the committee.
     pub fn iter_peer_usages(&self) -> impl Iterator<Item = PeerUsage> {
-        self.core.budgets.iter_usages()
+        self.follower.budgets().iter_usages()
     }
 
     /// Handles the queued messages that their senders can afford.
-    pub(super) fn advance_budgets(&mut self, now: Duration) {
-        self.core.budgets.refill_balances(now, self.core.consensus.highest_round());
-        for peer in Vec::from_iter(self.core.budgets.iter_backlogged_peers()) {
-            while let Some(message) = self.core.budgets.poll_message(peer) {
+    pub(super) fn route_deferred_messages(&mut self, now: Duration) {
+        let round = self.follower.consensus().highest_round();
+        self.follower.budgets_mut().refill_balances(now, round);
+        for peer in Vec::from_iter(self.follower.budgets().iter_backlogged_peers()) {
+            while let Some(message) = self.follower.budgets_mut().poll_message(peer) {
                 self.route_message(now, peer, message);
             }
         }
-    }
-
-    pub(super) fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
-        match message {
-            PeerMessage::Consensus(Message::FetchResponse(_))
-            | PeerMessage::RecoveryAnswer(_)
-            | PeerMessage::Cutoffs(_)
-            | PeerMessage::Handover(_) => {
-                self.charge_answer(to, cost::count_bytes(&message));
-            }
-            // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
-            PeerMessage::CatchUpRequest(ref request) => {
-                let byte_count = cost::estimate_answer_bytes(self.core.epoch.limits(), request);
-                self.core.budgets.refund_cost(to, cost::estimate_answer(byte_count));
-            }
-            _ => {}
-        }
-        let envelope = message.into_envelope(self.core.epoch.index());
-        self.effects.push_back(Effect::Send { to, envelope });
-    }
-
-    pub(super) fn broadcast_message(&mut self, message: PeerMessage) {
-        self.effects.push_back(Effect::Broadcast(message.into_envelope(self.core.epoch.index())));
-    }
-
-    fn charge_answer(&mut self, peer: ValidatorIndex, byte_count: usize) {
-        self.core.budgets.charge_answer(peer, cost::estimate_answer(byte_count), byte_count);
     }
 
     /// Only a broadcast block waits for [`Self::advance`]. The other messages are settled at once:
     /// an answer is charged before the next request, and accepted blocks are refunded.
     fn route_consensus_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
         let fetched_count = match &message {
-            Message::Block(_) => return self.core.consensus.handle_message(now, from, message),
+            Message::Block(_) => return self.follower.handle_consensus_message(now, from, message),
             Message::FetchResponse(envelopes) => envelopes.len(),
             _ => 0,
         };
-        let first_effect_index = self.effects.len();
-        self.core.consensus.handle_message(now, from, message);
-        self.core.consensus.accept_blocks(now);
-        self.handle_consensus_events(now);
-        let costs = self.effects.range(first_effect_index..).filter_map(|effect| match effect {
-            Effect::Log(LogCommand::AppendBlock(envelope)) => {
-                Some(cost::estimate_fetched_block(envelope.block.encoded_len()))
-            }
-            _ => None,
-        });
-        self.core.budgets.refund_cost(from, costs.take(fetched_count).sum());
+        self.follower.handle_consensus_message(now, from, message);
+        self.follower.accept_blocks(now);
+        let mut block_sizes = Vec::new();
+        self.log_consensus_events(now, |byte_count| block_sizes.push(byte_count));
+        let costs = block_sizes.into_iter().take(fetched_count).map(cost::estimate_fetched_block);
+        self.follower.budgets_mut().refund_cost(from, costs.sum());
     }
 
     fn route_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
         let PeerEnvelope { epoch, message } = envelope;
-        self.core.cutoffs.record_contact(from);
+        let Self { follower, proposer, .. } = self;
+        proposer.iter_mut().for_each(|proposer| proposer.record_contact(from));
         match message {
-            _ if epoch != self.core.epoch.index() && message.is_bound_to_epoch() => {}
-            PeerMessage::ClosingVote(vote) => self.handle_closing_vote(from, vote),
-            PeerMessage::HandoverRequest(epoch) => self.answer_handover_request(from, epoch),
-            PeerMessage::Cutoffs(report) => self.handle_cutoff_report(now, from, *report),
+            _ if epoch != follower.epoch().index() && message.is_bound_to_epoch() => {}
+            PeerMessage::ClosingVote(vote) => follower.handle_closing_vote(from, vote),
+            PeerMessage::HandoverRequest(epoch) => follower.answer_handover_request(from, epoch),
             PeerMessage::Handover(handover) => {
-                let EpochCore { consensus, cutoffs, recovery, .. } = &mut self.core;
-                let checkpoint = &handover.certified.checkpoint;
-                if cutoffs.accept_checkpoint(from, checkpoint, consensus, recovery.is_disk_lost()) {
-                    self.handle_handover(now, from, handover);
+                let (consensus, checkpoint) =
+                    (follower.consensus(), &handover.certified.checkpoint);
+                if (proposer.as_mut())
+                    .is_none_or(|proposer| proposer.accept_checkpoint(consensus, from, checkpoint))
+                {
+                    self.handle_handover(now, Some(from), handover);
                 }
             }
-            PeerMessage::Consensus(_) if self.is_backlog_full() => {}
+            PeerMessage::Consensus(_) if follower.is_backlog_full() => {}
             // The operators have given up whatever only an excluded validator holds.
             PeerMessage::Consensus(Message::Block(_) | Message::FetchResponse(_))
-                if self.core.recovery.is_excluded(from) => {}
+                if proposer.as_ref().is_some_and(|proposer| proposer.is_excluded(from)) => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
-            PeerMessage::Replication(_) => {}
-            PeerMessage::Stream(message) => self.handle_stream_message(now, from, message),
-            PeerMessage::RecoveryQuery => self.answer_recovery_query(from),
-            PeerMessage::RecoveryAnswer(answer) => self.handle_recovery_answer(now, from, answer),
             PeerMessage::CatchUpRequest(request) => {
-                self.charge_answer(
-                    from,
-                    cost::estimate_answer_bytes(self.core.epoch.limits(), &request),
-                );
-                self.answer_request(from, request);
+                follower.answer_request(from, request, proposer)
             }
-            PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response)) => {
-                self.handle_fragment_response(now, from, response);
+            PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response))
+                if response.request_id == UNCOMMITTED_REQUEST_ID =>
+            {
+                if let Some(proposer) = proposer {
+                    proposer.hold_uncommitted_fragments(follower, response);
+                }
             }
             PeerMessage::CatchUpResponse(response) => {
-                let EpochCore { catch_up, consensus, cutoffs, recovery, .. } = &mut self.core;
-                catch_up.handle_response(now, from, response, |checkpoint| {
-                    !cutoffs.accept_checkpoint(from, checkpoint, consensus, recovery.is_disk_lost())
+                follower.handle_catch_up_response(now, from, response, |consensus, checkpoint| {
+                    (proposer.as_mut()).is_some_and(|proposer| {
+                        !proposer.accept_checkpoint(consensus, from, checkpoint)
+                    })
                 });
             }
+            PeerMessage::Stream(message) if let Some(proposer) = proposer => {
+                proposer.handle_stream_message(follower, now, from, message);
+            }
+            PeerMessage::RecoveryQuery if let Some(proposer) = proposer => {
+                proposer.answer_recovery_query(follower, from);
+            }
+            PeerMessage::RecoveryAnswer(answer) if let Some(proposer) = proposer => {
+                proposer.handle_recovery_answer(follower, now, from, answer);
+            }
+            PeerMessage::Cutoffs(report) if let Some(proposer) = proposer => {
+                proposer.handle_cutoff_report(follower, now, from, *report);
+            }
+            PeerMessage::Replication(_)
+            | PeerMessage::Stream(_)
+            | PeerMessage::RecoveryQuery
+            | PeerMessage::RecoveryAnswer(_)
+            | PeerMessage::Cutoffs(_) => {}
         }
-        self.observe_peer_epoch(now, from, epoch);
+        if self.follower.observe_peer_epoch(now, from, epoch) {
+            // The peer may have dropped everything that it got in this epoch.
+            self.send_initial_messages(now, from);
+        }
     }
 }

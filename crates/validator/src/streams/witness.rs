@@ -25,10 +25,8 @@ struct Unacknowledged {
 #[derive(Clone, Default)]
 struct Connection {
     received_offset: u64,
-    /// What has arrived since the last sync started.
-    unsynced: Option<Unacknowledged>,
-    /// What the running syncs cover, with their numbers.
-    syncing: VecDeque<(u64, Unacknowledged)>,
+    /// What has arrived, by the number of the log sync that covers it.
+    unsynced: VecDeque<(u64, Unacknowledged)>,
     synced_offset: u64,
     /// The last `limit_offset` that was sent.
     granted_offset: u64,
@@ -135,11 +133,13 @@ impl Witness {
 
     /// Handles a fragment that `sender` has sent at `offset`. If the fragment must be logged,
     /// returns whether it is promised. A refused fragment is acknowledged too, so that the
-    /// author's offsets advance; only a vote or a promise states that it is held.
+    /// author's offsets advance; only a vote or a promise states that it is held. The
+    /// acknowledgement waits for the log sync with `sync_number`.
     pub fn handle_fragment(
         &mut self,
         progress: Progress,
         can_promise: bool,
+        sync_number: u64,
         sender: ValidatorIndex,
         offset: u64,
         fragment: &Arc<Fragment>,
@@ -165,7 +165,10 @@ impl Witness {
         let promise = is_valid.then(|| self.promises.find_signature(fragment.digest())).flatten();
         let connection = self.authors[sender.to_usize()].connection.as_mut()?;
         connection.received_offset = offset.saturating_add(byte_count as u64);
-        let unsynced = connection.unsynced.get_or_insert_default();
+        if connection.unsynced.back().is_none_or(|&(number, _)| number < sync_number) {
+            connection.unsynced.push_back((sync_number, Unacknowledged::default()));
+        }
+        let (_, unsynced) = connection.unsynced.back_mut()?;
         unsynced.end_offset = connection.received_offset;
         // Repeated fragments take no window, so their promises need a limit of their own.
         if unsynced.promises.len() < self.epoch.limits().held_fragments {
@@ -237,17 +240,11 @@ impl Witness {
         }
     }
 
-    /// Returns whether an acknowledgement waits for a sync that has not started.
-    pub fn needs_sync(&self) -> bool {
-        let mut connections = self.authors.iter().flat_map(|author| &author.connection);
-        connections.any(|connection| connection.unsynced.is_some())
-    }
-
-    /// Notes that the sync with `sync_number` covers every fragment that has arrived.
-    pub fn start_sync(&mut self, sync_number: u64) {
-        for connection in self.authors.iter_mut().flat_map(|author| &mut author.connection) {
-            connection.syncing.extend(connection.unsynced.take().map(|part| (sync_number, part)));
-        }
+    /// Returns whether an acknowledgement waits for a sync after the first `started_count`.
+    pub fn needs_sync(&self, started_count: u64) -> bool {
+        let connections = self.authors.iter().flat_map(|author| &author.connection);
+        let mut newest_parts = connections.filter_map(|connection| connection.unsynced.back());
+        newest_parts.any(|&(number, _)| number > started_count)
     }
 
     /// Returns an acknowledgement for each author that has a fragment in the syncs through
@@ -261,7 +258,7 @@ impl Witness {
             let connection = connection.as_mut()?;
             let (mut promises, mut has_synced) = (Vec::new(), false);
             while let Some((_, part)) =
-                connection.syncing.pop_front_if(|(number, _)| *number <= sync_number)
+                connection.unsynced.pop_front_if(|(number, _)| *number <= sync_number)
             {
                 (connection.synced_offset, has_synced) = (part.end_offset, true);
                 promises.extend(part.promises);

@@ -76,7 +76,7 @@ impl Network {
         let (sequencer, evaluator) =
             restore(config, self.registry.clone(), &*self.storage, Duration::ZERO, |_| Ok(()))
                 .unwrap();
-        let admission = sequencer.admission().clone();
+        let admission = sequencer.admission().unwrap().clone();
         let (log, archive, outcomes, unevaluated, is_evaluator_paused) = Default::default();
         Validator {
             sequencer,

@@ -29,7 +29,6 @@ pub struct Validator {
     pub slashes: Vec<Slash>,
     pub ignored_block_count: usize,
     pub error: Option<FatalError>,
-    admission: Admission,
     outcome: Option<BatchOutcome>,
     pub storage: Arc<Storage>,
     pub withholds_votes: bool,
@@ -56,6 +55,8 @@ pub struct Cluster {
     /// These two apply to the validators that start later.
     pub max_protocol_version: ProtocolVersion,
     pub snapshot_threshold_commits: u64,
+    /// The node with this index starts without keys, on the connections of that absent validator.
+    pub keyless_index: Option<usize>,
     /// No effect is carried out after this many further ones that can sync a file.
     pub remaining_durable_writes: Option<usize>,
     keys: Vec<ValidatorKeys>,
@@ -108,6 +109,7 @@ impl Cluster {
         Self {
             max_protocol_version: LATEST_PROTOCOL_VERSION,
             snapshot_threshold_commits: 2000,
+            keyless_index: None,
             remaining_durable_writes: None,
             keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
             validators: indexes.clone().map(|_| None).collect(),
@@ -150,12 +152,16 @@ impl Cluster {
             EvaluatorEffect::Archive(command) => Ok(storage.archive(vec![command])?),
             _ => Ok(()),
         };
-        let (mut sequencer, evaluator) =
-            restore(config, self.registry.clone(), &*storage, self.now, handle_effect)?;
+        let registry = self.registry.clone();
+        let (mut sequencer, evaluator) = if self.keyless_index == Some(index) {
+            let config = FollowerConfig { member: None, ..config.to_follower_config() };
+            restore_follower(config, registry, &*storage, self.now, handle_effect)?
+        } else {
+            restore(config, registry, &*storage, self.now, handle_effect)?
+        };
         storage
             .history()
             .hide_records_after(evaluator.ledger().read().get_status().checkpoint_index);
-        let admission = sequencer.admission().clone();
         for (peer_index, peer) in self.validators.iter_mut().enumerate() {
             if let Some(peer) = peer {
                 peer.sequencer.handle_connected(self.now, own_index);
@@ -176,7 +182,6 @@ impl Cluster {
             is_archive_paused: false,
             allows_fork: false,
             clock_offset_ms: 0,
-            admission,
             outcome,
             storage,
             writer,
@@ -415,16 +420,19 @@ impl Cluster {
         let (submissions, now) = (vec![submission], self.now);
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
         let validator = self.get_validator(index);
-        let (pending, mut batches) =
-            validator.admission.admit_request(request, api::NodePhase::Ready, false);
+        let (pending, mut batches) = validator.sequencer.admission().unwrap().admit_request(
+            request,
+            api::NodePhase::Ready,
+            false,
+        );
         let Some(batch) = batches.pop() else {
-            return validator.admission.finish_request(pending, &[]);
+            return validator.sequencer.admission().unwrap().finish_request(pending, &[]);
         };
         validator.sequencer.handle_batch(now, batch, ());
         self.run_until(|cluster| cluster.get_validator(index).outcome.is_some());
         let validator = self.get_validator(index);
         let outcome = validator.outcome.take().unwrap();
-        validator.admission.finish_request(pending, &[outcome])
+        validator.sequencer.admission().unwrap().finish_request(pending, &[outcome])
     }
 }
 

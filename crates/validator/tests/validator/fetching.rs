@@ -62,8 +62,12 @@ fn submit_proof(cluster: &mut Cluster, index: usize, slot: u32) {
     let submission = SubmissionBody::Proofs { provider, period, proofs }.sign(&cluster.chain, &key);
     let request = api::SubmitRequest { submissions: vec![submission], wait_for_commit: false };
     let (now, sequencer) = (cluster.now, &mut cluster.get_validator(index).sequencer);
-    let batch =
-        sequencer.admission().admit_request(request, api::NodePhase::Ready, false).1.remove(0);
+    let batch = sequencer
+        .admission()
+        .unwrap()
+        .admit_request(request, api::NodePhase::Ready, false)
+        .1
+        .remove(0);
     sequencer.handle_batch(now, batch, ());
 }
 

@@ -36,8 +36,11 @@ fn assert_statuses_published(certified_round: Round, period: Period) {
     let genesis = seed.build_genesis(parameters, &[Stake(1)], &registry);
     let chain = Chain::new(genesis).unwrap();
     let epoch = chain.genesis_epoch();
-    let mut evaluator =
-        Evaluator::new(chain.clone_at_genesis().into(), registry.into(), keys.bls_key.clone());
+    let mut evaluator = Evaluator::new(
+        chain.clone_at_genesis().into(),
+        registry.into(),
+        Some(keys.bls_key.clone()),
+    );
     let (mut votes, mut first_certificate) = (Vec::new(), None);
     for round in [20, 21].into_iter().chain((110..400).step_by(10)).chain([420]).map(Round) {
         let certificate = first_certificate.take().filter(|_| period > 0);

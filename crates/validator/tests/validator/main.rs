@@ -11,6 +11,7 @@ mod durable_cluster;
 mod epochs;
 mod fetching;
 mod floor_deadlock;
+mod follower;
 mod inactive_kinds;
 mod late_announcement;
 mod orphan_blocks;

@@ -61,7 +61,7 @@ impl Process {
         evaluator: Evaluator,
         now: Duration,
     ) -> Self {
-        let admission = sequencer.admission().clone();
+        let admission = sequencer.admission().unwrap().clone();
         Self {
             id,
             clock: Clock::new(now),

@@ -9,9 +9,9 @@ use proofledger_ledger::Divergence;
 use proofledger_types::{EpochIndex, Handover, ValidatorIndex, Vote};
 use tracing::{debug, error, info};
 
+use super::Follower;
 use super::epoch_core::EpochCore;
-use super::{Effect, Sequencer};
-use crate::{BlockVote, EvaluatorInput, FatalError, LogCommand, PeerMessage};
+use crate::{BlockVote, Effect, EvaluatorInput, FatalError, LogCommand, PeerMessage};
 
 /// The interval at which a closing vote or a request for a handover is repeated.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -44,39 +44,40 @@ impl Boundary {
     pub fn forget_peer(&mut self, peer: ValidatorIndex) {
         self.peers[peer.to_usize()] = Peer::default();
     }
-
-    pub fn is_stopping(&self) -> bool {
-        self.stop_at.is_some()
-    }
 }
 
-impl<Ticket> Sequencer<Ticket> {
+impl Follower {
     /// Returns whether the last commit of the epoch has been evaluated.
-    pub(super) fn is_closed(&self) -> bool {
+    pub fn is_closed(&self) -> bool {
         self.core.consensus.is_at_commit_limit() && self.evaluation.len() == 0
     }
 
     /// Returns whether a handover to a later epoch is known.
-    pub(super) fn is_superseded(&self) -> bool {
+    pub fn is_superseded(&self) -> bool {
         self.config.chain.latest_epoch().index() > self.core.epoch.index()
+    }
+
+    /// Returns whether the node cannot enter the next epoch, and will stop.
+    pub fn is_stopping(&self) -> bool {
+        self.core.boundary.stop_at.is_some()
     }
 
     /// Returns whether the core may be replaced. A late report about an old commit would be applied
     /// to the new core, and a restart cannot read a snapshot without the handovers before it.
     pub(super) fn can_leave_epoch(&self) -> bool {
-        let boundary = &self.core.boundary;
         self.evaluation.is_evaluator_idle()
-            && self.log.has_synced(boundary.sync_number)
-            && !boundary.is_stopping()
+            && self.log.has_synced(self.core.boundary.sync_number)
+            && !self.is_stopping()
     }
 
-    /// Notes that `peer` sent a message in `epoch`.
-    pub(super) fn observe_peer_epoch(
+    /// Notes that `peer` sent a message in `epoch`, and returns whether it has just entered the
+    /// own one.
+    pub fn observe_peer_epoch(
         &mut self,
         now: Duration,
         peer: ValidatorIndex,
         epoch: EpochIndex,
-    ) {
+    ) -> bool {
         let state = &mut self.core.boundary.peers[peer.to_usize()];
         let has_entered = state.epoch < epoch && epoch == self.core.epoch.index();
         state.epoch = state.epoch.max(epoch);
@@ -84,10 +85,8 @@ impl<Ticket> Sequencer<Ticket> {
         if epoch > known_epoch && now >= state.next_request_at {
             state.next_request_at = now + REPEAT_INTERVAL;
             self.send_message(peer, PeerMessage::HandoverRequest(known_epoch));
-        } else if has_entered {
-            // The peer may have dropped everything that it got in this epoch.
-            self.send_initial_messages(now, peer);
         }
+        has_entered
     }
 
     /// Returns the handover that closes `epoch`.
@@ -95,56 +94,67 @@ impl<Ticket> Sequencer<Ticket> {
         self.config.chain.iter_handovers().nth(epoch.to_usize()).cloned().map(Arc::new)
     }
 
-    pub(super) fn answer_handover_request(&mut self, peer: ValidatorIndex, epoch: EpochIndex) {
+    pub fn answer_handover_request(&mut self, peer: ValidatorIndex, epoch: EpochIndex) {
         if let Some(handover) = self.find_handover(epoch) {
             self.send_message(peer, PeerMessage::Handover(handover));
         }
     }
 
-    /// Verifies and stores a handover from `source`, which may be this validator.
-    pub(super) fn handle_handover(
+    /// Verifies and stores a handover, and returns whether it is new. `source` is the peer that has
+    /// sent it, if any.
+    pub fn handle_handover(
         &mut self,
         now: Duration,
-        source: ValidatorIndex,
+        source: Option<ValidatorIndex>,
         handover: Arc<Handover>,
-    ) {
+    ) -> bool {
         let chain = self.config.chain.clone();
         if handover.next_epoch.index <= chain.latest_epoch().index() {
-            return;
+            return false;
         }
         let epoch = match chain.add_handover(&handover) {
             Ok(epoch) => epoch,
-            Err(error) => return debug!(peer = %source, %error, "ignoring an invalid handover"),
+            Err(error) => {
+                debug!(?source, %error, "ignoring an invalid handover");
+                return false;
+            }
         };
         if let Err(error) = self.config.find_own_index(epoch) {
             error!("{error}; the node stops in {} s", STOP_DELAY.as_secs());
             self.core.boundary.stop_at.get_or_insert(now + STOP_DELAY);
             self.core.boundary.next_broadcast_at = now;
-            self.update_phase(now);
-            self.mempool.release_clients();
         }
         self.effects.push_back(Effect::Log(LogCommand::SaveHandover(handover)));
-        self.core.boundary.sync_number = self.start_sync(now, false);
-        self.core.boundary.peers[source.to_usize()].next_request_at = now;
+        self.core.boundary.sync_number = self.start_sync(now);
+        if let Some(source) = source {
+            self.core.boundary.peers[source.to_usize()].next_request_at = now;
+        }
         self.next_tick_at = now;
+        true
     }
 
-    pub(super) fn handle_closing_vote(&mut self, author: ValidatorIndex, vote: Vote) {
+    pub fn handle_closing_vote(&mut self, author: ValidatorIndex, vote: Vote) {
         let block_round = self.core.consensus.highest_round();
         self.core.new_votes.push(BlockVote { author, block_round, vote });
         self.forward_votes();
     }
 
-    pub(super) fn advance_boundary(&mut self, now: Duration) -> Result<(), FatalError> {
+    /// Takes the next step of a handover. `own_vote` is for the last evaluated checkpoint.
+    pub fn advance_boundary(
+        &mut self,
+        now: Duration,
+        own_vote: Option<Vote>,
+    ) -> Result<(), FatalError> {
         let is_closed = self.is_closed();
         if is_closed && self.core.boundary.closed_at.is_none() {
             let (epoch, round) = (self.core.epoch.index(), self.evaluation.leader_round());
             info!(%epoch, %round, "the epoch has closed");
             self.core.boundary.closed_at = Some(now);
-            self.core.boundary.sync_number = self.start_sync(now, false);
+            self.core.boundary.sync_number = self.start_sync(now);
         }
         let boundary = &mut self.core.boundary;
-        if !(is_closed || boundary.is_stopping()) || !self.log.has_synced(boundary.sync_number) {
+        if !(is_closed || boundary.stop_at.is_some()) || !self.log.has_synced(boundary.sync_number)
+        {
             return Ok(());
         }
         let is_broadcast_due = now >= boundary.next_broadcast_at;
@@ -162,10 +172,12 @@ impl<Ticket> Sequencer<Ticket> {
             }
         } else if let Some(handover) = self.find_handover(self.core.epoch.index()) {
             self.enter_next_epoch(now, handover)?;
-        } else if is_broadcast_due && let Some(vote) = self.outbox.get_newest_uncertified_vote() {
+        } else if is_broadcast_due
+            && let Some((own_index, vote)) = self.core.own_index.zip(own_vote)
+        {
             // A validator that is recovering, or far below the old DAG's head, signs no block.
             self.broadcast_message(PeerMessage::ClosingVote(vote));
-            self.handle_closing_vote(self.core.own_index, vote);
+            self.handle_closing_vote(own_index, vote);
         }
         Ok(())
     }
@@ -206,9 +218,7 @@ impl<Ticket> Sequencer<Ticket> {
         // Only the evaluator can tell that a commit of the new epoch does not close it.
         self.core.consensus.set_commit_limit(epoch.descriptor().first_round);
         self.log.cancel_completions();
-        self.pacing.restart_rounds(leader_round);
         self.next_tick_at = now;
-        self.mempool.start_epoch(epoch.clone(), self.core.own_index);
         self.effects.push_back(Effect::StartEpoch(epoch));
         Ok(())
     }

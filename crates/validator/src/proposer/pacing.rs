@@ -3,10 +3,11 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Parameters, QueueDelay, Round};
+use proofledger_types::{Parameters, QueueDelay, Round, ValidatorIndex};
 
-use super::Sequencer;
+use super::Proposer;
 use crate::backlog::MAX_UNEVALUATED_COMMITS;
+use crate::follower::Follower;
 
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
@@ -119,43 +120,51 @@ impl Pacing {
     }
 }
 
-impl<Ticket> Sequencer<Ticket> {
+impl<Ticket> Proposer<Ticket> {
+    /// Notes the highest round of the DAG.
+    pub fn observe_round(&mut self, follower: &Follower, now: Duration) {
+        self.pacing.observe_round(
+            now,
+            follower.consensus().highest_round(),
+            self.epoch.parameters(),
+        );
+    }
+
     /// Returns the round to propose now, if any.
-    pub(super) fn get_due_round(&mut self, now: Duration) -> Option<Round> {
+    pub(super) fn get_due_round(&mut self, follower: &Follower, now: Duration) -> Option<Round> {
         self.pacing.delayed_until = None;
-        let leader_round = self.core.consensus.commit_state().leader_round();
-        let unsettled_rounds = leader_round.saturating_sub(self.core.order.settled_round());
-        let is_distant = unsettled_rounds > MAX_RELAPSE_ROUNDS && self.core.has_distant_peer();
+        let leader_round = follower.consensus().commit_state().leader_round();
+        let unsettled_rounds = leader_round.saturating_sub(follower.order().settled_round());
+        let is_distant = unsettled_rounds > MAX_RELAPSE_ROUNDS && has_distant_peer(follower);
         let unsettled_rounds = unsettled_rounds * if is_distant { DISTANT_PEER_FACTOR } else { 1 };
         let is_unsettled = self.pacing.observe_unsettled_rounds(leader_round, unsettled_rounds);
-        if self.core.recovery.is_active()
-            || self.is_superseded()
-            || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS
+        if self.recovery.is_active()
+            || follower.is_superseded()
+            || follower.evaluation().len() >= MAX_UNEVALUATED_COMMITS
         {
             return None;
         }
-        let round = self.core.consensus.get_proposal_round(now)?;
-        let unvoted_round = self.evaluation.get_oldest_checkpoint_round();
+        let round = follower.consensus().get_proposal_round(now)?;
+        let unvoted_round = follower.evaluation().get_oldest_checkpoint_round();
         if unvoted_round.is_some_and(|unvoted| round >= unvoted + VOTE_DUE_ROUNDS) {
             return None;
         }
         let uncertified_round = self.outbox.get_oldest_uncertified_round();
         // Commits free the receive windows, so slow ones would only prolong a backlog that drains.
-        let is_draining = || {
-            self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.core.sender.is_stalled()
-        };
+        let is_draining =
+            || self.mempool.queue_delay() >= QueueDelay::SATURATED && !self.sender.is_stalled();
         let due_round = uncertified_round.map(|oldest| oldest + VOTE_DUE_ROUNDS);
         let is_overdue = due_round.is_some_and(|due_round| round > due_round);
         let is_slow_round =
             round <= self.pacing.last_slow_round || is_unsettled && !is_draining() || is_overdue;
-        let interval = match is_overdue && self.core.epoch.config().uses_streams {
-            true if self.awaits_late_signer(round) => LATE_SIGNER_TIMEOUT,
+        let interval = match is_overdue && self.epoch.config().uses_streams {
+            true if self.awaits_late_signer(follower, round) => LATE_SIGNER_TIMEOUT,
             true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL),
             false => self.pacing.slow_interval,
         };
         // Once an honest validator has proposed the round, waiting would only make this one lag.
         self.pacing.delayed_until = Some(self.pacing.last_proposal_at + interval)
-            .filter(|&due| is_slow_round && now < due && !self.core.has_network_reached(round));
+            .filter(|&due| is_slow_round && now < due && !follower.has_network_reached(round));
         self.pacing.delayed_until.is_none().then_some(round)
     }
 
@@ -164,12 +173,12 @@ impl<Ticket> Sequencer<Ticket> {
     ///
     /// Honest validators that have proposed so far have voted. So the others complete a quorum only with
     /// faulty ones, which could cause the same wait by proposing nothing.
-    fn awaits_late_signer(&self, round: Round) -> bool {
+    fn awaits_late_signer(&self, follower: &Follower, round: Round) -> bool {
         self.outbox.find_oldest_sent_vote().is_some_and(|(checkpoint_round, closed_round)| {
             let vote_round = (checkpoint_round + VOTE_DUE_ROUNDS).max(closed_round + 1);
             round == closed_round + CERTIFICATE_DUE_ROUNDS
-                && !self.is_closed()
-                && self.core.has_connected_peer_below(vote_round)
+                && !follower.is_closed()
+                && has_connected_peer_below(follower, vote_round)
         })
     }
 
@@ -177,11 +186,30 @@ impl<Ticket> Sequencer<Ticket> {
     ///
     /// An idle validator also refuses them while the ledger is saturated. Otherwise new challenges
     /// would use the capacity that the clients' backlog needs.
-    pub fn is_shedding_challenges(&self, now: Duration) -> bool {
-        self.deadline_clock.is_saturated
+    pub fn is_shedding_challenges(&self, follower: &Follower, now: Duration) -> bool {
+        follower.deadline_clock().is_saturated
             || self.mempool.queue_delay() >= QueueDelay::SATURATED
-            || self.evaluation.get_delay(now) > CONGESTION_DELAY
+            || follower.evaluation().get_delay(now) > CONGESTION_DELAY
     }
+}
+
+/// Returns whether a connected validator has proposed no block of `round` or later.
+fn has_connected_peer_below(follower: &Follower, round: Round) -> bool {
+    follower.epoch().committee().iter_validators().any(|validator| {
+        let block = follower.consensus().get_latest_block(validator);
+        follower.is_connected(validator) && block.is_none_or(|block| block.round() < round)
+    })
+}
+
+/// Returns whether a connected validator sends blocks that arrive too late to be ordered.
+fn has_distant_peer(follower: &Follower) -> bool {
+    let (epoch, consensus) = (follower.epoch(), follower.consensus());
+    let is_distant = |peer: ValidatorIndex| {
+        let committed_round = consensus.commit_state().get_committed_round(peer);
+        follower.is_connected(peer)
+            && consensus.get_reached_round(peer) > committed_round + epoch.parameters().gc_depth
+    };
+    epoch.committee().iter_validators().any(is_distant)
 }
 
 #[test]

@@ -3,35 +3,44 @@
 use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
+use proofledger_types::api::NodePhase;
 use proofledger_types::{QueueDelay, Round, Vote, encode};
 use tracing::error;
 
-use super::Sequencer;
+use super::Proposer;
+use crate::follower::Follower;
 
 /// Blocks announce a cutoff until the commit time is this far past it.
 const RECOVERY_ANNOUNCEMENT_MS: u64 = 10_000;
 
-impl<Ticket> Sequencer<Ticket> {
-    pub(super) fn propose_block(&mut self, now: Duration, unix_time_ms: u64, round: Round) {
-        let Some(payload) = self.build_payload(now, round) else {
-            return self.core.consensus.set_signing_floor(round);
+impl<Ticket> Proposer<Ticket> {
+    pub(super) fn propose_block(
+        &mut self,
+        follower: &mut Follower,
+        now: Duration,
+        unix_time_ms: u64,
+        round: Round,
+        phase: NodePhase,
+    ) {
+        let Some(payload) = self.build_payload(follower, now, round) else {
+            return follower.skip_proposal_rounds(round);
         };
-        let envelope = self.core.consensus.propose(now, unix_time_ms, payload.into());
+        let block =
+            follower.add_proposal(now, &self.config.keys.signing_key, unix_time_ms, payload);
         self.pacing.record_proposal(now);
         let awaits_polls = self.awaits_status_polls(now);
-        self.mempool.record_block(self.phase.admits_evidence() && !awaits_polls);
-        self.core.recovery.record_proposal(envelope.block.reference());
-        self.append_block(envelope);
-        self.join_tick_to_proposal(now);
-        self.start_sync(now, true);
-        self.start_signature_check(round);
+        self.mempool.record_block(phase.admits_evidence() && !awaits_polls);
+        self.recovery.record_proposal(block.reference());
+        self.handle_block(&block);
+        self.join_tick_to_proposal(follower, now);
+        self.start_signature_check(follower, round);
     }
 
     /// A planned recovery can abandon confirmed evidence, and only its next status shows that to a client.
     /// So the time for resubmissions starts two of the SDK's poll intervals after the first own block.
     fn awaits_status_polls(&mut self, now: Duration) -> bool {
-        if self.core.recovery.has_completed_plan() {
-            let parameters = self.core.epoch.parameters();
+        if self.recovery.has_completed_plan() {
+            let parameters = self.epoch.parameters();
             let rounds = (parameters.response_window_rounds / 2).min(parameters.period_rounds / 4);
             let wait = parameters
                 .min_round_interval()
@@ -44,28 +53,32 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns the payload of the own block at `round`, or `None` if that block would not count. The
     /// caller must then skip `round`: promises bind only a block that is signed, and the batches
     /// are queued again like those of any block that is never committed.
-    fn build_payload(&mut self, now: Duration, round: Round) -> Option<Vec<u8>> {
-        let is_supporting = !self.must_withhold_support(round);
-        let (epoch, mut header) = (&self.core.epoch, self.outbox.take_header(round));
+    fn build_payload(
+        &mut self,
+        follower: &Follower,
+        now: Duration,
+        round: Round,
+    ) -> Option<Vec<u8>> {
+        let is_supporting = !self.must_withhold_support(follower, round);
+        let (epoch, mut header) = (&self.epoch, self.outbox.take_header(round));
         if is_supporting {
             header.announce_version(self.config.max_protocol_version, epoch.config());
         }
-        if let Some(cutoff) = self.core.cutoffs.adopted().last()
-            && self.core.consensus.commit_state().time_ms()
+        if let Some(cutoff) = self.cutoffs.adopted().last()
+            && follower.consensus().commit_state().time_ms()
                 < cutoff.start_ms.saturating_add(RECOVERY_ANNOUNCEMENT_MS)
         {
             header.append_vote(Vote::announce_recovery(cutoff.start_ms), epoch.limits());
         }
-        if self.core.consensus.commit_state().get_first_leader(epoch, round) == self.core.own_index
-        {
+        if follower.consensus().commit_state().get_first_leader(epoch, round) == self.own_index {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }
         header.is_pause_requested = self.get_queue_delay() >= QueueDelay::SATURATED;
         let mut payload = header.encode(epoch.config());
-        if self.is_closed() {
+        if follower.is_closed() {
             // This block is never ordered. It only helps the peers to decide the closing leader.
         } else if epoch.config().uses_streams {
-            payload.extend(encode(&self.build_stream_header(now, round)));
+            payload.extend(encode(&self.build_stream_header(follower, now, round)));
         } else {
             self.append_submissions(now, round, &mut payload)?;
         }
@@ -79,12 +92,12 @@ impl<Ticket> Sequencer<Ticket> {
         round: Round,
         payload: &mut Vec<u8>,
     ) -> Option<()> {
-        let forwarded = self.core.prefixes.take_due_submissions(round, &self.admission);
+        let forwarded = self.prefixes.take_due_submissions(round, &self.admission);
         let item_count = forwarded.iter().map(|submission| submission.body.count_items()).sum();
         self.mempool.fill_payload(now, round, payload, item_count);
         payload.extend(forwarded.iter().flat_map(encode));
-        if payload.len() > self.core.epoch.config().max_payload_bytes
-            || !is_well_formed(payload, self.core.epoch.config())
+        if payload.len() > self.epoch.config().max_payload_bytes
+            || !is_well_formed(payload, self.epoch.config())
         {
             error!(
                 round = round.0,

@@ -9,7 +9,8 @@ use proofledger_ledger::{UpgradeObstacle, split_payload};
 use proofledger_types::{Round, StakeTally, ValidatorIndex};
 use tracing::warn;
 
-use super::Sequencer;
+use super::Proposer;
+use crate::follower::Follower;
 
 /// A validator whose newest block is this many rounds below an own proposal may have stopped.
 const STALE_BLOCK_ROUNDS: u64 = 3;
@@ -46,21 +47,21 @@ impl StopDetector {
     }
 }
 
-impl<Ticket> Sequencer<Ticket> {
+impl<Ticket> Proposer<Ticket> {
     /// Returns whether the own block at `round` must not announce the next version.
-    pub(super) fn must_withhold_support(&mut self, round: Round) -> bool {
-        self.deadline_clock.is_upgrade_near && self.needs_stale_supporter(round)
-            || self.deadline_clock.upgrade_obstacle.is_some()
+    pub(super) fn must_withhold_support(&mut self, follower: &Follower, round: Round) -> bool {
+        follower.deadline_clock().is_upgrade_near && self.needs_stale_supporter(follower, round)
+            || follower.deadline_clock().upgrade_obstacle.is_some()
     }
 
     /// A validator that has withheld its support counts as no supporter, so the result holds until
     /// the stale ones return or expire.
-    fn needs_stale_supporter(&mut self, round: Round) -> bool {
-        let (epoch, own_index) = (&self.core.epoch, self.core.own_index);
+    fn needs_stale_supporter(&mut self, follower: &Follower, round: Round) -> bool {
+        let (epoch, own_index) = (&self.epoch, self.own_index);
         let (committee, config) = (epoch.committee(), epoch.config());
         let supporting_blocks = committee
             .iter_validators()
-            .filter_map(|author| self.core.consensus.get_latest_block(author))
+            .filter_map(|author| follower.consensus().get_latest_block(author))
             .filter(|block| round < block.round() + config.support_lifetime_rounds)
             .filter(|block| {
                 split_payload(block.payload(), config).is_some_and(|(header, _)| {
@@ -69,7 +70,7 @@ impl<Ticket> Sequencer<Ticket> {
             });
         let (stale, live): (Vec<_>, Vec<_>) = supporting_blocks.partition(|block| {
             block.author() != own_index
-                && self.core.stop_detector.detect_stop(block.author(), block.round(), round)
+                && self.stop_detector.detect_stop(block.author(), block.round(), round)
         });
         let live_authors = live.iter().map(|block| block.author());
         let live_stake =

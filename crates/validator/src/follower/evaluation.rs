@@ -4,37 +4,35 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{CommitIndex, Fragment};
+use proofledger_types::{CommitIndex, Fragment, Round};
 
 use super::epoch_core::EpochCore;
-use super::{Effect, Sequencer};
+use super::{Follower, FragmentCache};
 use crate::backlog::Unevaluated;
 use crate::streams::{CompleteCommit, EvaluatedFragment, EvaluatedPayload, EvaluatorLoad};
-use crate::{CommitSource, CommitSummary, EvaluatorInput, EvaluatorReport, LogCommand};
+use crate::{
+    CommitSource, CommitSummary, DeadlineClock, Effect, EvaluatorInput, EvaluatorReport, LogCommand,
+};
 
-impl<Ticket> Sequencer<Ticket> {
-    pub fn handle_report(&mut self, now: Duration, report: EvaluatorReport) {
-        match report {
-            EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock } => {
-                self.deadline_clock.advance(clock);
-                self.core.consensus.set_commit_limit(commit_limit);
-                self.finish_evaluation(now, index, ignored_blocks);
-            }
-            EvaluatorReport::Handover(handover) => {
-                self.handle_handover(now, self.core.own_index, handover)
-            }
-            EvaluatorReport::PromisesChecked(results) => {
-                self.core.witness.promises.handle_checked(results);
-                self.are_promises_due = true;
-            }
-            EvaluatorReport::SignaturesChecked(results) => {
-                self.core.attestations.handle_checked(results);
-            }
-            report => self.outbox.handle_report(report, self.core.epoch.limits()),
-        }
-    }
+/// The outcome of a commit or a snapshot, for the proposer.
+pub(crate) struct EvaluatedCommit {
+    /// `None` for a snapshot.
+    pub commit: Option<Arc<Commit>>,
+    pub payload: EvaluatedPayload,
+}
 
-    fn finish_evaluation(&mut self, now: Duration, index: CommitIndex, ignored_blocks: Vec<u32>) {
+impl Follower {
+    /// Takes the fields of [`EvaluatorReport::Evaluated`].
+    pub fn finish_evaluation(
+        &mut self,
+        now: Duration,
+        index: CommitIndex,
+        ignored_blocks: Vec<u32>,
+        commit_limit: Round,
+        clock: DeadlineClock,
+    ) -> EvaluatedCommit {
+        self.deadline_clock.advance(clock);
+        self.core.consensus.set_commit_limit(commit_limit);
         let Unevaluated {
             commit,
             byte_count,
@@ -44,35 +42,25 @@ impl<Ticket> Sequencer<Ticket> {
             started_at,
             ..
         } = self.evaluation.pop(now, index);
-        if self.core.epoch.config().uses_streams {
-            // The indexes of `ignored_blocks` continue from the blocks into the fragments.
-            let first_index = commit.as_ref().map_or(0, |commit| commit.blocks.len() as u32);
-            let fragments = fragments.into_iter().zip(first_index..).map(|(fragment, index)| {
-                EvaluatedFragment {
-                    fragment,
-                    is_ignored: ignored_blocks.binary_search(&index).is_ok(),
-                }
-            });
-            let backlog_bytes = self.evaluation.evaluating_bytes();
-            let load = EvaluatorLoad { delay: now - started_at, backlog_bytes };
-            let evaluated = EvaluatedPayload {
-                leader_round,
-                settled_round,
-                fragments: fragments.collect(),
-                load,
-            };
-            self.handle_evaluated_payload(&evaluated);
-        }
-        if let Some(commit) = commit {
+        // The indexes of `ignored_blocks` continue from the blocks into the fragments.
+        let first_index = commit.as_ref().map_or(0, |commit| commit.blocks.len() as u32);
+        let fragments = fragments.into_iter().zip(first_index..).map(|(fragment, index)| {
+            EvaluatedFragment { fragment, is_ignored: ignored_blocks.binary_search(&index).is_ok() }
+        });
+        let backlog_bytes = self.evaluation.evaluating_bytes();
+        let load = EvaluatorLoad { delay: now - started_at, backlog_bytes };
+        let payload =
+            EvaluatedPayload { leader_round, settled_round, fragments: fragments.collect(), load };
+        if let Some(commit) = &commit {
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
-            if !self.core.epoch.config().uses_streams {
-                let own_blocks =
-                    commit.blocks.iter().filter(|block| block.author() == self.core.own_index);
-                let own_rounds = own_blocks.map(|block| block.round());
-                self.mempool.handle_evaluated_blocks(commit.leader().round(), own_rounds);
-            }
         }
+        EvaluatedCommit { commit, payload }
+    }
+
+    /// Notes the checkpoint that `report` shows to be certified, if any.
+    pub fn record_certificate(&mut self, report: &EvaluatorReport) {
+        self.certified_index = self.certified_index.max(report.get_certified_index());
     }
 
     /// Logs a commit, and hands it to the evaluator once its fragments are complete.
@@ -81,13 +69,14 @@ impl<Ticket> Sequencer<Ticket> {
         now: Duration,
         commit: Arc<Commit>,
         source: CommitSource,
+        cache: &impl FragmentCache,
     ) {
         if let CommitSource::Replayed { .. } = source {
             self.log.add_bytes(count_commit_bytes(&commit));
         }
         self.effects.push_back(Effect::Log(LogCommand::AppendCommit(commit.clone())));
-        self.queue_commit(now, commit, source);
-        self.dispatch_complete_commits(now);
+        self.queue_commit(now, commit, source, cache);
+        self.dispatch_complete_commits(now, cache);
     }
 
     /// Adds a logged commit to the backlog and to the assembler.
@@ -96,8 +85,9 @@ impl<Ticket> Sequencer<Ticket> {
         now: Duration,
         commit: Arc<Commit>,
         source: CommitSource,
+        cache: &impl FragmentCache,
     ) {
-        let EpochCore { epoch, order, assembler, witness, catch_up, .. } = &mut self.core;
+        let EpochCore { epoch, order, assembler, catch_up, .. } = &mut self.core;
         let (payload, leader_round) = (order.apply_commit(epoch, &commit), commit.leader().round());
         catch_up.record_payload(payload.count_bytes());
         let crossed_rounds = self.evaluation.leader_round() + 1..=leader_round;
@@ -116,21 +106,19 @@ impl<Ticket> Sequencer<Ticket> {
             checkpoint_round: rounds.filter(|round| crossed_rounds.contains(round)).min(),
         });
         assembler
-            .push_commit(commit, source, &payload, |digest| witness.get_fragment(digest).cloned());
+            .push_commit(commit, source, &payload, |digest| cache.get_fragment(digest).cloned());
     }
 
-    pub(super) fn dispatch_complete_commits(&mut self, now: Duration) {
-        while let Some(CompleteCommit { commit, fragments, source }) = self
-            .core
-            .assembler
-            .poll_complete(|digest| self.core.witness.get_fragment(digest).cloned())
+    pub(super) fn dispatch_complete_commits(&mut self, now: Duration, cache: &impl FragmentCache) {
+        while let Some(CompleteCommit { commit, fragments, source }) =
+            self.core.assembler.poll_complete(|digest| cache.get_fragment(digest).cloned())
         {
             if self.core.epoch.config().uses_streams {
-                self.append_payload(&commit, &fragments, &source);
+                self.append_payload(&commit, &fragments, &source, cache);
             }
             self.evaluation.start_commit(now, fragments.clone());
             self.forward_votes();
-            let is_verified = |fragment: &Arc<_>| self.core.attestations.is_verified(fragment);
+            let is_verified = |fragment: &Arc<_>| cache.is_verified(fragment);
             let source = match source {
                 CommitSource::Decided { closed_round, .. } => CommitSource::Decided {
                     closed_round,
@@ -148,10 +136,11 @@ impl<Ticket> Sequencer<Ticket> {
         commit: &Commit,
         fragments: &[Arc<Fragment>],
         source: &CommitSource,
+        cache: &impl FragmentCache,
     ) {
-        let EpochCore { epoch, witness, recent_payloads, .. } = &mut self.core;
+        let EpochCore { epoch, recent_payloads, .. } = &mut self.core;
         let references = fragments.iter().map(|fragment| fragment.reference());
-        let fetched = references.filter(|entry| witness.get_fragment(&entry.digest).is_none());
+        let fetched = references.filter(|entry| cache.get_fragment(&entry.digest).is_none());
         self.log.add_bytes(fetched.map(|entry| entry.byte_count as usize).sum());
         let (index, leader_round) = (commit.index, commit.leader().round());
         // Peers have evaluated a commit that catch-up fetched, so they will not ask for it.

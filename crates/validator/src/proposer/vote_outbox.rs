@@ -29,9 +29,9 @@ fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
 }
 
 impl VoteOutbox {
-    pub fn handle_report(&mut self, report: EvaluatorReport, limits: &Limits) {
+    pub fn handle_report(&mut self, report: &EvaluatorReport, limits: &Limits) {
         match report {
-            EvaluatorReport::Voted { vote, checkpoint_round, closed_round } => {
+            &EvaluatorReport::Voted { vote, checkpoint_round, closed_round } => {
                 push_bounded(&mut self.unsent, vote, limits.block_votes);
                 push_bounded(
                     &mut self.uncertified,
@@ -41,9 +41,9 @@ impl VoteOutbox {
             }
             EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {
                 self.mark_certified(certificate.index);
-                self.certificate = Some((certificate, Round(0)));
+                self.certificate = Some((certificate.clone(), Round(0)));
             }
-            EvaluatorReport::Settled(index) => {
+            &EvaluatorReport::Settled(index) => {
                 self.mark_certified(index);
                 self.unsent.retain(|vote| vote.index > index);
                 self.certificate.take_if(|(certificate, _)| certificate.index <= index);
@@ -54,10 +54,6 @@ impl VoteOutbox {
             | EvaluatorReport::SignaturesChecked(_)
             | EvaluatorReport::Evaluated { .. } => {}
         }
-    }
-
-    pub fn certified_index(&self) -> CheckpointIndex {
-        self.certified_index
     }
 
     fn mark_certified(&mut self, index: CheckpointIndex) {

@@ -1,0 +1,89 @@
+//! The state of the follower that belongs to one epoch. It is rebuilt at each boundary.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
+use proofledger_types::{Epoch, ValidatorIndex};
+
+use super::boundary::Boundary;
+use super::extract_votes;
+use crate::catch_up::CatchUp;
+use crate::peer_budget::PeerBudgets;
+use crate::streams::{Assembler, PayloadOrder, RecentPayloads};
+use crate::{BlockVote, FatalError, FollowerConfig};
+
+/// Every [`ValidatorIndex`] in it is one of `epoch`.
+pub(super) struct EpochCore {
+    pub epoch: Arc<Epoch>,
+    pub own_index: Option<ValidatorIndex>,
+    pub consensus: Consensus,
+    pub budgets: PeerBudgets,
+    /// In step with the commit state of `consensus`.
+    pub order: PayloadOrder,
+    pub assembler: Assembler,
+    pub recent_payloads: RecentPayloads,
+    pub catch_up: CatchUp,
+    pub boundary: Boundary,
+    pub is_connected: Vec<bool>,
+    /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
+    pub new_votes: Vec<BlockVote>,
+}
+
+impl EpochCore {
+    /// Returns a core without peers.
+    pub fn new(
+        config: &FollowerConfig,
+        epoch: Arc<Epoch>,
+        state: CommitState,
+        blocks: Vec<BlockEnvelope>,
+        now: Duration,
+    ) -> Result<Self, FatalError> {
+        let (own_index, committee) = (config.find_own_index(&epoch)?, epoch.committee());
+        let consensus_config = proofledger_consensus::Config {
+            epoch: epoch.clone(),
+            own_index,
+            leader_timeout: config.leader_timeout,
+        };
+        let new_votes =
+            blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.config())).collect();
+        Ok(Self {
+            own_index,
+            consensus: Consensus::new(consensus_config, state, blocks, now),
+            budgets: PeerBudgets::new(epoch.clone(), now),
+            order: PayloadOrder::new(&epoch),
+            assembler: Assembler::new(epoch.clone(), own_index.unwrap_or_default()),
+            recent_payloads: RecentPayloads::default(),
+            catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
+            boundary: Boundary::new(committee.size()),
+            is_connected: committee.iter_validators().map(|peer| Some(peer) == own_index).collect(),
+            new_votes,
+            epoch,
+        })
+    }
+
+    /// Takes over what outlives an epoch: the backfill, and the connection and the debt of each
+    /// validator that stays.
+    pub fn inherit_state(&mut self, now: Duration, mut previous: Self) {
+        for peer in self.epoch.clone().committee().iter_validators() {
+            let id = self.epoch.get_member(peer).id;
+            let Some(previous_index) = previous.epoch.find_member(|member| member.id == id) else {
+                continue;
+            };
+            if Some(peer) != self.own_index && previous.is_connected[previous_index.to_usize()] {
+                self.set_connected(peer, true);
+                self.consensus.handle_connected(now, peer);
+            }
+            self.budgets.inherit_account(peer, &mut previous.budgets, previous_index);
+        }
+        self.catch_up.inherit_backfill(previous.catch_up);
+    }
+
+    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
+        self.is_connected[peer.to_usize()] = is_connected;
+        self.budgets.clear_queues(peer);
+        self.catch_up.set_connected(peer, is_connected);
+        self.assembler.set_connected(peer, is_connected);
+        self.boundary.forget_peer(peer);
+    }
+}

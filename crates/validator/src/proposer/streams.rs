@@ -1,0 +1,259 @@
+//! Connects the sender and the witness to the peers, the log, the evaluator and the own blocks.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proofledger_consensus::{Block, BlockRef};
+use proofledger_types::{Bitmap, FragmentRef, QueueDelay, Round, StreamHeader, ValidatorIndex};
+
+use super::Proposer;
+use crate::follower::Follower;
+use crate::streams::{Progress, Tick, compute_pong_delay};
+use crate::{
+    EvaluatorInput, LogCommand, PeerMessage, PromiseCheck, StreamMessage, decode_stream_header,
+};
+
+/// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
+const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The interval of an overloaded validator, which saves CPU time with larger fragments.
+const SLOW_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(100);
+/// A mean evaluation delay above this shows a lack of CPU.
+const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
+/// A starved sequencer ticks with each own block, and after this interval without one. Its rounds
+/// are shorter than this, so that each has one tick.
+const STARVED_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
+#[derive(Default)]
+pub(super) struct StreamClock {
+    next_tick_at: Duration,
+    /// The sends of the last tick wait for its sync.
+    is_send_due: bool,
+}
+
+fn get_progress(follower: &Follower) -> Progress {
+    let consensus = follower.consensus();
+    Progress {
+        own_round: consensus.own_round(),
+        highest_round: consensus.highest_round(),
+        leader_round: consensus.commit_state().leader_round(),
+        commit_limit: consensus.commit_limit(),
+    }
+}
+
+impl<Ticket> Proposer<Ticket> {
+    fn get_stream_tick_interval(&self, follower: &Follower) -> Duration {
+        if follower.is_starved() {
+            return STARVED_STREAM_TICK_INTERVAL;
+        }
+        let is_saturated = self.mempool.queue_delay() >= QueueDelay::SATURATED;
+        match is_saturated || follower.evaluation().mean_delay() > OVERLOAD_DELAY {
+            true => SLOW_STREAM_TICK_INTERVAL,
+            false => STREAM_TICK_INTERVAL.min(self.epoch.parameters().min_round_interval() / 2),
+        }
+    }
+
+    pub(super) fn get_stream_timeout(&self) -> Option<Duration> {
+        self.epoch.config().uses_streams.then_some(self.stream_clock.next_tick_at)
+    }
+
+    pub(super) fn advance_streams(&mut self, follower: &mut Follower, now: Duration) {
+        if self.get_stream_timeout().is_none_or(|tick_at| now < tick_at) {
+            return;
+        }
+        self.start_tick(follower, now);
+        // A slow disk delays the acknowledgements, but not the own fragments.
+        if self.witness.needs_sync(follower.log().count_started_syncs())
+            && !follower.log().is_syncing()
+        {
+            self.stream_clock.is_send_due = true;
+            follower.start_sync(now);
+        } else {
+            self.send_stream_messages(follower, now, true);
+        }
+    }
+
+    fn start_tick(&mut self, follower: &Follower, now: Duration) {
+        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval(follower);
+        self.witness.reopen_windows(now);
+    }
+
+    /// Lets a starved sequencer's tick share the sync and the writes of the own block.
+    pub(super) fn join_tick_to_proposal(&mut self, follower: &Follower, now: Duration) {
+        if follower.is_starved() && self.epoch.config().uses_streams {
+            self.start_tick(follower, now);
+            self.stream_clock.is_send_due = true;
+        }
+    }
+
+    pub fn handle_log_synced(&mut self, follower: &mut Follower, now: Duration) {
+        self.send_stream_messages(follower, now, self.stream_clock.is_send_due);
+    }
+
+    fn send_stream_messages(&mut self, follower: &mut Follower, now: Duration, is_tick: bool) {
+        if is_tick {
+            self.stream_clock.is_send_due = false;
+            let tick = Tick {
+                now,
+                interval: self.get_stream_tick_interval(follower),
+                round_duration: self.pacing.round_duration(),
+                progress: get_progress(follower),
+            };
+            for (peer, message) in self.sender.handle_tick(tick, &mut self.mempool) {
+                self.send_stream_message(follower, now, peer, message);
+            }
+        }
+        for author in self.witness.take_due_pongs(now) {
+            self.send_stream_message(follower, now, author, StreamMessage::Pong);
+        }
+        for (author, acknowledgement) in
+            self.witness.take_acknowledgements(follower.log().finished_count())
+        {
+            self.send_stream_message(
+                follower,
+                now,
+                author,
+                StreamMessage::Acknowledgement(acknowledgement),
+            );
+        }
+    }
+
+    fn send_stream_message(
+        &mut self,
+        follower: &mut Follower,
+        now: Duration,
+        to: ValidatorIndex,
+        message: StreamMessage,
+    ) {
+        match to == self.own_index {
+            true => self.handle_stream_message(follower, now, to, message),
+            false => follower.send_message(to, PeerMessage::Stream(message)),
+        }
+    }
+
+    pub fn handle_stream_message(
+        &mut self,
+        follower: &mut Follower,
+        now: Duration,
+        from: ValidatorIndex,
+        message: StreamMessage,
+    ) {
+        match message {
+            _ if !self.epoch.config().uses_streams => {}
+            StreamMessage::Fragment { offset, fragment } => {
+                let (progress, can_promise) = (get_progress(follower), !self.recovery.is_active());
+                let sync_number = follower.log().count_started_syncs() + 1;
+                if let Some(is_promised) = self.witness.handle_fragment(
+                    progress,
+                    can_promise,
+                    sync_number,
+                    from,
+                    offset,
+                    &fragment,
+                ) {
+                    if from != self.own_index {
+                        self.mempool.hold_back_copies(progress.highest_round, &fragment);
+                    }
+                    let byte_count = fragment.reference().byte_count as usize;
+                    let command = LogCommand::AppendStreamFragment { fragment, is_promised };
+                    follower.append_to_log(command, byte_count);
+                }
+            }
+            StreamMessage::Ping => match compute_pong_delay(follower.log().sync_latency()) {
+                Duration::ZERO => {
+                    self.send_stream_message(follower, now, from, StreamMessage::Pong)
+                }
+                delay => self.witness.schedule_pong(from, now + delay),
+            },
+            StreamMessage::Pong => self.sender.handle_pong(now, from),
+            StreamMessage::Acknowledgement(acknowledgement) => {
+                let mempool = &mut self.mempool;
+                self.sender.handle_acknowledgement(now, from, acknowledgement, mempool);
+            }
+        }
+    }
+
+    /// Has the overdue promises verified, and ends or forwards those that are.
+    pub(super) fn advance_promises(&mut self, follower: &mut Follower, now: Duration) {
+        if !std::mem::take(&mut self.are_promises_due) || !self.epoch.config().uses_streams {
+            return;
+        }
+        if !self.recovery.is_active() {
+            let progress = get_progress(follower);
+            for fragment in self.witness.promise_deferred_fragments(progress) {
+                let byte_count = fragment.count_bytes();
+                let command = LogCommand::AppendStreamFragment { fragment, is_promised: true };
+                follower.append_to_log(command, byte_count);
+            }
+        }
+        let promises = &mut self.witness.promises;
+        let batches =
+            promises.take_forwarded_batches(|batches| self.mempool.retain_pending(batches));
+        if let Some(fragments) = promises.take_overdue_fragments() {
+            let check = PromiseCheck { admission: self.admission.clone(), fragments };
+            follower.send_to_evaluator(EvaluatorInput::CheckPromise(check));
+        }
+        self.mempool.add_forwarded(now, follower.consensus().own_round(), batches);
+        if self.sender.is_stalled() {
+            promises.cancel_suspensions();
+        }
+        let command = LogCommand::SetPromiseFloor(promises.get_promise_floor());
+        follower.append_to_log(command, 0);
+    }
+
+    /// Has the client signatures verified that the own block after `round` will attest.
+    pub(super) fn start_signature_check(&mut self, follower: &mut Follower, round: Round) {
+        let Self { attestations, witness, .. } = self;
+        let find_fragments = |block: BlockRef, list: &[FragmentRef]| {
+            let fragments = list.iter().filter_map(|entry| witness.get_fragment(&entry.digest));
+            witness.can_vote(block.round, block.author, list).then(|| fragments.cloned().collect())
+        };
+        let has_equivocated = |author| follower.consensus().has_equivocated(author);
+        if let Some(check) = attestations.take_check(round, has_equivocated, find_fragments) {
+            follower.send_to_evaluator(EvaluatorInput::CheckSignatures(check));
+        }
+    }
+
+    pub(super) fn build_stream_header(
+        &mut self,
+        follower: &Follower,
+        now: Duration,
+        round: Round,
+    ) -> StreamHeader {
+        let queue_delay = self.get_queue_delay();
+        let Self { epoch, witness, sender, attestations, mempool, .. } = self;
+        let no_votes = Bitmap::new(epoch.committee().size());
+        let (mut held_parents, mut held_predecessors) = (no_votes.clone(), no_votes.clone());
+        let mut add_vote = |votes: &mut Bitmap, block: &Block| {
+            let list = decode_stream_header(block, epoch.config()).fragments;
+            if witness.can_vote(block.round(), block.author(), &list) {
+                votes.insert(block.author().to_usize());
+                attestations.handle_vote(block.reference());
+            }
+        };
+        for (parent, predecessor) in follower.consensus().list_parents(round) {
+            add_vote(&mut held_parents, parent);
+            if let Some(predecessor) = predecessor {
+                add_vote(&mut held_predecessors, predecessor);
+            }
+        }
+        let mut held_committed = BTreeMap::new();
+        for (listed_round, author, list) in follower.order().iter_unordered() {
+            if witness.can_vote(listed_round, author, list) {
+                let votes = held_committed.entry(listed_round).or_insert_with(|| no_votes.clone());
+                votes.insert(author.to_usize());
+            }
+        }
+        let promised_limit = witness.promises.get_clearing_limit(round);
+        StreamHeader {
+            version: Default::default(),
+            fragments: sender.take_listable(now, round),
+            held_parents,
+            held_predecessors,
+            held_committed: held_committed.into_iter().collect(),
+            cleared_round: promised_limit.min(mempool.get_clearing_limit()),
+            queue_delay,
+            attestations: attestations.take_attestations(round),
+        }
+    }
+}
