@@ -17,6 +17,7 @@ use proofledger_validator::{
     LogCommand, PromiseCheck, SignatureCheck, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
+use tracing::trace;
 
 use crate::Extension;
 use crate::archive_queue::ArchiveQueue;
@@ -69,11 +70,27 @@ impl RoutedEffects {
     pub fn route_effect(&mut self, feeds: &Feeds, effect: EvaluatorEffect) {
         match effect {
             EvaluatorEffect::Report(report) => self.reports.push(report),
-            EvaluatorEffect::Archive(command) => self.archive_commands.push(command),
+            EvaluatorEffect::Archive(command) => {
+                trace_checkpoint_step(&command);
+                self.archive_commands.push(command)
+            }
             EvaluatorEffect::PublishChallenges(challenges) => feeds.publish_challenges(&challenges),
             EvaluatorEffect::PublishView(view) => feeds.publish_certified_view(view),
             EvaluatorEffect::ResetStreams => feeds.reset_streams(),
         }
+    }
+}
+
+/// Logs the steps of a checkpoint, for `tools/timeline`.
+fn trace_checkpoint_step(command: &ArchiveCommand) {
+    match command {
+        ArchiveCommand::AddRecord(record) => {
+            trace!(target: "timeline", id = record.checkpoint.index.0, "checkpoint")
+        }
+        ArchiveCommand::AddCertificate { certificate, .. } => {
+            trace!(target: "timeline", id = certificate.index.0, "certificate")
+        }
+        _ => {}
     }
 }
 
@@ -153,7 +170,9 @@ impl WorkerContext {
                 mark_key_as_used(&self.marker_file);
                 is_key_marked = true;
             }
+            let started_at = Instant::now();
             writer.execute(commands)?;
+            trace!(target: "timeline", duration_us = started_at.elapsed().as_micros(), "synced");
             for _ in 0..sync_count {
                 self.sequencer.send_completion(Completion::LogSynced);
             }

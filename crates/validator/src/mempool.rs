@@ -55,7 +55,7 @@ pub(crate) struct Entry<Ticket> {
     outcome: Option<BatchOutcome>,
     /// The size of the batch without padding and copies.
     useful_bytes: usize,
-    admitted_at: Duration,
+    pub admitted_at: Duration,
     admitted_round: Round,
     clearing_limit: Round,
     is_queued: bool,

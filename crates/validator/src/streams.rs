@@ -11,6 +11,7 @@ mod promises;
 mod receive_window;
 mod sender;
 mod server;
+mod timeline;
 mod window;
 mod witness;
 

@@ -17,6 +17,7 @@ use tracing::{debug, error};
 pub use self::promises::CertifiedFragment;
 use self::promises::PromiseTally;
 use super::evaluation_window::EvaluationWindow;
+use super::timeline::trace_step;
 use super::window::Window;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
 use crate::mempool::{BatchId, Capacity, Mempool};
@@ -158,6 +159,7 @@ impl Sender {
             }
         }
         for (digest, signature) in promises {
+            trace_step!("promised", digest, peer = from.0);
             let sequence = self.sequences.get(&digest);
             let Some(own) = sequence.and_then(|sequence| self.fragments.get_mut(sequence)) else {
                 continue;
@@ -166,6 +168,7 @@ impl Sender {
                 tally.add_promise(epoch, (from, signature), &mut self.offenders)
             };
             if let Some(tally) = own.promises.take_if(add_promise) {
+                trace_step!("certified", digest, peer = from.0);
                 let certified = Arc::new(tally.into_certified(epoch));
                 for (id, leaf_index) in own.promised_batches.drain(..) {
                     let fragment = certified.clone();
@@ -215,6 +218,7 @@ impl Sender {
         });
         let list_fragment = |own: &mut OwnFragment| {
             own.listed_round = Some(block_round);
+            trace_step!("listed", own.fragment.digest());
             own.fragment.reference()
         };
         let list: Vec<_> = listable.take(MAX_LISTED_FRAGMENTS).map(list_fragment).collect();
@@ -316,8 +320,11 @@ impl Sender {
         let mut due_round = progress.commit_limit.min(round + config.max_promise_rounds);
         let can_promise = expiry_count == 0 && due_round >= min_due_round;
         let (mut submissions, mut promised_batches) = (Vec::new(), Vec::new());
+        let mut total_wait = Duration::ZERO;
         for &id in &batch_ids {
-            let batch = &mempool.get_entry(id).expect("the batch has just been taken").batch;
+            let entry = mempool.get_entry(id).expect("the batch has just been taken");
+            let batch = &entry.batch;
+            total_wait += tick.now.saturating_sub(entry.admitted_at);
             if can_promise && let Some(due_limit) = batch.get_due_limit(min_due_round) {
                 due_round = due_round.min(due_limit);
                 promised_batches.push((id, submissions.len() as u32));
@@ -333,6 +340,13 @@ impl Sender {
             is_delayed,
             submissions,
         });
+        trace_step!(
+            "opened",
+            fragment.digest(),
+            author = self.own_index.0,
+            batch_count = batch_ids.len(),
+            total_wait_us = total_wait.as_micros()
+        );
         // The same evidence can be forwarded twice in one round, and a digest is ordered only once.
         let sequence = *self.sequences.entry(fragment.digest()).or_insert(self.next_sequence);
         self.next_sequence += 1;
@@ -368,6 +382,7 @@ impl Sender {
                 let byte_count = own.fragment.reference().byte_count;
                 let Some(offset) = window.try_send(now, sequence, byte_count) else { break };
                 *next_sequence = sequence + 1;
+                trace_step!("sent", own.fragment.digest(), peer = index.0);
                 let fragment = own.fragment.clone();
                 messages.push((index, StreamMessage::Fragment { offset, fragment }));
                 if let Some(recipients) = &mut own.recipients

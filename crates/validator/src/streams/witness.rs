@@ -11,6 +11,7 @@ use proofledger_types::{
 
 use super::promises::Promises;
 use super::receive_window::{ReceiveWindow, get_reopening_rate};
+use super::timeline::trace_step;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
 
@@ -146,6 +147,7 @@ impl Witness {
     ) -> Option<bool> {
         let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
         author.connection.as_ref()?;
+        trace_step!("received", fragment.digest());
         let byte_count = fragment.count_bytes();
         let is_valid = (fragment.epoch, fragment.author)
             == (FragmentEpoch::new(&self.epoch), sender)
@@ -261,6 +263,7 @@ impl Witness {
                 connection.unsynced.pop_front_if(|(number, _)| *number <= sync_number)
             {
                 (connection.synced_offset, has_synced) = (part.end_offset, true);
+                part.promises.iter().for_each(|(digest, _)| trace_step!("acknowledged", *digest));
                 promises.extend(part.promises);
             }
             let free_bytes = window.count_free_bytes() as u64;
@@ -305,7 +308,10 @@ impl Witness {
     /// even while a promise is open, because the forwarding that ends it needs windows too.
     pub fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
         self.leader_round = evaluated.leader_round;
-        evaluated.fragments.iter().for_each(|ordered| self.mark_ordered(&ordered.fragment));
+        for ordered in &evaluated.fragments {
+            trace_step!("evaluated", ordered.digest());
+            self.mark_ordered(&ordered.fragment);
+        }
         while let Some((&round, _)) = self.expiry_index.first_key_value()
             && self.is_expired(round)
         {
