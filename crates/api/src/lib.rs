@@ -27,7 +27,7 @@ use std::sync::Arc;
 use proofledger_ledger::SharedLedger;
 use proofledger_storage::History;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_types::{Chain, ProviderId, ValidatorIndex};
 use proofledger_validator::{Admission, Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
@@ -41,6 +41,8 @@ pub use server::serve;
 pub trait Sequencing: Send + Sync {
     /// Queues the batches of one request. A dropped sender counts as [`BatchOutcome::Uncertified`].
     fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>);
+    /// Records the heartbeats of `providers`, which are authenticated members of a sample.
+    fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool);
     /// Returns whether new challenges and acceptances are refused as overloaded.
     fn is_shedding_challenges(&self) -> bool;
     /// While the API is saturated, the validator reports a saturated `queue_delay`.

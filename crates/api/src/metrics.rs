@@ -134,6 +134,8 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
     let saturated = peers.iter().filter(|peer| peer.queue_delay >= Some(QueueDelay::SATURATED));
     let saturated_stake =
         StakeTally::from_validators(committee, saturated.map(|peer| peer.validator)).stake();
+    let (heartbeats, is_paused) =
+        (consensus.heartbeats, state.context.ledger.read().is_saturated());
     for (name, help, value) in [
         (
             "ready",
@@ -159,6 +161,19 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
             "saturated_rounds",
             "Rounds by which saturation has moved challenges",
             ledger.saturated_rounds,
+        ),
+        ("paused", "1 while deadlines are paused", is_paused.into()),
+        ("heartbeat_sample_size", "Weight of a whole sample", heartbeats.sample_size.into()),
+        ("heartbeat_weight", "Sampled weight with a recent heartbeat", heartbeats.weight.into()),
+        (
+            "expected_heartbeat_weight",
+            "Sampled weight that has sent heartbeats and has not stopped",
+            heartbeats.expected_weight.into(),
+        ),
+        (
+            "heartbeat_outage",
+            "1 while missing heartbeats request a pause",
+            heartbeats.is_outage.into(),
         ),
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),

@@ -2,6 +2,7 @@
 
 mod deposits;
 mod explorer;
+mod heartbeats;
 mod history;
 mod market;
 mod node;
@@ -14,13 +15,13 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use axum::extract::{Request, State};
-use axum::http::{Method, Uri, header};
+use axum::http::{HeaderMap, Method, Uri, header};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Router};
 use prometheus_client::registry::Registry;
-use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody};
+use proofledger_types::api::{BINARY_CONTENT_TYPE, ErrorBody, HEARTBEAT_PATH};
 use tokio::sync::Notify;
 use tower_service::Service;
 use utoipa::OpenApi;
@@ -29,10 +30,9 @@ use utoipa::openapi::{self, Content, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 pub use self::submit::SUBMIT_PATH;
-pub use self::submit::get_max_body_bytes;
 use self::submit::post_submissions;
 use crate::connection::ConnectionContext;
-use crate::error::{ApiError, ErrorCode};
+use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
 use crate::middleware::{RouteLabel, label_route, mark_stale};
 use crate::state::{ApiState, SharedState};
@@ -92,14 +92,27 @@ impl Api {
     }
 }
 
-/// Only a submission has a body.
-pub fn is_submission(method: &Method, uri: &Uri) -> bool {
+/// Only a submission and a heartbeat have a body. They share one limit on memory, so that a heartbeat
+/// passes only where evidence does.
+pub fn has_body(method: &Method, uri: &Uri) -> bool {
+    method == Method::POST && [SUBMIT_PATH, HEARTBEAT_PATH].contains(&uri.path())
+}
+
+pub fn get_max_body_bytes(uri: &Uri, headers: &HeaderMap) -> ApiResult<usize> {
+    match uri.path() {
+        HEARTBEAT_PATH => Ok(heartbeats::MAX_BODY_BYTES),
+        _ => submit::get_max_body_bytes(headers),
+    }
+}
+
+fn is_submission(method: &Method, uri: &Uri) -> bool {
     method == Method::POST && uri.path() == SUBMIT_PATH
 }
 
 fn build_router(state: SharedState) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(submit::build_routes())
+        .merge(heartbeats::build_routes())
         .merge(node::build_routes())
         .merge(market::build_routes())
         .merge(deposits::build_routes())

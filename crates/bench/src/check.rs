@@ -47,6 +47,7 @@ pub(crate) struct Findings {
     pub late_start_count: u64,
     pub void_period_count: u64,
     pub postponed_rounds: u64,
+    pub paused_rounds: u64,
     pub close_delay_rounds_max: u64,
     pub certificate_lags: Vec<CertificateLag>,
     /// Checkpoints whose timing every validator lost in a crash before it was sampled.

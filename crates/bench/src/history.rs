@@ -111,6 +111,8 @@ pub(crate) struct FaultRecord {
     pub no_quorum_spans: Vec<RoundSpan>,
     /// While each validator was down, cut off, catching up or sending faulty blocks or votes.
     pub outage_spans: BTreeMap<ValidatorIndex, Vec<RoundSpan>>,
+    /// While each validator's clients could not reach it.
+    pub api_outage_spans: BTreeMap<ValidatorIndex, Vec<RoundSpan>>,
     pub catch_up_seconds_max: f64,
 }
 

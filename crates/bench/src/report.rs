@@ -44,6 +44,7 @@ pub struct Report {
     pub void_periods: u64,
     /// How far the deadline of the load's last period moved.
     pub postponed_rounds: u64,
+    pub paused_rounds: u64,
     /// The most rounds by which a period or a challenge closed after its deadline's checkpoint.
     pub close_delay_rounds_max: u64,
     pub faults_fired: u64,
@@ -143,6 +144,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         late_starts: findings.late_start_count,
         void_periods: findings.void_period_count,
         postponed_rounds: findings.postponed_rounds,
+        paused_rounds: findings.paused_rounds,
         close_delay_rounds_max: findings.close_delay_rounds_max,
         faults_fired: history.faults.fired_count,
         fault_events: history.faults.events.clone(),

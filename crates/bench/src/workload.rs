@@ -218,6 +218,8 @@ impl Workload {
                 .snapshot_interval_checkpoints
                 .unwrap_or(defaults.snapshot_interval_checkpoints),
             gc_depth: protocol.gc_depth.unwrap_or(defaults.gc_depth),
+            max_pause_rounds: protocol.max_pause_rounds,
+            heartbeat_sample_size: protocol.heartbeat_sample_size,
             ..defaults
         }
         .with_scheme(protocol.proof_scheme)

@@ -124,6 +124,7 @@ impl Ledger {
         if !previous.uses_streams {
             self.start_streams();
         }
+        self.start_heartbeat_samples();
         self.postpone_unannounced_period();
     }
 

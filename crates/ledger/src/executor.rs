@@ -42,7 +42,7 @@ pub struct OrderedCommit<'a> {
     pub verified_fragments: &'a [bool],
     /// The highest round that a quorum has cleared, or `Round::MAX` before protocol version 3.
     pub settled_round: Round,
-    /// The stake that reports a long queue. It is 0 before protocol version 3.
+    /// The stake that requests a pause. In protocol versions 3 and 4 it reports a long queue.
     pub saturated_stake: Stake,
 }
 

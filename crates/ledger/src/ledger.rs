@@ -15,7 +15,7 @@ use crate::accounts::Accounts;
 use crate::challenges::{ChallengeClock, ChallengeQueue, Target};
 use crate::deadlines::Closure;
 use crate::market::Market;
-use crate::overload::{Balance, CountedEvidence, Overload};
+use crate::overload::{CountedEvidence, Overload};
 use crate::payload::{Item, ParsedPayload};
 use crate::period::PeriodState;
 use crate::prefetch::PREFETCH_GROUP_SIZE;
@@ -109,6 +109,7 @@ impl Ledger {
         let mut ledger = Self::from_state(epoch, state);
         ledger.start_streams();
         ledger.enforce_collateral();
+        ledger.start_heartbeat_samples();
         ledger
     }
 
@@ -337,9 +338,10 @@ impl Ledger {
         self.state.previous_period = Some(std::mem::replace(&mut self.state.open_period, opened));
         if self.epoch.config().uses_streams {
             self.state.closure.period_opened_round = self.state.commit.leader_round;
-            self.state.overload.balance = Balance::default();
+            self.reset_period_extension();
         }
         self.postpone_unannounced_period();
         self.enforce_collateral();
+        self.rotate_heartbeat_samples();
     }
 }

@@ -1,6 +1,7 @@
 //! The replicated state that snapshot format 1 lacks. Formats 2 to 5 each append a part of it.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{CompactAdoption, RecoveryPoint, encode};
@@ -9,10 +10,10 @@ use crate::challenges::ChallengeTimes;
 use crate::credited_deposits::CreditedDeposits;
 use crate::deadlines::Closure;
 use crate::deposit_references::{DepositReferences, ReferenceHash};
+use crate::heartbeat_samples::HeartbeatSamples;
 use crate::ledger::State;
 use crate::market::RecentRejections;
-use crate::overload::{AddedRounds, DelayedCounts, Overload};
-use crate::response_backlog::ResponseBacklog;
+use crate::overload::{AddedRounds, DelayedCounts, Overload, PeriodExtension, ResponseBacklog};
 use crate::seed_chain::SeedSchedule;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
@@ -92,8 +93,8 @@ impl Version4Extension {
     pub fn new(state: &State) -> Self {
         Self {
             response_backlog: state.overload.response_backlog,
-            added_rounds: state.overload.balance.added_rounds,
-            delayed_counts: state.overload.delayed_counts,
+            added_rounds: state.overload.drain.balance.added_rounds,
+            delayed_counts: state.overload.drain.delayed_counts,
             recent_rejections: state.market.recent_rejections.clone(),
             deposit_references: state.market.deposit_references.export_hashes(),
             recovery_points: state.recovery_points.clone(),
@@ -102,8 +103,8 @@ impl Version4Extension {
 
     pub fn restore_state(self, state: &mut State) {
         state.overload.response_backlog = self.response_backlog;
-        state.overload.balance.added_rounds = self.added_rounds;
-        state.overload.delayed_counts = self.delayed_counts;
+        state.overload.drain.balance.added_rounds = self.added_rounds;
+        state.overload.drain.delayed_counts = self.delayed_counts;
         state.market.recent_rejections = self.recent_rejections;
         state.market.deposit_references = DepositReferences::import_hashes(self.deposit_references);
         state.recovery_points = self.recovery_points;
@@ -114,4 +115,6 @@ impl Version4Extension {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Version5State {
     pub deposits: CreditedDeposits,
+    pub period_extension: PeriodExtension,
+    pub heartbeat_samples: Arc<HeartbeatSamples>,
 }

@@ -146,7 +146,8 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
         let describe_slot = |&slot| OwedSlot { slot, content: market.get_content(slot) };
         hash_owed_slots(&account.owed_slots.iter().map(describe_slot).collect::<Vec<_>>())
     });
-    let extension = StatusExtension::default();
+    let is_heartbeat_required = ledger.heartbeat_samples().contains(provider);
+    let extension = StatusExtension { is_heartbeat_required };
     ProviderStatus::write_prefix(extension, ledger.summarize_offers(provider).as_ref(), bytes)?;
     let owed_count = account.owed_slots.len() as u32;
     let open_count =

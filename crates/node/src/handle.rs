@@ -1,15 +1,16 @@
 //! How other threads reach the sequencer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
-use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
+use proofledger_types::{ProviderId, ValidatorIndex};
 use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
 
@@ -48,6 +49,8 @@ pub(crate) struct SequencerHandle {
     batches: SyncSender<Vec<(Batch, Ticket)>>,
     waker: Arc<Waker>,
     pub status: RwLock<PublishedStatus>,
+    /// The sampled providers whose heartbeats the sequencer has not seen, each with `is_stopping`.
+    pub provider_heartbeats: Mutex<BTreeMap<ProviderId, bool>>,
     pub is_shedding_challenges: AtomicBool,
     pub is_api_saturated: AtomicBool,
     pub is_starved: AtomicBool,
@@ -68,6 +71,7 @@ impl SequencerHandle {
             batches: batch_sender,
             waker,
             status: RwLock::default(),
+            provider_heartbeats: Mutex::default(),
             is_shedding_challenges: false.into(),
             is_api_saturated: false.into(),
             is_starved: false.into(),
@@ -98,6 +102,11 @@ impl Sequencing for SequencerHandle {
                 let _ = ticket.send(BatchOutcome::Refused(Rejection::Overloaded));
             }
         }
+    }
+
+    fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool) {
+        let heartbeats = providers.iter().map(|&provider| (provider, is_stopping));
+        self.provider_heartbeats.lock().extend(heartbeats);
     }
 
     fn is_shedding_challenges(&self) -> bool {

@@ -92,6 +92,10 @@ impl<E: Extension> SequencerLoop<E> {
             self.sequencer.handle_batch(now, batch, ticket);
             item_count
         });
+        let heartbeats = take(&mut *self.handle.provider_heartbeats.lock());
+        for (provider, is_stopping) in heartbeats {
+            self.sequencer.handle_heartbeat(provider, is_stopping);
+        }
         for completion in self.inbox.completions.try_iter() {
             match completion {
                 Completion::LogSynced => self.sequencer.handle_log_synced(now),

@@ -39,7 +39,7 @@ pub struct Announcement {
 impl Announcement {
     /// Returns the deadline once the ledger's counter has reached `saturated_rounds`.
     pub fn compute_deadline(&self, parameters: &Parameters, saturated_rounds: u64) -> Round {
-        let max_rounds = parameters.response_window_rounds.saturating_mul(MAX_POSTPONED_WINDOWS);
+        let max_rounds = parameters.get_max_pause_rounds();
         let added_rounds = saturated_rounds.saturating_sub(self.saturated_rounds);
         self.deadline_round.saturating_add(added_rounds.min(max_rounds))
     }

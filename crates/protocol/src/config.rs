@@ -68,13 +68,15 @@ pub struct ProtocolConfig {
     pub clearing_lookahead_rounds: u64,
     /// Evidence that a validator admits this many rounds before its deadline holds that deadline back.
     pub admission_margin_rounds: u64,
-    /// The distance from the leader at which overload keeps a period's deadline.
+    /// A report of overload holds deadlines for this many rounds.
     pub postponement_rounds: u64,
     /// Delayed evidence extends a saturation only while its rate grows as a draining backlog's does.
     pub requires_drain_rate: bool,
     /// The stake that reports saturation decides how far deadlines move: a minority can move those of
     /// challenges, and a quorum that of a period without proofs.
     pub weighs_saturation: bool,
+    /// A report of more than 1/3 of stake pauses deadlines for `postponement_rounds`, whatever counts.
+    pub pauses_deadlines: bool,
     /// [`Parameters::max_pause_rounds`] or its default.
     pub max_pause_rounds: u64,
     /// [`Parameters::heartbeat_sample_size`] or its default. It is 0 before version 5.
@@ -184,6 +186,7 @@ impl ProtocolConfig {
             postponement_rounds: 96,
             requires_drain_rate: version >= 4,
             weighs_saturation: version >= 4,
+            pauses_deadlines: version >= 5,
             max_pause_rounds: parameters.get_max_pause_rounds(),
             heartbeat_sample_size: if version >= 5 {
                 parameters.get_heartbeat_sample_size()

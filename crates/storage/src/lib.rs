@@ -10,6 +10,7 @@ mod directory;
 mod emulated_delay;
 mod error;
 mod handovers;
+mod heartbeat_weight;
 mod history;
 mod import;
 mod log;

@@ -21,6 +21,7 @@ use crate::cutoffs::{read_cutoffs, save_cutoffs};
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
+use crate::heartbeat_weight::{read_heartbeat_weight, save_heartbeat_weight};
 use crate::import::{read_plan, remove_plan, write_plan};
 use crate::log::{Appender, Log};
 use crate::progress::record_archive_step;
@@ -257,6 +258,9 @@ impl LogWriter {
                 LogCommand::SaveCutoffs(cutoffs) => {
                     save_cutoffs(&self.storage.directory, &cutoffs)?
                 }
+                LogCommand::SaveHeartbeatWeight(weight) => {
+                    save_heartbeat_weight(&self.storage.directory, weight)?
+                }
                 LogCommand::SavePlan(plan) => {
                     appender.sync_records()?;
                     write_plan(&self.storage.directory, &plan)?;
@@ -299,6 +303,10 @@ impl Store for Storage {
 
     fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {
         Ok(read_cutoffs(&self.directory)?)
+    }
+
+    fn read_heartbeat_weight(&self) -> StoreResult<u32> {
+        Ok(read_heartbeat_weight(&self.directory)?)
     }
 
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {

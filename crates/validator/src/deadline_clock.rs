@@ -1,15 +1,18 @@
 //! What the sequencer knows of the ledger's deadlines, without taking its lock.
 
-use proofledger_ledger::{Ledger, UpgradeObstacle};
+use std::sync::Arc;
+
+use proofledger_ledger::{HeartbeatSamples, Ledger, UpgradeObstacle};
 use proofledger_types::Round;
 
 /// The ledger's position relative to its deadlines after one commit.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct DeadlineClock {
     pub commit_round: Round,
     pub period_deadline: Round,
     /// The commit counts as saturated, so it has moved deadlines.
     pub is_saturated: bool,
+    pub heartbeat_samples: Arc<HeartbeatSamples>,
     /// While it is present, own blocks announce no later protocol version.
     pub upgrade_obstacle: Option<UpgradeObstacle>,
     /// Present support still counts when the scheduled version is due.
@@ -23,6 +26,7 @@ impl DeadlineClock {
             commit_round: status.commit_round,
             period_deadline: status.deadline_round,
             is_saturated: ledger.is_saturated(),
+            heartbeat_samples: ledger.heartbeat_samples().clone(),
             upgrade_obstacle: ledger.find_upgrade_obstacle(),
             is_upgrade_near: ledger.is_upgrade_near(),
         }

@@ -26,6 +26,7 @@ mod follower;
 mod log_backlog;
 mod mempool;
 mod message;
+mod outage_detector;
 mod peer_budget;
 mod proposer;
 mod recovery;

@@ -6,6 +6,7 @@
 
 mod lag;
 mod pacing;
+mod pause;
 mod proposal;
 mod recovery;
 mod streams;
@@ -27,6 +28,7 @@ pub(crate) use self::vote_outbox::VoteOutbox;
 use crate::cutoffs::Cutoffs;
 use crate::follower::{EvaluatedCommit, Follower, FragmentCache};
 use crate::mempool::Mempool;
+use crate::outage_detector::OutageDetector;
 use crate::recovery::Recovery;
 use crate::replication::PromisedPrefixes;
 use crate::streams::{Attestations, EvaluatedPayload, Sender, Witness};
@@ -65,6 +67,7 @@ pub(crate) struct Proposer<Ticket> {
     is_unordered: bool,
     /// The API's answers do not reach the providers in time.
     is_api_saturated: bool,
+    outage_detector: OutageDetector,
     /// A commit or a check has changed what the open promises require.
     are_promises_due: bool,
 }
@@ -100,6 +103,7 @@ impl<Ticket> Proposer<Ticket> {
             lag: LagDetector::default(),
             is_unordered: false,
             is_api_saturated: false,
+            outage_detector: OutageDetector::default(),
             are_promises_due: true,
             config,
             epoch,
@@ -128,6 +132,7 @@ impl<Ticket> Proposer<Ticket> {
             ..EvaluatedPayload::default()
         });
         proposer.cutoffs.restore_adopted(store.read_cutoffs()?, follower.consensus_mut());
+        proposer.outage_detector = OutageDetector::new(store.read_heartbeat_weight()?);
         let mut signing_floor = store.read_signing_floor()?;
         if store.get_log_epoch() == epoch.index() {
             proposer.witness.restore_fragments(follower.order(), store)?;
@@ -152,6 +157,7 @@ impl<Ticket> Proposer<Ticket> {
             lag: self.lag,
             is_unordered: self.is_unordered,
             is_api_saturated: self.is_api_saturated,
+            outage_detector: self.outage_detector,
             are_promises_due: self.are_promises_due,
             ..Self::new(self.config, follower, self.admission, self.mempool, self.outbox, now)
         };

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Epoch, Handover, QueueDelay, ValidatorIndex};
+use proofledger_types::{Epoch, Handover, ProviderId, QueueDelay, ValidatorIndex};
 
 use crate::follower::Follower;
 use crate::proposer::Proposer;
@@ -135,6 +135,13 @@ impl<Ticket> Sequencer<Ticket> {
                     proposer.handle_report(report);
                 }
             }
+        }
+    }
+
+    /// Records a heartbeat that the host has authenticated as that of `provider`.
+    pub fn handle_heartbeat(&mut self, provider: ProviderId, is_stopping: bool) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.handle_heartbeat(&self.follower, provider, is_stopping);
         }
     }
 

@@ -84,6 +84,8 @@ pub enum LogCommand {
     SaveHandover(Arc<Handover>),
     /// Replaces the value of [`Store::read_cutoffs`]. It must be durable before any later command is.
     SaveCutoffs(Vec<Cutoff>),
+    /// Replaces the value of [`Store::read_heartbeat_weight`].
+    SaveHeartbeatWeight(u32),
     /// Replaces the value of [`Store::read_recovery_plan`], after every earlier command is durable.
     SavePlan(RecoveryPlan),
     /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
@@ -162,6 +164,9 @@ pub trait Store {
 
     /// Returns the cutoffs of the latest recoveries, in ascending order.
     fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>>;
+
+    /// Returns the weight of the sampled providers whose heartbeats the validator expects, at first 0.
+    fn read_heartbeat_weight(&self) -> StoreResult<u32>;
 
     /// Returns the saved handovers, in the order of their epochs.
     fn read_handovers(&self) -> StoreResult<Vec<Handover>>;

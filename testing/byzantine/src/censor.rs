@@ -5,8 +5,8 @@ use std::sync::Arc;
 use axum::extract::{Request, State};
 use axum::http::Uri;
 use proofledger_api::{SUBMIT_PATH, Sequencing};
-use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ConsensusStatus, PeerStatus};
+use proofledger_types::{ProviderId, ValidatorIndex};
 use proofledger_validator::{Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
@@ -27,6 +27,10 @@ impl Sequencing for CensoringSequencer {
             let outcome = BatchOutcome::Certified { fragment: Arc::default(), leaf_index: 0 };
             ticket.send(outcome).expect("the receiver is alive");
         }
+    }
+
+    fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool) {
+        self.inner.submit_heartbeats(providers, is_stopping);
     }
 
     fn is_shedding_challenges(&self) -> bool {

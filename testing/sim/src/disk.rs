@@ -97,6 +97,7 @@ pub struct Disk {
     log_epoch: EpochIndex,
     handovers: Vec<Arc<Handover>>,
     cutoffs: Vec<Cutoff>,
+    heartbeat_weight: u32,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
     /// The snapshots before `previous_snapshot` that were pinned at the last save.
@@ -174,6 +175,7 @@ impl Disk {
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
                 LogCommand::SaveCutoffs(cutoffs) => self.cutoffs = cutoffs,
+                LogCommand::SaveHeartbeatWeight(weight) => self.heartbeat_weight = weight,
                 LogCommand::SavePlan(_) => unreachable!("no simulated disk has a recovery plan"),
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
@@ -347,6 +349,10 @@ impl Disk {
 impl Store for Disk {
     fn read_signing_floor(&self) -> StoreResult<Option<Round>> {
         Ok(self.signing_floor)
+    }
+
+    fn read_heartbeat_weight(&self) -> StoreResult<u32> {
+        Ok(self.heartbeat_weight)
     }
 
     fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {

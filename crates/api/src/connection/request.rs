@@ -25,7 +25,7 @@ use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode, check_size};
 use crate::isolation::{Delivery, Reservation, Resource};
 use crate::middleware::RouteLabel;
-use crate::routes::{get_max_body_bytes, is_submission};
+use crate::routes::{get_max_body_bytes, has_body};
 
 /// The futures of a handler, or the state of an event stream.
 const HANDLER_BYTES: usize = 6 << 10;
@@ -59,11 +59,11 @@ pub fn accept_request(
         .and_then(|reservation| {
             let request = copy_request(&parts);
             let (api, connection) = (api.clone(), connection.clone());
-            if !is_submission(&parts.method, &parts.uri) {
+            if !has_body(&parts.method, &parts.uri) {
                 return Ok(call_handler(api, connection, request, reservation).boxed());
             }
             let (sender, receiver) = oneshot::channel::<ReceivedBody>();
-            let max_bytes = get_max_body_bytes(&parts.headers)?;
+            let max_bytes = get_max_body_bytes(&parts.uri, &parts.headers)?;
             destination = Some(BodyDestination { sender, max_bytes, reservation });
             let handler = async move {
                 let (bytes, reservation, received_at) = receiver
@@ -113,7 +113,7 @@ fn reserve_request(
         .map(|(name, value)| HEADER_ENTRY_BYTES + name.as_str().len() + value.len());
     // A handler also holds the parsed parameters.
     let uri_bytes = 3 * parts.uri.path_and_query().map_or(0, |target| target.as_str().len());
-    let resource = match is_submission(&parts.method, &parts.uri) {
+    let resource = match has_body(&parts.method, &parts.uri) {
         true => Resource::SubmissionBytes,
         false => Resource::QueryBytes,
     };

@@ -124,6 +124,11 @@ impl Client {
         permit.expect("the semaphore is never closed")
     }
 
+    /// Returns whether the client has shown the latest credential of `account`.
+    pub fn has_account(&self, account: Account) -> bool {
+        self.accounts.lock().contains(&account)
+    }
+
     /// Returns the factor of its limits, which is at least 1.
     pub(super) fn count_accounts(&self) -> usize {
         self.accounts.lock().len().max(1)

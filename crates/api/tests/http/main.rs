@@ -1,6 +1,7 @@
 //! Drives the server over loopback sockets, with a real ledger, history and admission.
 
 mod connection;
+mod heartbeats;
 mod history;
 mod isolation;
 mod limits;

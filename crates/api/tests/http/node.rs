@@ -35,6 +35,7 @@ pub fn build_certified_outcome() -> BatchOutcome {
 struct TestSequencer {
     status: Mutex<ConsensusStatus>,
     is_shedding: Mutex<bool>,
+    heartbeats: Mutex<Vec<(u32, bool)>>,
     last_counted_wait: Mutex<Duration>,
     tickets: mpsc::UnboundedSender<Vec<oneshot::Sender<BatchOutcome>>>,
 }
@@ -43,6 +44,10 @@ impl Sequencing for TestSequencer {
     fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>) {
         *self.last_counted_wait.lock() = batches[0].0.counted_wait();
         self.tickets.send(batches.into_iter().map(|(_, ticket)| ticket).collect()).unwrap();
+    }
+
+    fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool) {
+        self.heartbeats.lock().extend(providers.iter().map(|provider| (provider.0, is_stopping)));
     }
 
     fn is_shedding_challenges(&self) -> bool {
@@ -139,6 +144,7 @@ impl TestNode {
         let sequencer = Arc::new(TestSequencer {
             status: status.into(),
             is_shedding: false.into(),
+            heartbeats: Mutex::default(),
             last_counted_wait: Mutex::default(),
             tickets: ticket_sender,
         });
@@ -190,6 +196,11 @@ impl TestNode {
 
     pub fn get_last_counted_wait(&self) -> Duration {
         *self.sequencer.last_counted_wait.lock()
+    }
+
+    /// Returns the providers that have reached the sequencer since the last call, each with `is_stopping`.
+    pub fn take_heartbeats(&self) -> Vec<(u32, bool)> {
+        std::mem::take(&mut self.sequencer.heartbeats.lock())
     }
 
     pub fn start_shedding(&self) {

@@ -1,4 +1,4 @@
-//! Late closes and postponements of protocol version 3, with four validators and periods of 600 rounds.
+//! Late closes, pauses and postponements, with four validators and periods of 600 rounds.
 
 use proofledger_types::*;
 
@@ -18,7 +18,8 @@ struct Run {
     /// The first and the last checkpoint round at which deadlines waited.
     waiting_rounds: Option<(u64, u64)>,
     closes_challenges: bool,
-    saturated_until: u64,
+    /// The rounds above the first and up to the second are paused.
+    paused_rounds: (u64, u64),
     /// The start round, the round of the answer and the latency in ms of the slowest evidence.
     waits: Vec<(u64, u64, u64)>,
     /// Commit rounds, each with how many of 600 owed proofs were unproved. None is missing at the close.
@@ -37,9 +38,9 @@ impl Run {
         self
     }
 
-    fn with_saturation(mut self, last_round: u64) -> Self {
-        self.saturated_until = last_round;
-        self.waits.extend((0..last_round).map(|round| (round, round + 2, 200)));
+    fn with_saturation(mut self, first_round: u64, last_round: u64) -> Self {
+        self.paused_rounds = (first_round, last_round);
+        self.waits.extend((first_round..last_round).map(|round| (round, round + 2, 200)));
         self
     }
 
@@ -62,12 +63,14 @@ impl Run {
                 closed_round >= deadline && !std::mem::replace(&mut is_closed, true);
             let timing = CheckpointTiming {
                 closed_round: Round(closed_round),
-                saturated_rounds: round.min(self.saturated_until),
+                saturated_rounds: round
+                    .min(self.paused_rounds.1)
+                    .saturating_sub(self.paused_rounds.0),
                 closed_period_deadline: closes_period.then_some(Round(deadline)),
                 ..Default::default()
             };
             let extension = CheckpointExtension {
-                protocol_version: 3,
+                protocol_version: LATEST_PROTOCOL_VERSION,
                 timing: Some(timing),
                 ..Default::default()
             };
@@ -138,7 +141,7 @@ fn late_close_needs_the_restart_of_a_validator_that_the_quorum_needs() {
 fn late_close_ends_soon_after_a_stall_or_saturation() {
     for (last_round, violation_count) in [(700, 0), (710, 1)] {
         let late = Run { waiting_rounds: Some((600, last_round)), ..Run::default() };
-        assert_eq!(late.clone().with_saturation(600).check_run().0, violation_count);
+        assert_eq!(late.clone().with_saturation(0, 600).check_run().0, violation_count);
         let faults =
             FaultRecord { no_quorum_spans: vec![build_span(590, 600)], ..Default::default() };
         assert_eq!(Run { faults, ..late }.check_run().0, violation_count);
@@ -191,11 +194,29 @@ fn hostile_providers_postpone_by_at_most_their_share_of_a_period() {
 }
 
 #[test]
-fn saturation_needs_slow_evidence_and_postpones_within_its_limit() {
-    let run = Run { unproved_counts: vec![(500, 0)], ..Run::default() };
-    assert_eq!(Run { saturated_until: 10, ..run.clone() }.check_run().0, 1);
-    run.clone().with_saturation(700).assert_max_postponement(190);
-    run.with_saturation(20_500).assert_max_postponement(32 * 600 + 90);
+fn pause_needs_slow_evidence_or_a_fault() {
+    let run = Run { paused_rounds: (400, 410), ..Run::default() };
+    assert_eq!(run.clone().check_run().0, 1);
+    assert_eq!(run.clone().with_saturation(400, 410).check_run().0, 0);
+    for (validator_count, last_round, violation_count) in [(2, 184, 0), (2, 183, 1), (1, 410, 1)] {
+        let mut run = run.clone();
+        let spans = (0..validator_count)
+            .map(|index| (ValidatorIndex(index), vec![build_span(100, last_round)]));
+        run.faults.api_outage_spans.extend(spans);
+        assert_eq!(run.check_run().0, violation_count, "{validator_count} until {last_round}");
+    }
+}
+
+#[test]
+fn pause_postpones_by_its_rounds_and_the_drain_within_its_limit() {
+    let build_run = |last_proof_round, workload| {
+        let run = Run { unproved_counts: vec![(last_proof_round, 0)], workload, ..Run::default() };
+        run.with_saturation(500, 700)
+    };
+    build_run(400, "").assert_max_postponement(200);
+    build_run(704, "").assert_max_postponement(200 + 200);
+    build_run(704, "protocol.max_pause_rounds = 150").assert_max_postponement(150);
+    build_run(400, "").with_saturation(0, 10_000).assert_max_postponement(32 * 300);
 }
 
 #[test]

@@ -20,7 +20,11 @@ const SATURATION_DELAY_MS: u64 = DELAY_MS / 2;
 const DELAY_MARGIN_ROUNDS: u64 = 10;
 /// Queued evidence holds a deadline back after 20 rounds, of which its receipt may precede 8.
 const HOLDING_ROUNDS: u64 = 12;
-/// Saturation postpones a period by at most this many periods, beside `postponement_rounds`.
+/// A pause, or a delayed proof, holds deadlines for this many further rounds.
+const HOLD_ROUNDS: u64 = 96;
+/// After a fault, sampled providers may take this long to reconnect and to fetch a status.
+const HEARTBEAT_RETURN_ROUNDS: u64 = 120;
+/// Before protocol version 5, saturation postpones a period by at most this many periods and the hold.
 const MAX_SATURATED_PERIODS: u64 = 32;
 /// Deadlines wait at most this long for a validator that has restarted.
 const RESTART_ROUNDS: u64 = 40;
@@ -66,6 +70,17 @@ impl<'a> Causes<'a> {
             || self.iter_waits(span).any(|(_, latency_ms)| latency_ms >= min_latency_ms)
     }
 
+    /// Returns whether a pause can last into `span`.
+    fn explains_pause(&self, committee: &Committee, span: RoundSpan) -> bool {
+        let first = span.first.saturating_sub(HOLD_ROUNDS + HEARTBEAT_RETURN_ROUNDS);
+        let FaultRecord { outage_spans, api_outage_spans, .. } = self.faults;
+        let unreachable = (outage_spans.iter().chain(api_outage_spans))
+            .filter(|(_, spans)| RoundSpan { first, ..span }.overlaps_any(spans))
+            .map(|(&validator, _)| validator);
+        committee.exceeds_one_third(StakeTally::from_validators(committee, unreachable).stake())
+            || self.explains_delay(span, SATURATION_DELAY_MS)
+    }
+
     /// Returns whether deadlines may still wait at the checkpoint of `round`.
     fn explains_wait(&self, committee: &Committee, round: Round, saturated: &[RoundSpan]) -> bool {
         let [restart, drain] = [RESTART_ROUNDS, DRAIN_ROUNDS]
@@ -96,18 +111,18 @@ pub(super) fn check_deadlines(
     findings: &mut Findings,
 ) {
     let saturated = list_saturated_spans(&ledger.checkpoints);
-    for span in saturated.iter().filter(|&&span| !causes.explains_delay(span, SATURATION_DELAY_MS))
-    {
+    let committee = chain.latest_epoch().committee();
+    findings.paused_rounds = ledger.checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
+    for span in saturated.iter().filter(|&&span| !causes.explains_pause(committee, span)) {
         record_violation!(
             findings,
             late_certificate,
-            "nothing explains the saturation between rounds {} and {}",
+            "nothing explains the pause between rounds {} and {}",
             span.first,
             span.last
         );
     }
     check_postponements(chain, period_count, causes, &saturated, &ledger.checkpoints, findings);
-    let committee = chain.latest_epoch().committee();
     for (index, checkpoint) in ledger.checkpoints.iter().enumerate() {
         let earlier = &ledger.checkpoints[..index];
         let Some(deadline_round) = find_earliest_deadline(earlier.last(), checkpoint) else {
@@ -161,7 +176,7 @@ fn check_postponements(
     findings: &mut Findings,
 ) {
     let (parameters, limits) = (chain.latest_epoch().parameters(), *chain.latest_epoch().limits());
-    let mut opening_round = Round(0);
+    let (mut opening_round, mut earlier_paused_rounds) = (Round(0), 0);
     for checkpoint in checkpoints {
         let closed_period = checkpoint.closed_period.filter(|closed| closed.period < period_count);
         let Some(closed) = closed_period else { continue };
@@ -174,8 +189,14 @@ fn check_postponements(
         let timing = checkpoint.get_timing();
         let deadline = timing.and_then(|timing| timing.closed_period_deadline).unwrap_or(round);
         let open = RoundSpan { first: opening_round, last: deadline };
-        let latest_deadline =
-            compute_latest_deadline(&config, causes, saturated, open, (period, checkpoint));
+        let paused_rounds = checkpoint.get_saturated_rounds() - earlier_paused_rounds;
+        let latest_deadline = compute_latest_deadline(
+            &config,
+            causes,
+            (saturated, paused_rounds),
+            open,
+            (period, checkpoint),
+        );
         if deadline > latest_deadline {
             record_violation!(
                 findings,
@@ -185,7 +206,7 @@ fn check_postponements(
             );
         }
         findings.postponed_rounds = round.saturating_sub(parameters.get_deadline_round(period));
-        opening_round = round;
+        (opening_round, earlier_paused_rounds) = (round, checkpoint.get_saturated_rounds());
     }
 }
 
@@ -215,11 +236,11 @@ fn compute_announced_deadline(
 }
 
 /// Returns the latest deadline that `causes` allow for `period`, which was `open` in these rounds
-/// until the checkpoint `closing`.
+/// until the checkpoint `closing`. `paused_rounds` of them were paused.
 fn compute_latest_deadline(
     config: &ProtocolConfig,
     causes: &Causes,
-    saturated: &[RoundSpan],
+    (saturated, paused_rounds): (&[RoundSpan], u64),
     open: RoundSpan,
     (period, closing): (Period, &Checkpoint),
 ) -> Round {
@@ -235,10 +256,21 @@ fn compute_latest_deadline(
         let span = RoundSpan { first: round + 1, last: last_proof_round };
         (round < last_proof_round && causes.explains_delay(span, DELAY_MS)).then_some(span.last)
     };
+    let max_rounds = match config.parameters.max_pause_rounds {
+        _ if config.version < 5 => u64::MAX,
+        max_rounds => max_rounds.unwrap_or(32 * config.parameters.response_window_rounds),
+    };
     let (last_cause_round, credit_rounds) = match saturated
         .iter()
         .rfind(|&&span| open.overlaps_any(&[span]))
     {
+        // Once a pause has moved the deadline, every proof can extend it.
+        Some(_) if config.version >= 5 => {
+            let drained =
+                (last_proof_round + HOLD_ROUNDS).min(announced + period_rounds + HOLD_ROUNDS);
+            return (announced.max(drained) + paused_rounds)
+                .min(announced.saturating_add(max_rounds));
+        }
         Some(span) => {
             (find_delay_after(span.last).or(Some(span.last)), MAX_SATURATED_PERIODS * period_rounds)
         }
@@ -253,7 +285,6 @@ fn compute_latest_deadline(
             (find_delay_after(near_round), credit_rounds)
         }
     };
-    let limit = announced.saturating_add(credit_rounds + config.postponement_rounds);
-    last_cause_round
-        .map_or(announced, |round| (round + config.postponement_rounds).clamp(announced, limit))
+    let limit = announced.saturating_add(max_rounds.min(credit_rounds + HOLD_ROUNDS));
+    last_cause_round.map_or(announced, |round| (round + HOLD_ROUNDS).clamp(announced, limit))
 }

@@ -52,6 +52,8 @@ impl Conditions<'_> {
         for validator in committee.iter_validators() {
             let spans = record.outage_spans.entry(validator).or_default();
             update_spans(spans, !connected.contains(&validator), round);
+            let spans = record.api_outage_spans.entry(validator).or_default();
+            update_spans(spans, self.has_fault(validator, FaultKind::ApiOutage), round);
         }
     }
 

@@ -37,8 +37,12 @@ impl Display for Report {
             (
                 "rounds",
                 format!(
-                    "{:.1}/s, certificate lag p50 {}, max {}, {} postponed",
-                    load.rounds_per_second, lag.p50, lag.max, self.postponed_rounds
+                    "{:.1}/s, certificate lag p50 {}, max {}, {} postponed, {} paused",
+                    load.rounds_per_second,
+                    lag.p50,
+                    lag.max,
+                    self.postponed_rounds,
+                    self.paused_rounds
                 ),
             ),
             (

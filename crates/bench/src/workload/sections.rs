@@ -39,6 +39,8 @@ pub(crate) struct ProtocolSection {
     pub(super) checkpoint_interval_rounds: Option<u64>,
     pub(super) snapshot_interval_checkpoints: Option<u64>,
     pub(super) gc_depth: Option<u64>,
+    pub(super) max_pause_rounds: Option<u64>,
+    pub(super) heartbeat_sample_size: Option<u32>,
     pub(super) upgrade_period: Option<Period>,
 }
 
@@ -110,6 +112,8 @@ impl Default for ProtocolSection {
             checkpoint_interval_rounds: None,
             snapshot_interval_checkpoints: None,
             gc_depth: None,
+            max_pause_rounds: None,
+            heartbeat_sample_size: None,
             upgrade_period: None,
         }
     }

@@ -8,7 +8,11 @@ use crate::harness::*;
 
 /// Returns a chain at round 30 whose challenges 0 and 1 are announced with the deadline 50.
 pub fn start_with_challenges(parameters: Parameters) -> Harness {
-    let mut harness = Harness::start_version(3, parameters, build_registry());
+    announce_challenges(Harness::new(parameters, build_registry()))
+}
+
+/// Like [`start_with_challenges`], for a `harness` at genesis.
+pub fn announce_challenges(mut harness: Harness) -> Harness {
     harness.certify_each_round(Round(4));
     harness.commit_bodies(Round(5), &[0, 1].map(|slot| build_challenge(slot, 0, Round(40))));
     harness.certify_each_round(Round(30));
@@ -63,7 +67,7 @@ fn challenge_is_retained_for_200_rounds_after_a_late_close() {
 
 #[test]
 fn postponed_deadline_is_a_checkpoint_round_only_once() {
-    let mut harness = Harness::with_version(3);
+    let mut harness = Harness::default();
     harness.commit_each_round(Round(34));
     harness.streams.max_settled_round = Some(Round(102));
     harness.certify_each_round(Round(125));
@@ -96,7 +100,7 @@ fn status_certifies_when_an_opening_was_seeded_and_announced() {
 #[test]
 fn details_name_the_provider_of_each_missing_proof() {
     let registry = SEED.build_registry(3, 1, (0..1030).map(|slot| ProviderId(slot % 3)));
-    let mut harness = Harness::start_version(3, build_parameters(), registry);
+    let mut harness = Harness::new(build_parameters(), registry);
     let proved = (0..1030).filter(|slot| ![5, 1024, 1026].contains(slot));
     harness.settle_period(&proved.map(|slot| harness.build_proofs(&[slot])).collect::<Vec<_>>());
     let expected = [vec![2], vec![1, 0]].map(|providers| DetailChunk::Slots {

@@ -268,7 +268,8 @@ fn build_adoption(harness: &Harness, proof_sample_count: u32) -> Vec<SubmissionB
 
 #[test]
 fn version_2_ignores_a_block_with_what_its_release_cannot_decode() {
-    let mut harness = Harness::start_announced();
+    let mut harness = Harness::with_version(2);
+    harness.announce_first_period();
     let (customer, slots) = (CustomerId(0), vec![SlotId(0)]);
     let batch =
         SubmissionBody::Challenges { customer, slots, first_nonce: 0, expiry_round: Round(40) };

@@ -120,9 +120,8 @@ impl Default for Harness {
 }
 
 impl Harness {
-    /// Starts in protocol version 2, whose rules version 3 extends.
     pub fn new(parameters: Parameters, registry: Registry) -> Self {
-        Self::start_version(2, parameters, registry)
+        Self::start_version(LATEST_PROTOCOL_VERSION, parameters, registry)
     }
 
     /// Validator 0 of the four is a quorum by itself.

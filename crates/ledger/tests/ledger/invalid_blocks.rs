@@ -6,16 +6,22 @@ use proptest::prelude::*;
 
 use crate::harness::*;
 
+/// In a commit of two payloads, it follows their blocks, the leader's and the first fragment.
+const SECOND_FRAGMENT_INDEX: u32 = 4;
+
 fn corrupt_last_signature(mut payload: Vec<u8>) -> Vec<u8> {
     payload.last_chunk_mut::<32>().unwrap()[0] ^= 1;
     payload
 }
 
 #[test]
-fn invalid_block_is_ignored_whole_and_affects_no_other_block() {
+fn invalid_block_of_version_2_is_ignored_whole_and_affects_no_other_block() {
     for signatures in [SignatureMode::Real, SignatureMode::Simulated] {
-        let mut harness =
-            Harness::new(Parameters { signatures, ..build_parameters() }, build_registry());
+        let mut harness = Harness::start_version(
+            2,
+            Parameters { signatures, ..build_parameters() },
+            build_registry(),
+        );
         harness.announce_first_period();
         let proof = harness.build_proofs(&[0]);
         let valid = harness.build_payload(None, &vec![proof.clone(); 6]);
@@ -57,10 +63,14 @@ fn invalid_signature_is_found_in_a_commit_of_several_batches() {
     });
     let payloads = [first, corrupt_last_signature(second.clone())];
     let output = harness.commit_payloads(Round(1), &payloads);
-    assert_eq!((output.ignored_blocks, harness.get_status().challenge_count), (vec![1], 2500));
+    assert_eq!(output.ignored_blocks, [SECOND_FRAGMENT_INDEX]);
+    assert_eq!(harness.get_status().challenge_count, 2500);
 
     // The offender's blocks are now verified apart, with the same results.
-    assert_eq!(harness.commit_payloads(Round(2), &payloads).ignored_blocks, [1]);
+    assert_eq!(
+        harness.commit_payloads(Round(2), &payloads).ignored_blocks,
+        [SECOND_FRAGMENT_INDEX]
+    );
     harness.commit_payloads(Round(3), &[payloads[0].clone(), second]);
     assert_eq!(harness.get_status().challenge_count, 5000);
 }
@@ -74,7 +84,10 @@ fn item_limit_is_exact() {
     };
     let blocks = [fill_block(0), [fill_block(1), vec![harness.build_proofs(&[2])]].concat()];
     let payloads = blocks.map(|bodies| harness.build_payload(None, &bodies));
-    assert_eq!(harness.commit_payloads(Round(100), &payloads).ignored_blocks, [1]);
+    assert_eq!(
+        harness.commit_payloads(Round(100), &payloads).ignored_blocks,
+        [SECOND_FRAGMENT_INDEX]
+    );
     assert_eq!(harness.list_missing_slots(0), [1, 2]);
 }
 

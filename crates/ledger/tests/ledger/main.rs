@@ -13,6 +13,7 @@ mod model;
 mod offers;
 mod openings;
 mod overload;
+mod pause;
 mod periods;
 mod postponement;
 mod provider_limit;

@@ -1,28 +1,45 @@
-//! A naive implementation of docs/protocol.md. It keeps all history and has no index.
+//! A naive implementation of docs/protocol.md, in the latest protocol version.
+//! It keeps all history and has no index.
 
 mod challenges;
 mod offers;
+mod pause;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::*;
 
 use self::challenges::ModelChallenge;
-use crate::harness::SEED;
+use self::pause::ModelPause;
+use crate::harness::{SEED, StreamState, derive_commit_digest};
 
 struct ModelPeriod {
     seed: Digest,
     owners: Vec<Option<ProviderId>>,
     quotas: Vec<u32>,
     opening_index: CheckpointIndex,
-    is_announced: bool,
+    /// The seed round, and the number of reveals, at the announcement.
+    announcement: Option<(Round, u64)>,
+    next_seed: Option<Digest>,
     proved: BTreeSet<usize>,
+    heartbeat_sample: Vec<ProviderId>,
+}
+
+/// One commit, without its ignored blocks.
+pub struct ModelCommit<'a> {
+    pub round: Round,
+    pub bodies: &'a [SubmissionBody],
+    pub certified_index: CheckpointIndex,
+    pub reveal: Option<BlsSignature>,
+    pub streams: StreamState,
 }
 
 /// What the model predicts for one checkpoint.
 #[derive(Debug, PartialEq)]
 pub struct ModelRecord {
     pub round: Round,
+    pub closed_round: Round,
+    pub saturated_rounds: u64,
     pub closed_period: Option<ClosedPeriod>,
     pub deadline_round: Round,
     pub challenge_count: u64,
@@ -38,8 +55,12 @@ pub struct Model {
     parameters: Parameters,
     round: Round,
     deadline_round: Round,
-    /// The valid reveals, including that of the commit being applied.
-    pub reveals: Vec<BlsSignature>,
+    settled_round: Round,
+    /// The leader round of each commit.
+    commit_rounds: Vec<Round>,
+    seed_chain: Digest,
+    reveal_count: u64,
+    pub pause: ModelPause,
     collateral: Vec<Amount>,
     quotas: Vec<u32>,
     slot_count: usize,
@@ -48,6 +69,7 @@ pub struct Model {
     sequence: u64,
     periods: Vec<ModelPeriod>,
     challenges: Vec<ModelChallenge>,
+    closed_challenge_count: usize,
     opening_count: u64,
     /// Every miss, as the slash that it would cause.
     misses: Vec<Slash>,
@@ -89,27 +111,49 @@ impl Model {
         model
     }
 
-    pub fn apply_commit(
-        &mut self,
-        round: Round,
-        bodies: &[SubmissionBody],
-        certified_index: CheckpointIndex,
-    ) {
+    pub fn apply_commit(&mut self, commit: ModelCommit) {
+        let ModelCommit { round, bodies, certified_index, reveal, streams } = commit;
         let previous_round = std::mem::replace(&mut self.round, round);
+        self.commit_rounds.push(round);
+        self.settled_round = round.min(streams.max_settled_round.unwrap_or(Round::MAX));
+        self.advance_seed_chain(reveal);
+        self.start_pause_commit(previous_round, streams);
         self.postpone_deadline();
         bodies.iter().for_each(|body| _ = self.apply_body(body));
+        self.finish_pause_commit();
         self.seed_challenges();
         self.apply_certificate(certified_index);
-        for crossed_round in Round::iter(previous_round + 1..=round) {
+        self.take_next_seed();
+        let last_round = self.records.last().map_or(Round(0), |record| record.round);
+        for crossed_round in Round::iter(last_round + 1..=round) {
             if self.is_checkpoint_round(crossed_round) || crossed_round == self.deadline_round {
                 self.emit_checkpoint(crossed_round);
             }
         }
     }
 
-    fn compute_seed(&self) -> Digest {
-        let add_reveal = |seed, reveal| Digest::hash_value("proofledger/v2/seed", &(seed, reveal));
-        self.reveals.iter().fold(Digest::default(), add_reveal)
+    fn advance_seed_chain(&mut self, reveal: Option<BlsSignature>) {
+        if let Some(reveal) = reveal {
+            self.seed_chain = Digest::hash_value("proofledger/v2/seed", &(self.seed_chain, reveal));
+            self.reveal_count += 1;
+        }
+        let commit_index = self.commit_rounds.len();
+        if commit_index > 64 && commit_index.is_multiple_of(64) {
+            let digest = derive_commit_digest(self.commit_rounds[commit_index - 65]);
+            self.seed_chain = Digest::hash_value("proofledger/v3/seed", &(self.seed_chain, digest));
+        }
+    }
+
+    fn compute_seed(&self, purpose: &str) -> Digest {
+        Digest::hash_value(&format!("proofledger/v4/{purpose}-seed"), &self.seed_chain)
+    }
+
+    fn take_next_seed(&mut self) {
+        let (seed, open) = (self.compute_seed("period"), self.periods.last_mut().unwrap());
+        let is_due = |(round, count)| self.round >= round && self.reveal_count > count;
+        if open.announcement.is_some_and(is_due) {
+            open.next_seed.get_or_insert(seed);
+        }
     }
 
     fn is_checkpoint_round(&self, round: Round) -> bool {
@@ -131,8 +175,9 @@ impl Model {
                             slot,
                             evidence,
                         )
+                        && open.proved.insert(slot.to_usize())
                     {
-                        open.proved.insert(slot.to_usize());
+                        self.pause.new_proof_count += 1;
                     }
                 }
             }
@@ -151,15 +196,15 @@ impl Model {
             }
             SubmissionBody::Challenge { customer, slot, expiry_round, .. } => {
                 let provider = (*open.owners.get(slot.to_usize())?)?;
-                let quota = open.quotas.get_mut(customer.to_usize())?;
+                let quota = open.quotas.get(customer.to_usize())?.checked_sub(1)?;
                 let lifetime = self.round..=self.round + self.parameters.challenge_lifetime_rounds;
                 if !lifetime.contains(&expiry_round)
                     || self.challenges.iter().any(|entry| entry.body == *body)
                 {
                     return None;
                 }
-                *quota = quota.checked_sub(1)?;
-                self.add_challenge(body, slot, open_period, provider);
+                self.add_challenge(body, customer, (slot, open_period, provider))?;
+                self.periods.last_mut()?.quotas[customer.to_usize()] = quota;
             }
             SubmissionBody::Acceptances { provider, period, ref acceptances } => {
                 acceptances.iter().for_each(|entry| self.apply_acceptance(provider, period, entry));
@@ -208,8 +253,10 @@ impl Model {
 
     fn apply_certificate(&mut self, index: CheckpointIndex) {
         self.announce_challenges(index);
+        let step = self.parameters.period_rounds.div_ceil(4).min(1024);
+        let announcement = (Round(self.deadline_round.0 / step * step), self.reveal_count);
         for period in self.periods.iter_mut().filter(|period| period.opening_index <= index) {
-            period.is_announced = true;
+            period.announcement.get_or_insert(announcement);
         }
         for miss in self.misses.extract_if(.., |miss| miss.checkpoint <= index) {
             if self
@@ -233,7 +280,7 @@ impl Model {
     fn postpone_deadline(&mut self) {
         let period_rounds = self.parameters.period_rounds;
         let is_short = |left: u64| 4 * left < period_rounds || left + 32 < period_rounds;
-        while !self.periods.last().unwrap().is_announced
+        while self.periods.last().unwrap().announcement.is_none()
             && is_short(self.deadline_round.saturating_sub(self.round))
         {
             self.deadline_round += 1;
@@ -242,8 +289,12 @@ impl Model {
 
     fn emit_checkpoint(&mut self, round: Round) {
         let (checkpoint, period) = (self.records.len() as u64 + 1, self.periods.len() - 1);
-        let ModelPeriod { owners, proved, .. } = &self.periods[period];
-        let closed_period = (round == self.deadline_round).then_some(ClosedPeriod {
+        let &ModelPeriod { ref owners, ref proved, next_seed, .. } = &self.periods[period];
+        let seed_limit = if next_seed.is_some() { Round::MAX } else { self.deadline_round - 1 };
+        let closed_round = round.min(self.settled_round).min(seed_limit);
+        let due_challenges = self.list_due_challenges(closed_round);
+        let mut missing_providers = Vec::new();
+        let closed_period = (closed_round >= self.deadline_round).then_some(ClosedPeriod {
             period: period as Period,
             is_void: false,
             slot_count: owners.len() as u32,
@@ -274,12 +325,12 @@ impl Model {
             for (slot, owner) in (0..).map(SlotId).zip(owners) {
                 if let Some(provider) = owner.filter(|_| !proved.contains(&slot.to_usize())) {
                     missing.slots.push(slot);
+                    missing_providers.push((slot, provider));
                     add_miss(slot, period, provider, None);
                 }
             }
         }
-        for entry in self.challenges.iter_mut().filter(|entry| entry.deadline_round == Some(round))
-        {
+        for entry in &mut self.challenges[due_challenges] {
             let MissedChallenge { challenge, slot, period, provider, .. } = entry.miss;
             closed_challenges.push(challenge.0);
             if std::mem::take(&mut entry.is_open) {
@@ -287,16 +338,22 @@ impl Model {
                 add_miss(slot, period, provider, Some(challenge));
             }
         }
-        if closed_period.is_some() {
-            self.open_period(self.compute_seed(), CheckpointIndex(checkpoint));
+        self.closed_challenge_count += closed_challenges.len();
+        if let Some(seed) = next_seed.filter(|_| closed_period.is_some()) {
+            self.deadline_round = round;
+            self.open_period(seed, CheckpointIndex(checkpoint));
         }
         let reported_count: usize = self.records.iter().map(|record| record.slashes.len()).sum();
         let leaves = self.list_statuses().iter().map(merkle::hash_leaf).collect();
         let challenged_slots =
             closed_challenges.iter().map(|&id| self.challenges[id as usize].miss.slot);
+        let mut details = VerdictDetails::new(&unowed_slots, challenged_slots.collect());
+        details.add_missing_providers(missing_providers.into_iter());
         self.records.push(ModelRecord {
-            details: VerdictDetails::new(&unowed_slots, challenged_slots.collect()),
+            details,
             round,
+            closed_round,
+            saturated_rounds: self.pause.saturated_rounds,
             closed_period,
             deadline_round: self.deadline_round,
             challenge_count: self.challenges.len() as u64,
@@ -319,12 +376,15 @@ impl Model {
             owners,
             quotas,
             opening_index,
-            is_announced: false,
+            announcement: None,
+            next_seed: None,
             proved,
+            heartbeat_sample: Vec::new(),
         });
         self.deadline_round += self.parameters.period_rounds;
         self.postpone_deadline();
         self.release_uncovered_slots();
+        self.open_pause_period();
     }
 
     fn take_next_owner(&mut self, slot: usize) -> Option<ProviderId> {
@@ -367,7 +427,7 @@ impl Model {
                 proved,
                 open_challenges,
                 offers: self.summarize_offers(provider),
-                is_heartbeat_required: false,
+                is_heartbeat_required: self.is_heartbeat_required(provider),
             }
         };
         (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()

@@ -61,7 +61,9 @@ fn intervals_are_staggered_by_slot_and_seeded_two_reveals_after_their_end() {
     let mut harness = Harness::default();
     commit_challenges(&mut harness, 3, 0, [2, 0, 2]);
     commit_challenges(&mut harness, 9, 0, [0]);
-    commit_challenges(&mut harness, 10, 0, [0, 2]);
+    commit_challenges(&mut harness, 10, 0, []);
+    // The interval of slot 0 has ended, and this commit has the first reveal after it.
+    commit_challenges(&mut harness, 11, 0, [0, 2]);
     assert_eq!(commit_rounds(&mut harness, 30), [(12, 1, 2), (14, 0, 3), (22, 4, 1)]);
     let seeds = [0, 2, 5, 1, 4].map(|challenge| get_terms(&harness, challenge).seed);
     assert_eq!(seeds.map(|seed| seed == seeds[0]), [true, true, true, false, false]);
@@ -204,7 +206,9 @@ fn status_lists_the_oldest_openings_and_covers_no_later_one() {
     let slot_count = MAX_STATUS_OPENINGS as u32 + 1;
     let mut registry = SEED.build_registry(1, 1, vec![ProviderId(0); slot_count as usize]);
     registry.providers[0].collateral = Amount(1 << 40);
-    let mut harness = Harness::new(build_parameters(), registry);
+    // The provider's limit on openings grows with the window.
+    let parameters = Parameters { response_window_rounds: 2600, ..build_parameters() };
+    let mut harness = Harness::new(parameters, registry);
     assert_eq!(commit_challenges(&mut harness, 9, 0, 0..slot_count), u64::from(slot_count));
     let view = harness.commit_bodies(Round(10), &[]).status_view.unwrap();
     let status = view.prove_status(ProviderId(0)).unwrap().status;

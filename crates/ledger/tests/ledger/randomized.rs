@@ -1,4 +1,6 @@
-//! Random histories with stalls, late certificates, replays, market operations and invalid blocks.
+//! Random histories with stalls, pauses, late certificates, replays, market operations and invalid blocks.
+
+use std::collections::BTreeMap;
 
 use proofledger_ledger::{CommitOutput, ItemCheck};
 use proofledger_types::*;
@@ -6,7 +8,7 @@ use rand::prelude::*;
 use rand::rngs::ChaCha8Rng;
 
 use crate::harness::*;
-use crate::model::{Model, ModelRecord};
+use crate::model::{Model, ModelCommit, ModelRecord};
 
 const SEED_COUNT: u64 = 60;
 const COMMIT_COUNT: usize = 150;
@@ -25,6 +27,7 @@ struct RandomCommit {
     /// The index of its certificate, or 0.
     certified_index: CheckpointIndex,
     reveal: Option<BlsSignature>,
+    streams: StreamState,
     output: CommitOutput,
 }
 
@@ -38,6 +41,8 @@ impl History {
             snapshot_interval_checkpoints: 1,
             challenge_lifetime_rounds: rng.random_range(8..40),
             eviction_miss_count: rng.random_range(0..4),
+            max_pause_rounds: rng.random_bool(0.7).then(|| rng.random_range(0..200)),
+            heartbeat_sample_size: rng.random_bool(0.8).then(|| rng.random_range(0..4)),
             ..build_parameters()
         };
         let mut registry =
@@ -118,6 +123,38 @@ impl History {
         self.harness.get_status().commit_round + self.rng.random_range(1..=max_gap)
     }
 
+    /// Changes each report in a few commits, so that pauses and backlogs start and end.
+    fn vary_streams(&mut self) {
+        let (rng, commit_round) = (&mut self.rng, self.harness.get_status().commit_round);
+        let streams = &mut self.harness.streams;
+        if rng.random_ratio(1, 4) {
+            let max_stake = if rng.random_ratio(1, 8) { 10 } else { 3 };
+            streams.saturated_stake = Stake(rng.random_range(0..=max_stake));
+            streams.is_delayed = rng.random();
+            let stalled_round = streams.max_settled_round.unwrap_or(commit_round);
+            streams.max_settled_round = rng.random_ratio(1, 6).then_some(stalled_round);
+        }
+    }
+
+    /// Returns challenges of many slots, or many responses, for a few commits.
+    fn generate_burst(&mut self) -> Vec<SubmissionBody> {
+        let status = self.harness.get_status();
+        match self.rng.random_range(0..30) {
+            0 => {
+                let (slots, expiry_round) =
+                    ((0..20).map(SlotId).collect(), status.commit_round + 8);
+                let (customer, first_nonce) = (CustomerId(0), 100 * status.commit_round.0 + 2);
+                vec![SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round }]
+            }
+            1..4 => {
+                let ledger = self.harness.read_ledger();
+                let owed = ledger.iter_seeded_challenges(ProviderId(1), 0).take(8);
+                owed.map(|info| self.harness.build_response(info.terms.challenge.0)).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Commits random blocks, with `last_bodies` ordered after all their submissions.
     fn commit_blocks(&mut self, round: Round, last_bodies: Vec<SubmissionBody>) -> RandomCommit {
         let newest_index = self.harness.records.len() as u64;
@@ -125,7 +162,7 @@ impl History {
             lag @ 0..3 => newest_index.saturating_sub(lag / 2),
             _ => 0,
         };
-        let bodies = [self.generate_bodies(), last_bodies].concat();
+        let bodies = [self.generate_bodies(), self.generate_burst(), last_bodies].concat();
         let certificate = (certified_index > 0)
             .then(|| self.harness.certify_checkpoint(CheckpointIndex(certified_index)));
         let mut payloads = vec![self.harness.build_payload(certificate, &bodies)];
@@ -137,11 +174,13 @@ impl History {
         }
         self.harness.is_revealing = self.rng.random_ratio(4, 5);
         let reveal = self.harness.is_revealing.then(|| self.harness.sign_reveal(round).share);
+        self.vary_streams();
         let output = self.harness.commit_payloads(round, &payloads);
         RandomCommit {
             round,
             payloads,
             reveal,
+            streams: self.harness.streams,
             bodies,
             certified_index: CheckpointIndex(certified_index),
             output,
@@ -160,6 +199,8 @@ fn summarize_record(
 ) -> ModelRecord {
     ModelRecord {
         round: checkpoint.round,
+        closed_round: checkpoint.get_closed_round(),
+        saturated_rounds: checkpoint.get_saturated_rounds(),
         closed_period: checkpoint.closed_period,
         deadline_round: checkpoint.get_deadline_round(parameters),
         challenge_count: checkpoint.challenge_count,
@@ -201,13 +242,14 @@ fn assert_queries_match(harness: &Harness, statuses: &[ProviderStatus]) {
 fn ledger_agrees_with_the_naive_model() {
     let (mut eviction_count, mut challenge_slash_count) = (0, 0);
     let (mut acceptance_count, mut release_count) = (0, 0);
+    let (mut limited_count, mut backlog_rounds) = (0, 0);
     for seed in 0..SEED_COUNT {
         let mut history = History::new(seed);
         let mut model = Model::new(&history.harness.chain, &history.harness.registry);
         for _ in 0..COMMIT_COUNT {
             let (commit, record_count) = (history.commit_next_round(), model.records.len());
-            model.reveals.extend(commit.reveal);
-            model.apply_commit(commit.round, &commit.bodies, commit.certified_index);
+            let RandomCommit { round, ref bodies, certified_index, reveal, streams, .. } = commit;
+            model.apply_commit(ModelCommit { round, bodies, certified_index, reveal, streams });
             if let Some(view) = &commit.output.status_view {
                 assert_eq!(view.get_offers(ProviderId(0)), model.list_offers(ProviderId(0)));
             }
@@ -223,7 +265,10 @@ fn ledger_agrees_with_the_naive_model() {
         eviction_count += model.eviction_count;
         acceptance_count += model.acceptance_count;
         release_count += model.release_count;
+        limited_count += model.pause.limited_count;
+        backlog_rounds += model.pause.backlog_fraction >> 16;
     }
+    assert!(limited_count > 20 && backlog_rounds > 20, "{limited_count}, {backlog_rounds}");
     assert!(acceptance_count > 100 && release_count > 100, "the histories must have offers");
     assert!(eviction_count > 100 && challenge_slash_count > 100, "the histories must be eventful");
 }
@@ -237,10 +282,10 @@ fn replay_from_any_snapshot_equals_the_uninterrupted_run() {
             let Some(bytes) = &output.snapshot else { continue };
             let mut replica = history.harness.start_replica();
             replica.install_snapshot(&output.records.last().unwrap().checkpoint, bytes).unwrap();
-            for RandomCommit { round, payloads, reveal, output, .. } in
+            for RandomCommit { round, payloads, reveal, streams, output, .. } in
                 commits[start + 1..].iter().take(25)
             {
-                replica.is_revealing = reveal.is_some();
+                (replica.is_revealing, replica.streams) = (reveal.is_some(), *streams);
                 let replayed =
                     replica.execute_commit(*round, payloads, Some(&output.ignored_blocks)).unwrap();
                 // The records include the digests of the later snapshots.
@@ -285,4 +330,98 @@ fn admissible_item_counts_up_to_its_closing_commit_whatever_else_is_ordered() {
             }
         }
     }
+}
+
+/// An announced deadline, as one checkpoint shows it.
+#[derive(Clone, Copy, Debug)]
+struct Deadline {
+    /// The announced round plus `max_pause_rounds`.
+    latest_round: Round,
+    /// The rounds outside a pause that it has yet to get.
+    due_rounds: u64,
+    has_paused: bool,
+}
+
+/// Calls `check` for every open deadline of the random histories at every checkpoint, with its
+/// `closed_round` and whether it has closed the deadline with a miss, without one, or not at all.
+fn observe_deadlines(mut check: impl FnMut(Deadline, Round, Option<bool>)) {
+    for seed in 0..SEED_COUNT {
+        let mut history = History::new(seed);
+        let parameters = history.harness.chain.genesis_epoch().parameters().clone();
+        let start_deadline = |round: Round, due_rounds| Deadline {
+            latest_round: round + parameters.get_max_pause_rounds(),
+            due_rounds,
+            has_paused: false,
+        };
+        let (mut period, mut challenges) = (None, BTreeMap::<ChallengeId, Deadline>::new());
+        let (mut pause_end_round, mut opening_index) = (Round(0), Some(CheckpointIndex(1)));
+        for _ in 0..COMMIT_COUNT {
+            let previous_round = history.harness.get_status().commit_round;
+            let RandomCommit { round, streams, output, .. } = history.commit_next_round();
+            if streams.saturated_stake > Stake(3) {
+                pause_end_round = round + 96;
+            }
+            let unpaused_rounds = round.saturating_sub(previous_round.max(pause_end_round));
+            for deadline in challenges.values_mut().chain(&mut period) {
+                deadline.due_rounds = deadline.due_rounds.saturating_sub(unpaused_rounds);
+                deadline.has_paused |= previous_round < pause_end_round;
+            }
+            // A delayed proof can use a part of a period's limit before its announcement.
+            opening_index.take_if(|_| streams.is_delayed);
+            for CheckpointRecord { checkpoint, missing, .. } in &output.records {
+                let closed_round = checkpoint.get_closed_round();
+                challenges.retain(|&id, &mut deadline| {
+                    let is_missed = missing.challenges.iter().any(|miss| miss.challenge == id);
+                    let is_closed = id < checkpoint.closed_challenge_end;
+                    check(deadline, closed_round, is_closed.then_some(is_missed));
+                    !is_closed
+                });
+                if let Some(deadline) = period {
+                    let is_missed = checkpoint.closed_period.map(|_| !missing.slots.is_empty());
+                    check(deadline, closed_round, is_missed);
+                }
+                if checkpoint.closed_period.is_some() {
+                    (period, opening_index) = (None, Some(checkpoint.index));
+                }
+            }
+            let (ledger, status) = (history.harness.read_ledger(), history.harness.get_status());
+            if opening_index
+                .take_if(|&mut index| index <= status.settled_checkpoint_index)
+                .is_some()
+            {
+                period = Some(start_deadline(status.deadline_round, parameters.period_rounds / 4));
+            }
+            for id in (status.closed_challenge_count..status.challenge_count).map(ChallengeId) {
+                if let Some(round) = ledger.get_challenge(id).unwrap().deadline_round {
+                    let deadline = start_deadline(round, parameters.response_window_rounds);
+                    challenges.entry(id).or_insert(deadline);
+                }
+            }
+        }
+    }
+}
+
+/// A challenge gets its window, and a period its last quarter.
+#[test]
+fn deadline_gets_its_unpaused_rounds() {
+    let mut paused_count = 0;
+    observe_deadlines(|deadline, closed_round, is_missed| {
+        if is_missed == Some(true) && closed_round < deadline.latest_round {
+            assert_eq!(deadline.due_rounds, 0, "{deadline:?} closed at {closed_round}");
+            paused_count += u32::from(deadline.has_paused);
+        }
+    });
+    assert!(paused_count > 100, "only {paused_count} deadlines were paused");
+}
+
+#[test]
+fn pause_never_exceeds_limit() {
+    let mut limited_count = 0;
+    observe_deadlines(|deadline, closed_round, is_missed| {
+        if closed_round >= deadline.latest_round {
+            assert!(is_missed.is_some(), "{deadline:?} is open at {closed_round}");
+            limited_count += u32::from(deadline.due_rounds > 0);
+        }
+    });
+    assert!(limited_count > 100, "only {limited_count} deadlines reached the limit");
 }

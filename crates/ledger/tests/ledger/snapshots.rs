@@ -59,5 +59,9 @@ fn snapshot_omits_the_registry() {
     let owners = (0..80_000).map(|slot| ProviderId(slot % 1000));
     let mut harness = start_harness(SEED.build_registry(1000, 1, owners));
     let byte_count = harness.commit_bodies(Round(30), &[]).snapshot.unwrap().len();
-    assert!(byte_count < 80_000 / 8 + 1000, "{byte_count} bytes exceed one bit per slot");
+    let sample_bytes = 2 * 128 * size_of::<ProviderId>();
+    assert!(
+        byte_count < 80_000 / 8 + sample_bytes + 1000,
+        "{byte_count} bytes exceed one bit per slot"
+    );
 }

@@ -60,6 +60,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
             | LogCommand::SaveCutoffs(_)
+            | LogCommand::SaveHeartbeatWeight(_)
             | LogCommand::SavePlan(_)
             | LogCommand::InstallSnapshot(_)
             | LogCommand::Sync => {}

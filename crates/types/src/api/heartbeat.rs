@@ -41,3 +41,17 @@ pub struct HeartbeatResponse {
     /// The providers that were ignored, because the connection has not shown their credentials.
     pub unauthenticated_providers: Vec<ProviderId>,
 }
+
+/// What a validator knew of the heartbeats when it signed its last block. A provider's weight is the
+/// number of its entries in a sample.
+#[apply(wire_type)]
+#[derive(Copy, Default)]
+pub struct HeartbeatStatus {
+    pub sample_size: u32,
+    /// That of the providers with a recent heartbeat.
+    pub weight: u32,
+    /// That of the providers which have sent heartbeats, and have not stopped on purpose.
+    pub expected_weight: u32,
+    /// The validator requests a pause because heartbeats are missing.
+    pub is_outage: bool,
+}

@@ -3,6 +3,7 @@
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
+use super::HeartbeatStatus;
 use crate::{
     CheckpointIndex, CommitIndex, CompactAdoption, Digest, EpochIndex, Period, ProofScheme,
     ProtocolVersion, QueueDelay, Round, ScheduledUpgrade, Stake, ValidatorIndex,
@@ -68,6 +69,10 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub stall_delay: QueueDelay,
+    /// Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub heartbeats: HeartbeatStatus,
     /// For the load table. The ledger's status has it too, so it is not encoded here.
     #[borsh(skip)]
     #[serde(skip)]

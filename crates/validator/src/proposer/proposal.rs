@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
 use proofledger_types::api::NodePhase;
-use proofledger_types::{QueueDelay, Round, Vote, encode};
+use proofledger_types::{Round, Vote, encode};
 use tracing::error;
 
 use super::Proposer;
@@ -22,6 +22,7 @@ impl<Ticket> Proposer<Ticket> {
         round: Round,
         phase: NodePhase,
     ) {
+        self.detect_outage(follower, round);
         let Some(payload) = self.build_payload(follower, now, round) else {
             return follower.skip_proposal_rounds(round);
         };
@@ -73,7 +74,7 @@ impl<Ticket> Proposer<Ticket> {
         if follower.consensus().commit_state().get_first_leader(epoch, round) == self.own_index {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }
-        header.is_pause_requested = self.get_queue_delay() >= QueueDelay::SATURATED;
+        header.is_pause_requested = self.is_pause_requested();
         let mut payload = header.encode(epoch.config());
         if follower.is_closed() {
             // This block is never ordered. It only helps the peers to decide the closing leader.

@@ -31,6 +31,7 @@ impl<Ticket> Sequencer<Ticket> {
             backfill_checkpoint_count: follower.count_missing_records(),
             queue_delay,
             stall_delay: self.stall_delay,
+            heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
             period_deadline_round: follower.deadline_clock().period_deadline,
             recovery_wait: proposer.and_then(Proposer::get_recovery_wait),
         }

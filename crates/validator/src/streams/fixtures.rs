@@ -10,10 +10,14 @@ use proofledger_types::*;
 const SEED: TestnetSeed = TestnetSeed(0);
 
 pub fn build_epoch(stakes: &[u64]) -> Arc<Epoch> {
+    build_epoch_of_version(3, stakes)
+}
+
+pub fn build_epoch_of_version(version: ProtocolVersion, stakes: &[u64]) -> Arc<Epoch> {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
     let stakes: Vec<_> = stakes.iter().copied().map(Stake).collect();
     let genesis = SEED.build_genesis(parameters, &stakes, &Registry::default());
-    Chain::new(Genesis { version: 3, ..genesis }).unwrap().genesis_epoch().clone()
+    Chain::new(Genesis { version, ..genesis }).unwrap().genesis_epoch().clone()
 }
 
 /// Builds a fragment with one submission of `byte_count` bytes. `label` makes it unique.
@@ -31,13 +35,22 @@ pub fn build_bitmap(indexes: impl IntoIterator<Item = u16>) -> Bitmap {
 /// Builds a block whose payload continues with `rest` after an empty [`PayloadHeader`].
 pub fn build_block(
     epoch: &Epoch,
-    (round, author): (u64, u16),
+    position: (u64, u16),
     parents: &[BlockRef],
     rest: &[u8],
 ) -> Arc<Block> {
+    build_block_with_header(epoch, position, parents, (PayloadHeader::default(), rest))
+}
+
+pub fn build_block_with_header(
+    epoch: &Epoch,
+    (round, author): (u64, u16),
+    parents: &[BlockRef],
+    (header, rest): (PayloadHeader, &[u8]),
+) -> Arc<Block> {
     let (round, author) = (Round(round), ValidatorIndex(author));
     let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(author)).signing_key;
-    let payload = [&PayloadHeader::default().encode(epoch.config()), rest].concat().into();
+    let payload = [&header.encode(epoch.config()), rest].concat().into();
     Arc::new(Block::sign(epoch, &key, author, round, 0, parents, payload))
 }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, btree_map};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
+use proofledger_ledger::split_payload;
 use proofledger_types::{
     Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, ProtocolConfig, QueueDelay,
     Round, Stake, StreamHeader, ValidatorIndex,
@@ -36,7 +37,8 @@ struct Entry {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct AuthorState {
     latest_round: Round,
-    /// That of the block at `latest_round`.
+    /// That of the block at `latest_round`. From protocol version 5 on, it stands for that block's
+    /// `is_pause_requested`, and is either 0 or saturated.
     queue_delay: QueueDelay,
     /// The highest of all its blocks.
     cleared_round: Round,
@@ -54,7 +56,7 @@ pub struct OrderedList {
 #[derive(Clone, Debug, Default)]
 pub struct OrderedPayload {
     pub lists: Vec<OrderedList>,
-    /// The stake that reports a long queue.
+    /// The stake that requests a pause, or before protocol version 5 reports a long queue.
     pub saturated_stake: Stake,
 }
 
@@ -145,7 +147,7 @@ impl PayloadOrder {
         let mut headers: Vec<_> = commit.blocks.iter().map(|block| decode_header(block)).collect();
         for (block, header) in commit.blocks.iter().zip(&mut headers) {
             self.add_entry(epoch, block, std::mem::take(&mut header.fragments));
-            self.update_author(block, header);
+            self.update_author(epoch.config(), block, header);
         }
         self.add_votes(epoch, commit, &headers);
         self.leader_round = commit.leader().round();
@@ -173,11 +175,20 @@ impl PayloadOrder {
         }
     }
 
-    fn update_author(&mut self, block: &Block, header: &StreamHeader) {
+    fn update_author(&mut self, config: &ProtocolConfig, block: &Block, header: &StreamHeader) {
         let author = &mut self.authors[block.author().to_usize()];
         author.cleared_round = author.cleared_round.max(header.cleared_round);
         if block.round() > author.latest_round {
-            (author.latest_round, author.queue_delay) = (block.round(), header.queue_delay);
+            let is_pause_requested = || {
+                split_payload(block.payload(), config)
+                    .is_some_and(|(own, _)| own.is_pause_requested)
+            };
+            author.latest_round = block.round();
+            author.queue_delay = match config.pauses_deadlines {
+                true if is_pause_requested() => QueueDelay::SATURATED,
+                true => QueueDelay(0),
+                false => header.queue_delay,
+            };
         }
     }
 

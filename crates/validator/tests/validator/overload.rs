@@ -47,7 +47,7 @@ fn withhold_acknowledgements(
 }
 
 #[test]
-fn idle_validator_sheds_challenges_until_the_backlog_has_drained() {
+fn idle_validator_sheds_challenges_until_the_pause_has_ended() {
     let is_shedding =
         |cluster: &Cluster| cluster.validators[1].sequencer.is_shedding_challenges(cluster.now);
     let network = Network::with_slot_count(&[2, 1, 1, 1].map(Stake), 20_000);
@@ -57,8 +57,10 @@ fn idle_validator_sheds_challenges_until_the_backlog_has_drained() {
 
     cluster.packets.extend(withheld);
     cluster.run_until(|cluster| cluster.get_ledger_status().proved_count == 20_000);
+    let drained_round = cluster.get_round();
+    cluster.run_until_round(drained_round + 40);
     assert!(is_shedding(&cluster));
-    cluster.run_until_round(cluster.get_round() + 20);
+    cluster.run_until_round(drained_round + 96 + 20);
     assert!(!is_shedding(&cluster));
 }
 

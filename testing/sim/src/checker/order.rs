@@ -10,7 +10,7 @@ use proofledger_types::*;
 
 use crate::violation::Checked;
 
-/// A `queue_delay` counts for this many rounds.
+/// A request for a pause counts for this many rounds.
 const SATURATION_ROUNDS: u64 = 8;
 
 /// What a commit means for the ledger, beside its blocks.
@@ -41,8 +41,8 @@ pub struct ReferenceOrder {
     leader_round: Round,
     entries: BTreeMap<(Round, ValidatorIndex), Entry>,
     cleared_rounds: Vec<Round>,
-    /// The round and the `queue_delay` of each author's latest block.
-    queue_delays: BTreeMap<ValidatorIndex, (Round, QueueDelay)>,
+    /// The round of each author's latest block, and whether it requests a pause.
+    pause_requests: BTreeMap<ValidatorIndex, (Round, bool)>,
 }
 
 /// Returns the stream header of `block`, which is empty if it is malformed.
@@ -66,7 +66,7 @@ impl ReferenceOrder {
             leader_round: Round(0),
             entries: BTreeMap::new(),
             cleared_rounds: Vec::new(),
-            queue_delays: BTreeMap::new(),
+            pause_requests: BTreeMap::new(),
         }
     }
 
@@ -84,7 +84,7 @@ impl ReferenceOrder {
         if self.epoch.replace(epoch.index()) != Some(epoch.index()) {
             self.leader_round = epoch.descriptor().first_round - 1;
             self.cleared_rounds = vec![Round(0); committee.size()];
-            (self.entries, self.queue_delays) = Default::default();
+            (self.entries, self.pause_requests) = Default::default();
         }
         if !epoch.config().uses_streams {
             let (fragments, cleared_rounds) = Default::default();
@@ -111,8 +111,8 @@ impl ReferenceOrder {
             committee.is_quorum(sum_stake(epoch, cleared))
         };
         let settled_rounds = self.cleared_rounds.iter().copied().filter(is_settled);
-        let saturated = self.queue_delays.iter().filter(|&(_, &(round, delay))| {
-            round + SATURATION_ROUNDS > self.leader_round && delay >= QueueDelay::SATURATED
+        let saturated = self.pause_requests.iter().filter(|&(_, &(round, is_requested))| {
+            round + SATURATION_ROUNDS > self.leader_round && is_requested
         });
         let saturated_stake = sum_stake(epoch, saturated.map(|(&author, _)| author));
         Ok(ReferencePayload {
@@ -127,8 +127,12 @@ impl ReferenceOrder {
         let (round, author) = (block.round(), block.author());
         let cleared_round = &mut self.cleared_rounds[author.to_usize()];
         *cleared_round = header.cleared_round.max(*cleared_round);
-        if self.queue_delays.get(&author).is_none_or(|&(latest, _)| latest < round) {
-            self.queue_delays.insert(author, (round, header.queue_delay));
+        if self.pause_requests.get(&author).is_none_or(|&(latest, _)| latest < round) {
+            let is_requested = match split_payload(block.payload(), epoch.config()) {
+                Some((own, _)) if epoch.config().version >= 5 => own.is_pause_requested,
+                _ => header.queue_delay >= QueueDelay::SATURATED,
+            };
+            self.pause_requests.insert(author, (round, is_requested));
         }
         if round + epoch.config().payload_lifetime_rounds >= self.leader_round {
             let entry = self.entries.entry((round, author)).or_default();

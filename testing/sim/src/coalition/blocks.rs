@@ -121,6 +121,7 @@ impl BlockFactory {
                 header.votes.push(vote);
             }
         }
+        header.is_pause_requested = self.headers.claims_overload();
         let mut payload = header.encode(config);
         if self.epoch.config().uses_streams {
             let (position, members) = ((round, author), self.keys.keys().copied());

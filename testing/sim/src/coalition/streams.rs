@@ -71,6 +71,10 @@ impl HeaderFactory {
         }
     }
 
+    pub fn claims_overload(&self) -> bool {
+        self.strategy.claims_overload
+    }
+
     /// A coalition that forges signatures attests its own lists, one in each attestation.
     fn build_attestations(
         &self,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, Round, Stake, ValidatorIndex};
+use proofledger_types::{Checkpoint, LATEST_PROTOCOL_VERSION, Round, Stake, ValidatorIndex};
 
 use crate::*;
 
@@ -247,7 +247,7 @@ fn claim_overload(schedule: &mut Schedule, members: Range<u16>) -> Fault {
 }
 
 /// With the claims of 30% of stake, one validator whose link is full saturates the commits. The
-/// reference ledger checks each postponed round against its balance.
+/// reference ledger checks each postponed round.
 #[test]
 fn false_claims_and_one_flooded_validator_postpone_within_the_limit() {
     let report = &run_variants(1, |schedule| {
@@ -262,7 +262,10 @@ fn false_claims_and_one_flooded_validator_postpone_within_the_limit() {
         schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(30_000)];
     })[0];
     assert!(report.counters.get(Counter::SaturatedCommits) > 0);
-    assert!(get_first_close(report).round <= LONG_DEADLINE + 32 * LONG_DEADLINE.0 + 96);
+    assert!(
+        get_first_close(report).round
+            <= LONG_DEADLINE + 32 * Schedule::new(0, 4).parameters.response_window_rounds + 10
+    );
     assert_only_cheaters_missed_until(report, 1);
 }
 
@@ -316,7 +319,7 @@ fn count_misses_at_one_validator(version: u32, fault: FaultKind) -> usize {
 /// The validator's link is slower than the responses.
 #[test]
 fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
-    let [latest, released] = [4, 3]
+    let [latest, released] = [LATEST_PROTOCOL_VERSION, 3]
         .map(|version| count_misses_at_one_validator(version, FaultKind::LimitedLinks(100_000)));
     assert!(latest == 0 && released > 0, "{latest} are missed, and {released} in version 3");
 }
@@ -345,15 +348,15 @@ fn slow_disks_at_all_validators_cause_no_miss_beside_many_challenges() {
     }
 }
 
-/// The most that overload adds to a deadline before any proof has counted.
-const INITIAL_BALANCE_ROUNDS: u64 = 96;
+/// What the first delayed proof adds to a deadline.
+const HOLD_ROUNDS: u64 = 96;
 /// The rounds that seeding and announcing a challenge, and rounding its deadline, may take.
 const MAX_ANNOUNCEMENT_ROUNDS: u64 = 50;
 
 /// The providers hold their proofs back, and release them through the coalition at the rate that
 /// earns the most rounds. A customer files challenges throughout.
 #[test]
-fn false_claims_alone_postpone_by_at_most_one_period_and_the_initial_balance() {
+fn false_claims_alone_postpone_by_at_most_one_period_and_the_hold() {
     let report = &run_variants(1, |schedule| {
         use_long_deadlines(schedule, 10, -150);
         schedule.load = Load {
@@ -368,16 +371,16 @@ fn false_claims_alone_postpone_by_at_most_one_period_and_the_initial_balance() {
         schedule.faults = vec![claim_overload(schedule, 0..3)];
     })[0];
     let (delay, limit) =
-        (get_first_close(report).round - LONG_DEADLINE, LONG_DEADLINE.0 + INITIAL_BALANCE_ROUNDS);
+        (get_first_close(report).round - LONG_DEADLINE, LONG_DEADLINE.0 + HOLD_ROUNDS);
     assert!((limit - 20..=limit).contains(&delay), "the close is {delay} rounds late");
     assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
 }
 
-/// The providers send everything to one honest validator, whose link carries about as many proofs
-/// per round as earn one round. With the coalition's claims, commits are saturated for longer than 32
+/// The providers send everything to one honest validator, whose link carries about 20 proofs
+/// per round. With the coalition's claims, commits are saturated for longer than 32
 /// response windows, and the responses wait behind the proofs.
 #[test]
-fn lasting_saturation_postpones_by_at_most_32_periods_or_response_windows() {
+fn pause_never_exceeds_limit() {
     let (period_rounds, window_rounds) = (20, 8);
     let report = &run_variants(1, |schedule| {
         let parameters = &mut schedule.parameters;
@@ -399,8 +402,8 @@ fn lasting_saturation_postpones_by_at_most_32_periods_or_response_windows() {
         schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(90_000)];
     })[0];
     let delay = get_first_close(report).round.0 - period_rounds;
-    let limit = 32 * period_rounds + INITIAL_BALANCE_ROUNDS;
-    assert!((limit / 2..=limit).contains(&delay), "the close is {delay} rounds late");
+    let limit = 32 * window_rounds;
+    assert!((limit..=limit + 10).contains(&delay), "the close is {delay} rounds late");
 
     let checkpoints = Vec::from_iter(report.records.iter().map(|record| &record.checkpoint));
     let find_close = |filed: &&Checkpoint| {

@@ -278,6 +278,24 @@ fn saturated_stake_is_that_of_the_recent_blocks_that_report_a_queue() {
 }
 
 #[test]
+fn only_a_recent_pause_request_counts_from_version_5_on() {
+    let epoch = build_epoch_of_version(5, &[1, 1, 2, 2]);
+    let mut harness = Harness { order: PayloadOrder::new(&epoch), epoch };
+    let steps = [((1, 2), true, 2), ((2, 0), false, 2), ((3, 0), true, 3), ((9, 3), false, 1)];
+    for (position, is_pause_requested, expected) in steps {
+        let header = proofledger_ledger::PayloadHeader { is_pause_requested, ..Default::default() };
+        let queue_delay = QueueDelay(if is_pause_requested { 0 } else { u8::MAX });
+        let rest = encode(&StreamHeader { queue_delay, ..Default::default() });
+        let block = build_block_with_header(&harness.epoch, position, &[], (header, &rest));
+        assert_eq!(
+            harness.apply_blocks(vec![block]).saturated_stake,
+            Stake(expected),
+            "{position:?}"
+        );
+    }
+}
+
+#[test]
 fn repeated_and_oversized_votes_are_merged_into_one_bitmap_for_each_round() {
     let oversized = Bitmap([vec![0b100], vec![255; 5000]].concat());
     let votes = [(1, build_bitmap([0])), (2, Bitmap(Vec::new())), (1, oversized)]

@@ -34,7 +34,7 @@ impl Challenge {
 
     fn get_deadline(&self, epoch: &Epoch, saturated_rounds: u64) -> Option<Round> {
         let (deadline_round, earlier_rounds) = self.announcement?;
-        let max_rounds = 32 * epoch.parameters().response_window_rounds;
+        let max_rounds = super::overload::get_max_pause_rounds(epoch);
         Some(deadline_round + (saturated_rounds - earlier_rounds).min(max_rounds))
     }
 }

@@ -1,5 +1,7 @@
 //! The reference ledger's rules for overload.
 
+use std::collections::BTreeSet;
+
 use proofledger_types::*;
 
 use super::ReferenceLedger;
@@ -35,6 +37,12 @@ pub struct Overload {
     peak_report: (Round, Stake),
     /// The sum of the fractions of a round that those responses added, in 65,536ths.
     fraction_sum: u64,
+    /// From protocol version 5 on: the paused rounds that the open period has accounted for.
+    pub credited_rounds: BTreeSet<Round>,
+    /// The proofs that have counted since overload first moved the open period's deadline.
+    pub draining_proof_count: u64,
+    /// A delayed proof has counted in the last 10 rounds of the open period.
+    pub has_late_proof: bool,
 }
 
 impl Overload {
@@ -50,6 +58,12 @@ impl Overload {
         if is_reported {
             self.reported_round = Some(leader_round);
         }
+        if version >= 4 && (stake >= self.peak_report.1 || leader_round - self.peak_report.0 > 32) {
+            self.peak_report = (leader_round, stake);
+        }
+        if version >= 5 {
+            return self.count_paused_rounds(epoch, previous_round, leader_round);
+        }
         let has_backlog = is_reported
             || self.reported_round.is_some_and(|round| leader_round - round <= POSTPONEMENT_ROUNDS)
                 && self.delayed_round.is_some_and(|round| leader_round - round < 10);
@@ -64,18 +78,38 @@ impl Overload {
         if version < 4 {
             return;
         }
-        if stake >= self.peak_report.1 || leader_round - self.peak_report.0 > 32 {
-            self.peak_report = (leader_round, stake);
-        }
         let paid_rounds = self.paid_rounds.min(leader_round - previous_round);
         self.paid_rounds -= paid_rounds;
         if !is_saturated {
-            let (weight, total) = (32 * self.peak_report.1.0, epoch.committee().total_stake().0);
-            let previous_sum = self.fraction_sum;
-            self.fraction_sum += paid_rounds * (65_536 * weight / (weight + total));
-            self.saturated_rounds += self.fraction_sum / 65_536 - previous_sum / 65_536;
+            self.add_backlog_rounds(epoch, paid_rounds);
         }
     }
+
+    fn count_paused_rounds(&mut self, epoch: &Epoch, previous_round: Round, leader_round: Round) {
+        for round in Round::iter(previous_round + 1..=leader_round) {
+            self.is_saturated =
+                self.reported_round.is_some_and(|reported| round <= reported + POSTPONEMENT_ROUNDS);
+            if self.is_saturated {
+                self.saturated_rounds += 1;
+            } else if self.paid_rounds > 0 {
+                self.add_backlog_rounds(epoch, 1);
+            }
+            self.paid_rounds = self.paid_rounds.saturating_sub(1);
+        }
+    }
+
+    fn add_backlog_rounds(&mut self, epoch: &Epoch, paid_rounds: u64) {
+        let (weight, total) = (32 * self.peak_report.1.0, epoch.committee().total_stake().0);
+        let previous_sum = self.fraction_sum;
+        self.fraction_sum += paid_rounds * (65_536 * weight / (weight + total));
+        self.saturated_rounds += self.fraction_sum / 65_536 - previous_sum / 65_536;
+    }
+}
+
+/// Returns the most that overload adds to a challenge's deadline, and from version 5 on to a period's.
+pub(super) fn get_max_pause_rounds(epoch: &Epoch) -> u64 {
+    let parameters = epoch.parameters();
+    parameters.max_pause_rounds.unwrap_or(32 * parameters.response_window_rounds)
 }
 
 impl ReferenceLedger {
@@ -109,9 +143,17 @@ impl ReferenceLedger {
             overload.delayed_round = Some(leader_round);
         }
         let urgent_count = std::mem::take(&mut overload.urgent_response_count);
-        let (mut outage_rounds, mut max_added_rounds) = (0, u64::MAX);
         if self.epoch.config().version >= 4 {
             overload.paid_rounds = (overload.paid_rounds + urgent_count).min(32);
+        }
+        if self.epoch.config().version >= 5 {
+            if has_unproved_slot {
+                self.extend_paused_period(&proofs, owed_count, previous_round);
+            }
+            return;
+        }
+        let (mut outage_rounds, mut max_added_rounds) = (0, u64::MAX);
+        if self.epoch.config().version >= 4 {
             overload.delayed_counts.push((leader_round, delayed_count));
             let is_recent = |round| leader_round - round <= POSTPONEMENT_ROUNDS;
             is_saturated |=
@@ -149,6 +191,45 @@ impl ReferenceLedger {
             self.deadline_round += 1;
             self.overload_rounds += 1;
             overload.added_rounds += 1;
+        }
+    }
+
+    /// Applies the rules of protocol version 5 to a period with an unproved slot. `proofs` has one entry
+    /// for each proof that the commit has counted, which says whether it was delayed.
+    fn extend_paused_period(&mut self, proofs: &[bool], owed_count: u64, previous_round: Round) {
+        let period_rounds = self.epoch.parameters().period_rounds;
+        let leader_round = self.last_commit.2;
+        if let Some(reported_round) = self.announcement_round.and(self.overload.reported_round) {
+            let end_round = reported_round + POSTPONEMENT_ROUNDS;
+            for round in Round::iter(previous_round + 1..=end_round) {
+                if self.overload.credited_rounds.insert(round) {
+                    self.add_period_round(end_round + period_rounds.div_ceil(4));
+                }
+            }
+        }
+        if proofs.contains(&true)
+            && self.deadline_round < leader_round + 10
+            && !std::mem::replace(&mut self.overload.has_late_proof, true)
+        {
+            (0..POSTPONEMENT_ROUNDS)
+                .for_each(|_| self.add_period_round(leader_round + POSTPONEMENT_ROUNDS));
+        }
+        for _ in if self.overload.added_rounds > 0 { proofs } else { &[] } {
+            self.overload.draining_proof_count += 1;
+            if self.overload.draining_proof_count.is_multiple_of(owed_count.div_ceil(period_rounds))
+            {
+                self.add_period_round(leader_round + POSTPONEMENT_ROUNDS);
+            }
+        }
+    }
+
+    fn add_period_round(&mut self, latest_round: Round) {
+        if self.deadline_round < latest_round
+            && self.overload.added_rounds < get_max_pause_rounds(&self.epoch)
+        {
+            self.deadline_round += 1;
+            self.overload_rounds += 1;
+            self.overload.added_rounds += 1;
         }
     }
 }

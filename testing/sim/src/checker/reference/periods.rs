@@ -115,6 +115,8 @@ impl ReferenceLedger {
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
         (self.overload.balance, self.overload.added_rounds, self.overload.unpaid_rounds) =
             (None, 0, 0);
+        (self.overload.draining_proof_count, self.overload.has_late_proof) = (0, false);
+        self.overload.credited_rounds.clear();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
         self.postpone_unannounced_period();
         Ok(unproved)

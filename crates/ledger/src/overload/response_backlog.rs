@@ -40,18 +40,18 @@ impl ResponseBacklog {
             .min(leader_round + MAX_PAID_ROUNDS);
     }
 
-    /// Returns the rounds by which deadlines move in an unsaturated commit, whose leader is
-    /// `round_count` rounds above the previous one.
+    /// Returns the rounds by which deadlines move for the unsaturated rounds above
+    /// `previous_round` and up to `leader_round`.
     ///
     /// A deadline that moves by `m / (1 + m)` in each round moves by `m` windows in total. Here `m` is
     /// `MAX_POSTPONED_WINDOWS * peak_stake / total_stake`.
     pub fn take_postponed_rounds(
         &mut self,
+        previous_round: Round,
         leader_round: Round,
-        round_count: u64,
         total_stake: Stake,
     ) -> u64 {
-        let paid_count = round_count.saturating_sub(leader_round.saturating_sub(self.paid_round));
+        let paid_count = leader_round.min(self.paid_round).saturating_sub(previous_round);
         let weight = u128::from(MAX_POSTPONED_WINDOWS) * u128::from(self.peak_stake.0);
         let rate = FRACTION_SCALE * weight / (weight + u128::from(total_stake.0));
         let sum = u128::from(self.fraction) + u128::from(paid_count) * rate;

@@ -1,0 +1,75 @@
+//! How a pause moves the open period's deadline, from protocol version 5 on.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_types::Round;
+
+use super::{CountedEvidence, DELAY_MARGIN_ROUNDS};
+use crate::Ledger;
+
+/// What overload has added to the open period's deadline.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct PeriodExtension {
+    /// At most `max_pause_rounds`.
+    added_rounds: u64,
+    /// The last paused round that the deadline accounts for.
+    credited_round: Round,
+    /// The proofs that have counted since the deadline first moved, and that have yet to add a round.
+    unspent_proof_count: u64,
+    /// A delayed proof has counted close to the deadline.
+    has_late_backlog: bool,
+}
+
+impl Ledger {
+    /// Ends the items of a commit whose predecessor's leader is in `previous_round`.
+    pub(super) fn apply_pause_to_period(
+        &mut self,
+        previous_round: Round,
+        evidence: &CountedEvidence,
+    ) {
+        let hold_rounds = self.epoch.config().postponement_rounds;
+        let period_rounds = self.epoch.parameters().period_rounds;
+        let (leader_round, end_round) =
+            (self.state.commit.leader_round, self.state.overload.hold_end_round);
+
+        // The whole hold is added at once, because clients send copies while a deadline is near.
+        // Only pauses in the last quarter count, so that earlier ones do not use up the limit.
+        if self.state.open_period.is_announced() {
+            let extension = &mut self.state.version5.period_extension;
+            let start_round = std::mem::replace(&mut extension.credited_round, end_round);
+            let round_count = end_round.saturating_sub(start_round.max(previous_round));
+            self.extend_period(round_count, end_round + period_rounds.div_ceil(4));
+        }
+
+        // A backlog at validators with at most 1/3 of stake, or at one provider, causes no pause.
+        let is_near = leader_round + DELAY_MARGIN_ROUNDS > self.get_period_deadline();
+        let extension = &mut self.state.version5.period_extension;
+        if is_near
+            && evidence.delayed_proof_count > 0
+            && !std::mem::replace(&mut extension.has_late_backlog, true)
+        {
+            self.extend_period(hold_rounds, leader_round + hold_rounds);
+        }
+
+        // The period stays open while a backlog drains at the period's mean rate.
+        let proofs_per_round = u64::from(self.accounts.owed_count()).div_ceil(period_rounds).max(1);
+        let extension = &mut self.state.version5.period_extension;
+        if extension.added_rounds > 0 {
+            let proof_count = extension.unspent_proof_count + evidence.proof_count;
+            extension.unspent_proof_count = proof_count % proofs_per_round;
+            self.extend_period(proof_count / proofs_per_round, leader_round + hold_rounds);
+        }
+    }
+
+    /// Moves the deadline by up to `round_count`, to at most `latest_round`.
+    fn extend_period(&mut self, round_count: u64, latest_round: Round) {
+        if self.accounts.proved_count() == self.accounts.owed_count() {
+            return;
+        }
+        let round_count = round_count.min(latest_round.saturating_sub(self.get_period_deadline()));
+        let extension = &mut self.state.version5.period_extension;
+        let available_rounds = self.epoch.config().max_pause_rounds - extension.added_rounds;
+        let round_count = round_count.min(available_rounds);
+        extension.added_rounds += round_count;
+        self.state.postponed_rounds += round_count;
+    }
+}
