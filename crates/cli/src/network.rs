@@ -10,7 +10,7 @@ use proofledger_types::{Chain, ValidatorIndex, files};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The option that names the genesis file.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct GenesisOption {
     /// The network's genesis file
     #[arg(long, value_name = "FILE", env = "PROOFLEDGER_GENESIS", default_value = "genesis.json")]
@@ -29,7 +29,7 @@ impl GenesisOption {
 #[command(next_help_heading = "Network options")]
 pub struct NetworkOptions {
     #[command(flatten)]
-    genesis: GenesisOption,
+    pub genesis: GenesisOption,
     /// The validator to ask first; others are tried if it fails [default: a random one]
     #[arg(long, value_name = "INDEX", global = true)]
     pub validator: Option<ValidatorIndex>,

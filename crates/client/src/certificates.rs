@@ -1,21 +1,19 @@
-//! Verifies each certificate once, and asks all validators for the newest one.
+//! Verifies each certificate once, and asks the validators for the newest one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
-use proofledger_types::{
-    CertifiedCheckpoint, Checkpoint, Committee, Digest, StakeTally, ValidatorIndex,
-};
+use proofledger_types::{CertifiedCheckpoint, Checkpoint, Committee, Digest, ValidatorIndex};
 use tokio::time::sleep;
 
 use crate::ClientError;
-use crate::backoff::{Backoff, add_jitter};
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
-use crate::policy::CheckpointPosition;
+use crate::policy::{CheckpointPosition, add_jitter};
 use crate::recovery::contradicts_handovers;
 
 const CACHE_CAPACITY: usize = 256;
@@ -85,7 +83,7 @@ impl Shared {
             previous_ms => clock.head.commit_time_ms.saturating_sub(previous_ms),
         };
         let gap = clock.head_received_at.saturating_sub(previous.head_received_at);
-        let gap = gap.max(std::time::Duration::from_millis(gap_ms));
+        let gap = gap.max(Duration::from_millis(gap_ms));
         let is_rolled_back = clock.head.index < previous.head.index;
         if (is_rolled_back || gap > self.timing.poll_interval * 3 / 2)
             && self.chain.iter_handovers().next().is_some()
@@ -116,56 +114,44 @@ impl Shared {
         }
     }
 
-    /// The pause after a synchronization doubles while the chain has no newer checkpoint, but not before
-    /// the first has completed: sessions wait for that one.
     pub async fn run_syncs(self: Arc<Self>) {
-        let mut backoff = Backoff::new(self.timing.max_lag / 2, self.timing.poll_interval / 2);
-        let mut previous_head = self.view.load().clock.head;
         loop {
             self.sync_request.notified().await;
             while self.view.load().clock.needs_sync {
-                self.sync_clock().await;
-                let clock = self.view.load().clock;
-                if std::mem::replace(&mut previous_head, clock.head) != clock.head
-                    || !clock.is_synced()
-                {
-                    backoff.reset_delay();
-                }
-                sleep(backoff.take_delay()).await;
+                sleep(self.start_sync_round()).await;
             }
         }
     }
 
-    /// The requests are tasks, so that answers after the first 1/3 of stake still count.
-    async fn sync_clock(self: &Arc<Self>) {
-        let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
-        let (head, behind) = (self.view.load().clock.head, StakeTally::new(committee));
-        let behind = Arc::new(Mutex::new(behind));
-        let spawn_request = |validator| {
+    /// Returns the pause until the next round. The requests are tasks, so that silence delays no round.
+    fn start_sync_round(self: &Arc<Self>) -> Duration {
+        let (asked_at, view) = (self.get_time(), self.view.load());
+        let (targets, pause) = self.clock_sync.lock().start_round(&view);
+        let (head, behind) = (view.clock.head, Arc::new(Mutex::new(Vec::new())));
+        for validator in targets {
             let (shared, behind) = (self.clone(), behind.clone());
-            self.runtime.spawn(async move {
-                let result = shared.observe_validator(validator).await;
-                if result.inspect_err(|error| shared.record_error(validator, error)).ok()? < head {
-                    let (committee, mut behind) =
-                        (shared.chain.latest_epoch().committee(), behind.lock());
-                    behind.insert(committee, validator);
-                    if committee.is_quorum(behind.stake()) {
+            self.spawn_task(async move {
+                let position = match shared.observe_validator(validator).await {
+                    Ok(position) => position,
+                    Err(error) => return shared.record_error(validator, &error),
+                };
+                let view = shared.view.load();
+                if position < head {
+                    let mut behind = behind.lock();
+                    behind.push(validator);
+                    if behind.len() == view.get_sample_size()
+                        || view.committee().is_quorum(view.sum_stake(behind.iter().copied()))
+                    {
                         shared.request_history_check();
                     }
                 }
-                Some(validator)
-            })
-        };
-        let mut requests: FuturesUnordered<_> =
-            committee.iter_validators().map(spawn_request).collect();
-        let mut tally = StakeTally::new(committee);
-        while let Some(result) = requests.next().await {
-            let Ok(Some(validator)) = result else { continue };
-            tally.insert(committee, validator);
-            if committee.exceeds_one_third(tally.stake()) {
-                return self.update_view(|view| view.clock.complete_sync(started_at));
-            }
+                let started_at = shared.clock_sync.lock().record_answer(&view, validator, asked_at);
+                if let Some(started_at) = started_at {
+                    shared.update_view(|view| view.clock.complete_sync(started_at));
+                }
+            });
         }
+        pause
     }
 
     /// While certificates are late, keeps the sessions that are sending from taking a slow chain for a
@@ -175,7 +161,7 @@ impl Shared {
         loop {
             sleep(min_pause).await;
             if self.view.load().is_certificate_late()
-                && self.sending_session_count.load(Relaxed) > 0
+                && self.round_bound_request_count.load(Relaxed) > 0
             {
                 self.bound_round().await;
                 let lateness = self.get_time().saturating_sub(self.view.load().clock.head_date);
@@ -189,7 +175,7 @@ impl Shared {
     async fn bound_round(&self) {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let fetch_round = async |validator| {
-            let endpoint = &self.get_link(validator).endpoint;
+            let endpoint = self.get_link(validator).endpoint.with_short_idle_timeout();
             // A load table is smaller, but validators of earlier releases have none.
             let round = match self.chain.latest_epoch().config().uses_streams {
                 true => endpoint.fetch_load_table().await.ok()?.round,
@@ -212,7 +198,7 @@ impl Shared {
         self: &Arc<Self>,
         validator: ValidatorIndex,
     ) -> Result<CheckpointPosition, ClientError> {
-        let endpoint = &self.get_link(validator).endpoint;
+        let endpoint = &self.get_link(validator).endpoint.with_short_idle_timeout();
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
         self.accept_newest_checkpoint(endpoint, &certified).await?;
         Ok((&certified.checkpoint).into())

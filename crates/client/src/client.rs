@@ -1,29 +1,33 @@
 //! The client and the state that its clones and sessions share.
 
+use std::net::IpAddr;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_resolver::NameService;
+use proofledger_types::api::Account;
+use proofledger_types::{Chain, SigningKey, ValidatorIndex};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::ClientError;
-use crate::backoff::RequestBudget;
 use crate::certificates::VerifiedCache;
 use crate::challenge_batches::ChallengeQueues;
-use crate::connector::ConnectionSettings;
+use crate::connection::{ConnectionPool, ConnectionSettings};
 use crate::credentials::Credentials;
 use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
 use crate::network_time::NetworkTime;
-use crate::policy::{Context, NetworkView, Route, START_TIME, Timing};
+use crate::pings::PingQueue;
+use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
 use crate::recovery::RecoveryState;
+use crate::request_budget::RequestBudget;
 use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
@@ -39,6 +43,13 @@ pub struct ClientConfig {
     pub first_choice: Option<ValidatorIndex>,
     /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
+    /// The local address of every connection. With `None`, the operating system chooses it.
+    pub source_address: Option<IpAddr>,
+    /// Resolves the validators' host names.
+    pub name_service: NameService,
+    /// A connection is closed after this long without an open request. With `Duration::MAX`, a client
+    /// with a session stays connected to every validator.
+    pub idle_timeout: Duration,
     /// The limit for one request to one validator, which each 4 KiB of its answer extend by a second.
     /// The evidence of sessions gets six times as long.
     pub request_timeout: Duration,
@@ -60,6 +71,9 @@ impl Default for ClientConfig {
         Self {
             first_choice: None,
             root_certificate_pem: None,
+            source_address: None,
+            name_service: NameService::default(),
+            idle_timeout: Duration::MAX,
             request_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(30),
             batch_interval: Duration::from_millis(10),
@@ -105,13 +119,15 @@ pub(crate) struct Shared {
     pub view: ArcSwap<NetworkView>,
     view_writer: Mutex<()>,
     pub pings_started: Once,
-    pub verified: VerifiedCache,
+    pub ping_queue: PingQueue,
+    pub verified: Arc<VerifiedCache>,
+    pub clock_sync: Mutex<ClockSync>,
     pub sync_request: Notify,
     pub history_check_request: Notify,
     pub recovery_state: Mutex<Option<RecoveryState>>,
     pub session_count: AtomicU32,
-    /// The sessions that hold unconfirmed evidence.
-    pub sending_session_count: AtomicU32,
+    /// The sessions for which `Session::needs_round_bound` holds.
+    pub round_bound_request_count: AtomicU32,
     pub probe_budget: RequestBudget,
     pub timers: SessionTimers,
     pub fetch_permits: Semaphore,
@@ -150,11 +166,15 @@ impl Shared {
         output
     }
 
-    pub fn record_sending_change(&self, was_sending: bool, is_sending: bool) {
-        match (was_sending, is_sending) {
-            (false, true) => _ = self.sending_session_count.fetch_add(1, Relaxed),
-            (true, false) => _ = self.sending_session_count.fetch_sub(1, Relaxed),
-            _ => {}
+    /// Records that the client acts for `account`.
+    pub fn add_account(&self, account: Account, key: &SigningKey) {
+        self.credentials.add_account(account, key);
+        let (account_count, view) = (self.credentials.count_accounts(), self.view.load());
+        if account_count > view.account_count.max(1)
+            && view.get_sample_size() < view.committee().size()
+        {
+            self.update_view(|view| view.account_count = view.account_count.max(account_count));
+            self.ping_queue.request_wave();
         }
     }
 
@@ -164,7 +184,7 @@ impl Shared {
     }
 }
 
-/// A connection to every validator of one chain. Clones share connections, batches and health.
+/// A client of the validators of one chain. Clones share connections, batches and health.
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
@@ -174,6 +194,8 @@ pub struct Client {
     /// Only `first_choice` is asked, once.
     pub(crate) is_pinned: bool,
     refuses_stale_answers: bool,
+    /// A query fails once a few validators have failed.
+    pub(crate) has_limited_failover: bool,
     _shutdown: Option<Arc<DropGuard>>,
 }
 
@@ -183,22 +205,39 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn new(chain: Arc<Chain>, config: ClientConfig) -> Result<Self, ClientError> {
+        Self::with_cache(chain, config, Arc::default())
+    }
+
+    /// Creates a separate client of the same chain, with connections of its own. The two share only
+    /// the certificates that they have verified, which saves CPU time in a process with many clients.
+    pub fn create_sibling(&self, config: ClientConfig) -> Result<Self, ClientError> {
+        Self::with_cache(self.chain().clone(), config, self.shared.verified.clone())
+    }
+
+    fn with_cache(
+        chain: Arc<Chain>,
+        config: ClientConfig,
+        verified: Arc<VerifiedCache>,
+    ) -> Result<Self, ClientError> {
         let view = NetworkView::new(chain.clone(), &mut rand::rng());
         config.first_choice.map(|validator| check_member(&chain, validator)).transpose()?;
         let network_time = Arc::<NetworkTime>::default();
-        let connection_settings = ConnectionSettings::new(&config, network_time.clone())?;
+        let connection_settings =
+            ConnectionSettings::new(&config, &view.timing, network_time.clone())?;
         let credentials = Arc::new(Credentials::new(chain.clone(), network_time.clone()));
         let created_at = Instant::now();
         let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));
         let validators = chain.latest_epoch().committee().iter_validators();
         let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
-                index,
-                &chain.get_addresses(index).api_url,
-                connection_settings.clone(),
-                credentials.clone(),
+                ConnectionPool::new(
+                    index,
+                    &chain.get_addresses(index).api_url,
+                    connection_settings.clone(),
+                    credentials.clone(),
+                ),
                 downloads.clone(),
-                config.request_timeout,
+                &config,
             ),
             current_endpoint: OnceLock::new(),
             checks: Mutex::default(),
@@ -215,15 +254,17 @@ impl Client {
             chain,
             config,
             timing: view.timing,
+            ping_queue: PingQueue::new(view.get_contact_order()),
             view: ArcSwap::from_pointee(view),
             view_writer: Mutex::default(),
             pings_started: Once::new(),
-            verified: VerifiedCache::default(),
+            verified,
+            clock_sync: Mutex::default(),
             sync_request: Notify::new(),
             history_check_request: Notify::new(),
             recovery_state: Mutex::default(),
             session_count: AtomicU32::new(0),
-            sending_session_count: AtomicU32::new(0),
+            round_bound_request_count: AtomicU32::new(0),
             probe_budget: RequestBudget::default(),
             timers: SessionTimers::default(),
             fetch_permits: Semaphore::new(MAX_SESSION_FETCHES),
@@ -252,6 +293,7 @@ impl Client {
             salt: rand::random(),
             is_pinned: false,
             refuses_stale_answers: false,
+            has_limited_failover: false,
             _shutdown: None,
         }
     }
@@ -281,6 +323,39 @@ impl Client {
     /// do, the error has the code `not_ready`.
     pub fn refuse_stale_answers(&self) -> Self {
         Self { refuses_stale_answers: true, ..self.clone() }
+    }
+
+    /// Returns a clone whose queries fail once a few validators have failed, instead of all. Use it
+    /// in a loop with a [`crate::Backoff`], so that an outage does not make it dial the whole committee.
+    pub fn with_limited_failover(&self) -> Self {
+        Self { has_limited_failover: true, ..self.clone() }
+    }
+
+    /// Takes the `api_url`s from `chain`, which is a later copy of the genesis file. Running sessions
+    /// and streams follow. Returns the validators whose URL has changed, with the new one.
+    ///
+    /// It fails, and changes nothing, if `chain` has another identifier.
+    pub fn update_addresses(
+        &self,
+        chain: &Chain,
+    ) -> Result<Vec<(ValidatorIndex, String)>, ClientError> {
+        let (expected, actual) = (self.chain().id(), chain.id());
+        if actual != expected {
+            let message = format!("the genesis describes chain {actual}, not chain {expected}");
+            return Err(ClientError::InvalidArgument(message));
+        }
+        let mut changes = Vec::new();
+        for Link { endpoint, probe_request, .. } in &self.shared.links {
+            let validator = endpoint.validator;
+            let id = self.chain().latest_epoch().get_member(validator).id;
+            if endpoint.pool.set_api_url(&chain.address_book().get_addresses(id).api_url) {
+                self.shared.update_view(|view| view.remove_ping(validator));
+                self.shared.ping_queue.add_validator(validator);
+                probe_request.notify_waiters();
+                changes.push((validator, endpoint.pool.get_api_url()));
+            }
+        }
+        Ok(changes)
     }
 
     pub(crate) fn get_endpoint(&self, validator: ValidatorIndex) -> &Endpoint {

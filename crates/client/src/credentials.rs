@@ -76,6 +76,14 @@ impl Credentials {
         Self { chain, network_time, state: Mutex::default() }
     }
 
+    pub fn count_accounts(&self) -> usize {
+        self.state.lock().keys.len()
+    }
+
+    pub fn has_provider(&self) -> bool {
+        matches!(self.state.lock().keys.first(), Some((Account::Provider(_), _)))
+    }
+
     /// Records that the client acts for `account`.
     pub fn add_account(&self, account: Account, key: &SigningKey) {
         let mut state = self.state.lock();

@@ -41,7 +41,7 @@ impl Client {
     ) -> Result<ChallengeId, ClientError> {
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
-        self.shared.credentials.add_account(Account::Customer(customer), key);
+        self.shared.add_account(Account::Customer(customer), key);
         let mut min_round = Round(0);
         loop {
             let round = self.wait_for_recent_round(min_round, deadline).await?;

@@ -1,4 +1,4 @@
-//! The HTTP/2 connection to one validator.
+//! Requests to one validator, with their limits on time and size.
 
 use std::error::Error;
 use std::fmt::Display;
@@ -9,27 +9,23 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
-use hyper_util::client::legacy::Client as HttpClient;
-use hyper_util::rt::{TokioExecutor, TokioTimer};
 use proofledger_types::api::{
-    BINARY_CONTENT_TYPE, CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER,
-    CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus, STALE_HEADER,
-    SubmitOptions, TIMED_OUT_HEADER,
+    BINARY_CONTENT_TYPE, CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus,
+    STALE_HEADER, SubmitOptions, TIMED_OUT_HEADER,
 };
 use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::byte_budget::ByteBudget;
-use crate::connector::{ConnectionSettings, Connector};
-use crate::credentials::Credentials;
+use crate::connection::{ConnectionPool, ResponseBody};
 use crate::downloads::Downloads;
 use crate::local_delay::await_answer;
 use crate::response_limits::{compute_transfer_time, get_max_response_bytes};
-use crate::{ClientError, escape_foreign_text};
+use crate::{ClientConfig, ClientError, escape_foreign_text};
 
 /// Extends `request_timeout` for the evidence of sessions, which fail over by their own timers. Ending
 /// a request that waits at an overloaded validator would only add its retry to the load.
@@ -37,63 +33,46 @@ const SESSION_TIMEOUT_FACTOR: u32 = 6;
 /// A body up to this size is not charged to the budget of all open answers.
 const MAX_UNCHARGED_BYTES: usize = 2 << 10;
 const MAX_ERROR_BYTES: usize = 8 << 10;
-const STREAM_WINDOW_BYTES: u32 = 2 << 20;
-const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
+/// Lets a session take over the connection of a ping.
+const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub validator: ValidatorIndex,
-    base_url: String,
     request_timeout: Duration,
     refuses_stale_answers: bool,
-    credentials: Arc<Credentials>,
+    /// How long the connection stays open after a request of this endpoint.
+    idle_timeout: Duration,
     pub downloads: Arc<Downloads>,
     /// A request has timed out, and no answer has begun since.
     has_timed_out: Arc<AtomicBool>,
-    /// Holds one connection, which it opens on demand.
-    http: HttpClient<Connector, Full<Bytes>>,
+    pub pool: Arc<ConnectionPool>,
 }
 
 impl Endpoint {
     pub fn new(
-        validator: ValidatorIndex,
-        api_url: &str,
-        settings: ConnectionSettings,
-        credentials: Arc<Credentials>,
+        pool: Arc<ConnectionPool>,
         downloads: Arc<Downloads>,
-        request_timeout: Duration,
+        config: &ClientConfig,
     ) -> Self {
-        let http = HttpClient::builder(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .http2_only(true)
-            // A validator whose uplink fails can notice that only on connections that it already has.
-            .pool_idle_timeout(None)
-            .pool_timer(TokioTimer::new())
-            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .http2_keep_alive_interval(request_timeout)
-            .http2_keep_alive_timeout(request_timeout)
-            .build(Connector { settings, credentials: credentials.clone(), validator });
         Self {
-            validator,
-            base_url: api_url.trim_end_matches('/').into(),
-            request_timeout,
+            validator: pool.validator,
+            request_timeout: config.request_timeout,
             refuses_stale_answers: false,
-            credentials,
+            idle_timeout: config.idle_timeout,
             downloads,
             has_timed_out: Arc::default(),
-            http,
+            pool,
         }
     }
 
-    /// Returns an endpoint of the same validator that has a connection of its own.
-    pub fn with_new_connection(
-        &self,
-        settings: ConnectionSettings,
-        credentials: Arc<Credentials>,
-    ) -> Self {
-        let (downloads, timeout) = (self.downloads.clone(), self.request_timeout);
-        Self::new(self.validator, &self.base_url, settings, credentials, downloads, timeout)
+    /// Returns an endpoint for requests that no others follow, such as pings. A connection that only
+    /// they have used is closed soon.
+    pub fn with_short_idle_timeout(&self) -> Self {
+        if self.idle_timeout == Duration::MAX {
+            return self.clone();
+        }
+        Self { idle_timeout: self.idle_timeout.min(SHORT_IDLE_TIMEOUT), ..self.clone() }
     }
 
     /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.
@@ -107,26 +86,18 @@ impl Endpoint {
         path: &str,
         accept: &'static str,
         body: Option<Bytes>,
-    ) -> Result<Incoming, ClientError> {
-        let mut builder =
-            Request::builder().uri(format!("{}{path}", self.base_url)).header(ACCEPT, accept);
-        let credentials = self.credentials.build_headers(self.validator);
-        if !credentials.is_empty() {
-            builder = builder.header(CREDENTIAL_SCOPE_HEADER, CONNECTION_SCOPE);
-        }
+    ) -> Result<ResponseBody, ClientError> {
+        let mut builder = Request::builder().uri(path).header(ACCEPT, accept);
         if self.has_timed_out.load(Relaxed) {
             builder = builder.header(TIMED_OUT_HEADER, "true");
-        }
-        for credential in credentials {
-            builder = builder.header(CREDENTIAL_HEADER, credential);
         }
         if body.is_some() {
             builder = builder.method(Method::POST).header(CONTENT_TYPE, BINARY_CONTENT_TYPE);
         }
         let request = builder.body(Full::new(body.unwrap_or_default()));
         let request = request.map_err(|error| self.to_transport_error(&error))?;
-        let response = self.http.request(request).await;
-        let (head, body) = response.map_err(|error| self.to_transport_error(&error))?.into_parts();
+        let response = self.pool.send_request(request, self.idle_timeout).await;
+        let (head, body) = response.map_err(|error| self.to_transport_error(&*error))?.into_parts();
         self.has_timed_out.store(false, Relaxed);
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {
@@ -139,10 +110,11 @@ impl Endpoint {
         }
         let bytes = self.read_body(body, MAX_ERROR_BYTES, Instant::now(), |_| ()).await?;
         let ErrorBody { code, message } = serde_json::from_slice(&bytes).map_err(|_| {
+            self.pool.record_proxy_error();
             self.to_invalid_response(format!("status {} without an error body", head.status))
         })?;
         if matches!(&code[..], "client_limit" | "overloaded") {
-            self.credentials.record_refusal(self.validator);
+            self.pool.credentials.record_refusal(self.validator);
         }
         let [code, message] = [code, message].map(escape_foreign_text);
         let (validator, status) = (self.validator, head.status.as_u16());
@@ -153,7 +125,7 @@ impl Endpoint {
     /// `request_timeout` plus the transfer time of the bytes so far.
     async fn read_body(
         &self,
-        mut body: Incoming,
+        mut body: ResponseBody,
         max_bytes: usize,
         sent_at: Instant,
         record_bytes: impl Fn(usize),
@@ -283,6 +255,6 @@ impl Endpoint {
         let causes = std::iter::successors(Some(error), |&error| error.source());
         let message = causes.map(ToString::to_string).collect::<Vec<_>>().join(": ");
         let message = escape_foreign_text(message);
-        ClientError::Transport { validator: self.validator, url: self.base_url.clone(), message }
+        ClientError::Transport { validator: self.validator, url: self.pool.get_api_url(), message }
     }
 }

@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::codec::{FramedRead, LinesCodec, LinesCodecError};
 use tokio_util::io::StreamReader;
 
-use crate::backoff::Backoff;
 use crate::local_delay::await_answer;
+use crate::policy::Backoff;
 use crate::queries::join_providers;
 use crate::{Client, ClientError};
 

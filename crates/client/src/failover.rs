@@ -32,6 +32,10 @@ const COPY_INTERVAL_FACTOR: f64 = 1.5;
 /// A validator is not asked again after this many of its answers have begun and then failed.
 const MAX_BROKEN_ANSWERS: u32 = 3;
 
+/// The failures after which a query with limited failover ends, unless an answer is arriving. Failing
+/// validators come last in the next query.
+const MAX_LIMITED_FAILURES: usize = 8;
+
 struct Attempt {
     validator: ValidatorIndex,
     progress: Arc<Progress>,
@@ -149,7 +153,7 @@ impl Client {
             copy_interval,
             next_copy_at: Instant::now() + copy_interval,
         };
-        let mut results = FuturesUnordered::new();
+        let (mut results, mut failure_count) = (FuturesUnordered::new(), 0);
         let mut refusers = StakeTally::new(committee);
         let (mut reported_error, mut starts) =
             (None, race.take_validators(&self.shared.view.load(), 1, false));
@@ -195,6 +199,13 @@ impl Client {
             }
             if error.is_refusal() || reported_error.is_none() {
                 reported_error = Some(error);
+            }
+            failure_count += 1;
+            if self.has_limited_failover && failure_count >= MAX_LIMITED_FAILURES {
+                if race.open.iter().any(|attempt| attempt.progress.is_receiving()) {
+                    continue;
+                }
+                return Err(reported_error.expect("an attempt has just failed"));
             }
             let start_count = if race.limit_copies() { 1 + usize::from(is_small) } else { 0 };
             starts = race.take_validators(&self.shared.view.load(), start_count, false);

@@ -1,4 +1,4 @@
-//! Pings the validators, marks them as failing, and probes them until they work again.
+//! Marks validators as failing, and probes them until they work again.
 
 use std::fmt::Display;
 use std::sync::Arc;
@@ -7,21 +7,13 @@ use std::time::Duration;
 
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::NodePhase;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use crate::backoff::add_jitter;
 use crate::client::Shared;
 use crate::local_delay::wait_for_local_delay;
+use crate::policy::{Backoff, add_jitter};
 use crate::{Client, ClientError, escape_foreign_text};
 
-/// The pause before each ping. The first opens the connection, and a busy start can delay the second.
-const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 3000];
-/// The pause between later pings. A validator judges its uplink by the providers that are connected to
-/// it, so these pings reopen a connection that has ended.
-const PING_INTERVAL: Duration = Duration::from_secs(120);
-const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// The pause between pings while a gateway has credentials that the connection has not shown.
-const CREDENTIAL_PING_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(200);
 /// A validator that reports `ready` but serves nothing delays its clients for one timeout in this
 /// time.
@@ -29,8 +21,8 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// A failure within this time of a passed probe multiplies the delay of the next probe, unless the
 /// validator itself says that it is not ready.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
-/// The probes that may fail per session and poll interval, whatever the size of the committee.
-const FAILED_PROBES_PER_POLL: u32 = 8;
+/// The probes per session and poll interval, whatever the size of the committee.
+const PROBES_PER_POLL: u32 = 8;
 
 /// A validator that the client avoids.
 #[derive(Clone, Debug)]
@@ -72,7 +64,7 @@ impl CheckHistory {
 
 impl Client {
     /// Returns the validators that the client avoids, in index order. It learns of a failure only by
-    /// a request, but a session makes one to every validator when it starts.
+    /// a request, and most validators of a large committee get none.
     pub fn list_failures(&self) -> Vec<ValidatorFailure> {
         let failures = self.shared.links.iter().filter_map(|link| {
             let (failed_at, cause) = link.checks.lock().failure.clone()?;
@@ -84,56 +76,6 @@ impl Client {
 }
 
 impl Shared {
-    pub fn start_pings(self: &Arc<Self>) {
-        self.pings_started.call_once(|| {
-            self.spawn_task(self.clone().watch_rounds());
-            self.spawn_task(self.clone().run_time_queries());
-            for link in &self.links {
-                self.spawn_task(self.clone().ping_validator(link.endpoint.validator));
-            }
-        });
-    }
-
-    async fn ping_validator(self: Arc<Self>, validator: ValidatorIndex) {
-        for delay_ms in PING_DELAYS_MS {
-            sleep(Duration::from_millis(delay_ms)).await;
-            let sent_at = self.get_time();
-            // An earlier release answers `not_found`, which takes as long.
-            match self.get_link(validator).endpoint.fetch_load_table().await {
-                Err(ClientError::Transport { .. } | ClientError::InvalidResponse { .. }) => {}
-                _ => self.record_ping(validator, sent_at),
-            }
-        }
-        loop {
-            let next_ping_at = self.get_time() + add_jitter(PING_INTERVAL);
-            while self.get_time() < next_ping_at {
-                sleep(add_jitter(CREDENTIAL_CHECK_INTERVAL)).await;
-                if self.show_credentials(validator).await.is_err() {
-                    sleep(next_ping_at.saturating_sub(self.get_time())).await;
-                }
-            }
-            if !self.view.load().is_failing(validator) {
-                _ = self.get_link(validator).endpoint.fetch_load_table().await;
-            }
-        }
-    }
-
-    /// Pings until the connection has shown all of a gateway's credentials.
-    async fn show_credentials(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
-        while !self.view.load().is_failing(validator)
-            && self.credentials.request_missing_credentials(validator)
-        {
-            self.get_link(validator).endpoint.fetch_load_table().await?;
-            sleep(CREDENTIAL_PING_INTERVAL).await;
-        }
-        Ok(())
-    }
-
-    fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {
-        let round_trip_time = self.get_time() - sent_at;
-        self.update_view(|view| view.record_ping(validator, round_trip_time));
-    }
-
     pub fn record_error(self: &Arc<Self>, validator: ValidatorIndex, error: &ClientError) {
         match error {
             ClientError::Api { .. } if error.is_validator_failure() => {
@@ -191,19 +133,30 @@ impl Shared {
         });
     }
 
-    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, mut delay: Duration) {
+    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, first_delay: Duration) {
         let link = self.get_link(validator);
+        let endpoint = link.endpoint.with_short_idle_timeout();
         self.wake_subscribers(validator);
+        let max_delay = (self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
+        let (mut delay, mut backoff) =
+            (add_jitter(first_delay), Backoff::new(2 * first_delay, max_delay));
         loop {
-            sleep(MIN_PROBE_DELAY).await;
-            _ = timeout(add_jitter(delay - MIN_PROBE_DELAY), link.probe_request.notified()).await;
-            let session_count = self.session_count.load(Relaxed).max(1);
-            let interval = self.timing.poll_interval / FAILED_PROBES_PER_POLL / session_count;
-            self.probe_budget.take_token(interval).await;
+            // A requested probe needs no token, because it finds the connection open.
+            let request = link.probe_request.notified();
+            sleep(delay.min(MIN_PROBE_DELAY)).await;
+            let wait_for_token = async {
+                sleep(delay.saturating_sub(MIN_PROBE_DELAY)).await;
+                let session_count = self.session_count.load(Relaxed).max(1);
+                let interval = self.timing.poll_interval / PROBES_PER_POLL / session_count;
+                self.probe_budget.take_token(interval).await;
+            };
+            tokio::select! {
+                () = request => {}
+                () = wait_for_token => {}
+            }
             let sent_at = self.get_time();
-            let cause = match link.endpoint.fetch_consensus_status().await {
+            let cause = match endpoint.fetch_consensus_status().await {
                 Ok(status) if status.phase == NodePhase::Ready => {
-                    self.probe_budget.refund_token(interval);
                     break self.record_ping(validator, sent_at);
                 }
                 Ok(_) => format!("validator {validator} is not ready"),
@@ -212,7 +165,7 @@ impl Shared {
             if let Some(failure) = &mut link.checks.lock().failure {
                 failure.1 = cause;
             }
-            delay = (2 * delay).min(self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
+            delay = backoff.take_delay();
         }
         tracing::debug!(%validator, "using validator again");
         let mut checks = link.checks.lock();

@@ -8,13 +8,12 @@
 
 #![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
 
-mod backoff;
 mod batch_queue;
 mod byte_budget;
 mod certificates;
 mod challenge_batches;
 mod client;
-mod connector;
+mod connection;
 mod credentials;
 mod customer;
 mod downloads;
@@ -29,12 +28,14 @@ mod local_delay;
 mod market_queries;
 mod network_time;
 mod pager;
+mod pings;
 // Public for the simulator. It is not part of the stable interface.
 #[doc(hidden)]
 pub mod policy;
 mod proof_window;
 mod queries;
 mod recovery;
+mod request_budget;
 mod resolver;
 mod response_limits;
 mod session;
@@ -52,7 +53,8 @@ pub use event_stream::EventStream;
 pub use foreign_text::escape_foreign_text;
 pub use health::ValidatorFailure;
 pub use pager::Pager;
-pub use policy::{OfferState, PendingOffer, SessionEvent, SessionProgress};
+pub use policy::{Backoff, OfferState, PendingOffer, SessionEvent, SessionProgress};
+pub use proofledger_resolver::NameService;
 pub use session::{
     EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
     SessionConfig, SessionObserver, TokenEvidence,

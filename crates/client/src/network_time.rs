@@ -6,16 +6,17 @@
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use proofledger_types::api::CREDENTIAL_LIFETIME;
 use proofledger_types::{CertifiedCheckpoint, StakeTally};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::backoff::Backoff;
 use crate::client::Shared;
+use crate::connection::ConnectionPool;
 use crate::credentials::Credentials;
+use crate::endpoint::Endpoint;
 
 /// No query is needed for this long after the head has advanced.
 const MAX_SAMPLE_AGE: Duration = Duration::from_secs(30);
@@ -66,7 +67,7 @@ impl NetworkTime {
 
 impl Shared {
     pub async fn run_time_queries(self: Arc<Self>) {
-        let mut backoff = Backoff::new(self.timing.query_interval, self.timing.poll_interval / 2);
+        let mut backoff = self.timing.get_query_backoff();
         loop {
             self.network_time.query_request.notified().await;
             if let Some(commit_time_ms) = self.fetch_commit_time().await {
@@ -84,15 +85,19 @@ impl Shared {
         let credentials = &Arc::new(Credentials::new(self.chain.clone(), Arc::default()));
         let committee = self.chain.latest_epoch().committee();
         let fetch_checkpoint = async |validator| {
-            let endpoint = &self.get_link(validator).endpoint;
-            let endpoint = endpoint.with_new_connection(settings.clone(), credentials.clone());
+            let Endpoint { pool, downloads, .. } = &self.get_link(validator).endpoint;
+            let url = pool.get_api_url();
+            let pool = ConnectionPool::new(validator, &url, settings.clone(), credentials.clone());
+            let endpoint = Endpoint::new(pool, downloads.clone(), &self.config);
             let certified: CertifiedCheckpoint =
                 endpoint.fetch_binary("/v1/certificates/latest").await.ok()?;
             certified.verify(&self.chain).ok()?;
             Some((validator, certified.checkpoint.commit_time_ms))
         };
-        let mut requests: FuturesUnordered<_> =
-            committee.iter_validators().map(fetch_checkpoint).collect();
+        let view = self.view.load_full();
+        let order = view.get_stake_order(rand::random()).to_vec();
+        let mut requests =
+            stream::iter(order).map(fetch_checkpoint).buffer_unordered(view.get_sample_size());
         let (mut tally, mut latest_time_ms) = (StakeTally::new(committee), 0);
         while let Some(answer) = requests.next().await {
             let Some((validator, commit_time_ms)) = answer else { continue };

@@ -1,8 +1,10 @@
 //! What to send to which validator, and when. Nothing here reads a clock or does I/O: `now` is
 //! monotonic time, at least [`START_TIME`].
 
+mod backoff;
 mod batch;
 mod chain_clock;
+mod clock_sync;
 mod delivery;
 mod download_rates;
 mod event;
@@ -18,8 +20,10 @@ mod view;
 
 use std::time::Duration;
 
+pub use backoff::{Backoff, add_jitter};
 pub use batch::{Answer, Attempt, Batch, Job, MAX_BATCH_BYTES};
 pub use chain_clock::CheckpointPosition;
+pub use clock_sync::ClockSync;
 pub use delivery::{Delivery, is_conclusive, select_worst_result};
 pub use download_rates::DownloadRates;
 pub use event::{SessionEvent, SessionProgress};

@@ -12,9 +12,9 @@ use proofledger_types::{
 };
 use tokio::time::sleep;
 
-use crate::backoff::Backoff;
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
+use crate::policy::Backoff;
 use crate::policy::CheckpointPosition;
 use crate::{Client, ClientError};
 

@@ -4,19 +4,16 @@
 //! name has one lookup at a time, slow names share one thread, and the last addresses stay in use.
 //! Nothing is known about a name before its first lookup, so that one does not wait for a busy pool.
 
-use std::collections::HashMap;
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, Shared};
-use hyper_util::client::legacy::connect::dns::Name;
 use parking_lot::Mutex;
+use proofledger_resolver::{Host, NameService};
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
-use tower_service::Service;
 
 /// A name is slow if its last lookup took longer. A connection waits as long for new addresses.
 const MAX_FAST_DURATION: Duration = Duration::from_secs(1);
@@ -25,69 +22,75 @@ const MAX_SHUFFLE_DELAY: Duration = Duration::from_millis(10);
 /// A name's first lookup gets a thread of its own after it has waited this long for the pool.
 const MAX_FIRST_QUEUE_DELAY: Duration = Duration::from_millis(500);
 
-type LookupResult = Result<Vec<SocketAddr>, Arc<io::Error>>;
-type LookupFunction = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
+type LookupResult = Result<(), Arc<io::Error>>;
 
-#[derive(Default)]
-struct Host {
-    addresses: Option<Vec<SocketAddr>>,
-    is_slow: bool,
-    lookup: Option<Shared<BoxFuture<'static, LookupResult>>>,
-}
-
-struct State {
-    hosts: Mutex<HashMap<String, Host>>,
-    slow_permit: Semaphore,
-    look_up: Box<LookupFunction>,
-}
-
+/// What the names of one client share.
 #[derive(Clone)]
-pub(crate) struct Resolver(Arc<State>);
-
-impl Default for Resolver {
-    fn default() -> Self {
-        Self::new(Box::new(|name| Ok((name, 0).to_socket_addrs()?.collect())))
-    }
+pub(crate) struct Resolver {
+    name_service: NameService,
+    slow_permit: Arc<Semaphore>,
 }
 
 impl Resolver {
-    fn new(look_up: Box<LookupFunction>) -> Self {
-        let slow_permit = Semaphore::new(1);
-        Self(Arc::new(State { hosts: Mutex::default(), slow_permit, look_up }))
+    pub fn new(name_service: NameService) -> Self {
+        Self { name_service, slow_permit: Semaphore::new(1).into() }
     }
 
-    async fn resolve_name(self, name: String) -> LookupResult {
-        let (lookup, previous) = {
-            let mut hosts = self.0.hosts.lock();
-            let is_first = !hosts.contains_key(&name);
-            let Host { addresses, is_slow, lookup } = hosts.entry(name.clone()).or_default();
+    /// `name` is `host:port`.
+    pub fn create_name(&self, name: String) -> Arc<HostName> {
+        let (host, lookups) = (Host::new(name).into(), Mutex::default());
+        Arc::new(HostName { resolver: self.clone(), host, lookups })
+    }
+}
+
+#[derive(Default)]
+struct Lookups {
+    last_duration: Option<Duration>,
+    running: Option<Shared<BoxFuture<'static, LookupResult>>>,
+}
+
+pub(crate) struct HostName {
+    resolver: Resolver,
+    pub host: Mutex<Host>,
+    lookups: Mutex<Lookups>,
+}
+
+impl HostName {
+    /// Looks the name up again, and returns its addresses in dial order.
+    pub async fn resolve_addresses(self: &Arc<Self>) -> Result<Vec<SocketAddr>, Arc<io::Error>> {
+        if !self.host.lock().is_literal() {
             // It is a task, so that it stays the only one when the connection attempt times out.
             let start_lookup = || {
-                let task = tokio::spawn(self.clone().run_lookup(name, *is_slow, is_first));
+                let task = tokio::spawn(self.clone().run_lookup());
                 task.map(|result| result.map_err(io::Error::from)?).boxed().shared()
             };
-            (lookup.get_or_insert_with(start_lookup).clone(), addresses.clone())
-        };
-        let Some(previous) = previous else { return lookup.await };
-        Ok(timeout(MAX_FAST_DURATION, lookup).await.ok().and_then(Result::ok).unwrap_or(previous))
+            let lookup = self.lookups.lock().running.get_or_insert_with(start_lookup).clone();
+            if self.host.lock().addresses().is_empty() {
+                lookup.await?;
+            } else {
+                _ = timeout(MAX_FAST_DURATION, lookup).await;
+            }
+        }
+        Ok(self.host.lock().addresses().to_vec())
     }
 
-    async fn run_lookup(self, name: String, is_slow: bool, is_first: bool) -> LookupResult {
-        let _slow_permit = if is_slow { self.0.slow_permit.acquire().await.ok() } else { None };
+    async fn run_lookup(self: Arc<Self>) -> LookupResult {
+        let Resolver { name_service, slow_permit } = self.resolver.clone();
+        let last_duration = self.lookups.lock().last_duration;
+        let is_slow = last_duration > Some(MAX_FAST_DURATION);
+        let _slow_permit = if is_slow { slow_permit.acquire().await.ok() } else { None };
         sleep(MAX_SHUFFLE_DELAY.mul_f64(rand::random())).await;
-        let (state, thread_name) = (self.0.clone(), name.clone());
+        let name = self.host.lock().name().to_owned();
         let time_lookup = move || {
             let started_at = Instant::now();
-            ((state.look_up)(&thread_name), started_at.elapsed())
+            (name_service.look_up(&name), started_at.elapsed())
         };
-        let timed = run_blocking(time_lookup, is_first.then_some(MAX_FIRST_QUEUE_DELAY)).await;
+        let max_queue_delay = last_duration.is_none().then_some(MAX_FIRST_QUEUE_DELAY);
+        let timed = run_blocking(time_lookup, max_queue_delay).await;
         let (result, duration) = timed.unwrap_or_else(|error| (Err(error), Duration::ZERO));
-        let result = result.map_err(Arc::new);
-        let mut hosts = self.0.hosts.lock();
-        let host = hosts.entry(name).or_default();
-        (host.is_slow, host.lookup) = (duration > MAX_FAST_DURATION, None);
-        host.addresses = result.clone().ok().or(host.addresses.take());
-        result
+        let result = result.map(|resolved| self.host.lock().update_addresses(&resolved));
+        *self.lookups.lock() = Lookups { last_duration: Some(duration), running: None };
+        result.map_err(Arc::new)
     }
 }
 
@@ -116,21 +119,6 @@ async fn run_blocking<T: Send + 'static>(
     receiver.await.map_err(io::Error::other)
 }
 
-impl Service<Name> for Resolver {
-    type Response = std::vec::IntoIter<SocketAddr>;
-    type Error = Arc<io::Error>;
-    type Future = BoxFuture<'static, Result<Self::Response, Self::Error>>;
-
-    fn poll_ready(&mut self, _: &mut Context) -> Poll<Result<(), Self::Error>> {
-        Poll::Ready(Ok(()))
-    }
-
-    fn call(&mut self, name: Name) -> Self::Future {
-        let addresses = self.clone().resolve_name(name.as_str().into());
-        addresses.map(|result| result.map(Vec::into_iter)).boxed()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -146,13 +134,13 @@ mod tests {
     async fn each_name_has_one_lookup_at_a_time_and_outlasts_a_failing_name_server() {
         let lookup_count = Arc::new(AtomicUsize::new(0));
         let thread_count = lookup_count.clone();
-        let resolver = Resolver::new(Box::new(move |_| {
+        let resolver = Resolver::new(NameService::new(move |_| {
             let is_answered = thread_count.fetch_add(1, SeqCst) < 10;
             is_answered.then_some(vec![ADDRESS]).ok_or(io::ErrorKind::TimedOut.into())
         }));
+        let names = Vec::from_iter((0..10).map(|index| resolver.create_name(index.to_string())));
         for _ in 0..2 {
-            let names = (0..20).map(|index| format!("validator-{}", index / 2));
-            let results = join_all(names.map(|name| resolver.clone().resolve_name(name))).await;
+            let results = join_all((0..20).map(|index| names[index / 2].resolve_addresses())).await;
             assert!(results.into_iter().all(|result| result.unwrap() == [ADDRESS]));
         }
         assert!(lookup_count.load(SeqCst) <= 20);
@@ -164,21 +152,23 @@ mod tests {
         let runtime = builder.enable_all().max_blocking_threads(max_thread_count).build().unwrap();
         let (sender, receiver) = std::sync::mpsc::channel::<()>();
         let receiver = Mutex::new(receiver);
-        let resolver = Resolver::new(Box::new(move |name| {
+        let resolver = Resolver::new(NameService::new(move |name| {
             if name != "fast" {
                 _ = receiver.lock().recv();
             }
             Ok(vec![ADDRESS])
         }));
-        for name in (0..10).map(|index| index.to_string()) {
-            if are_known_as_slow {
-                resolver.0.hosts.lock().entry(name.clone()).or_default().is_slow = true;
-            }
-            runtime.spawn(resolver.clone().resolve_name(name));
+        for name in (0..10).map(|index| resolver.create_name(index.to_string())) {
+            name.lookups.lock().last_duration = are_known_as_slow.then_some(2 * MAX_FAST_DURATION);
+            runtime.spawn(async move { name.resolve_addresses().await });
         }
         let result = runtime.block_on(async {
             sleep(10 * MAX_SHUFFLE_DELAY).await;
-            timeout(Duration::from_secs(60), resolver.resolve_name("fast".into())).await
+            timeout(
+                Duration::from_secs(60),
+                resolver.create_name("fast".into()).resolve_addresses(),
+            )
+            .await
         });
         drop(sender);
         assert_eq!(result.expect("the lookup waits for others").unwrap(), [ADDRESS]);

@@ -157,14 +157,14 @@ impl Client {
     /// # Panics
     /// If `config.first_choice` is not in genesis.
     pub fn start_session(&self, config: SessionConfig) -> ProviderSession {
+        self.shared.add_account(Account::Provider(config.provider), &config.key);
         if !self.shared.view.load().clock.is_synced() {
             self.shared.request_sync();
         }
-        self.shared.credentials.add_account(Account::Provider(config.provider), &config.key);
-        let mut client = match config.first_choice.or(self.first_choice) {
-            Some(validator) => self.with_first_choice(validator),
-            None => self.clone(),
-        };
+        let mut client = self.with_limited_failover();
+        if let Some(validator) = config.first_choice.or(self.first_choice) {
+            client = client.with_first_choice(validator);
+        }
         client.salt = rand::random();
         let driver = Driver::new(client, config);
         driver.update_session(|_, _| ());

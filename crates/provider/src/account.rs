@@ -16,7 +16,7 @@ use tracing::{debug, error, info, warn};
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::observer::Observer;
-use crate::poll_timer::{RetryBackoff, wait_for_poll};
+use crate::poll_timer::{create_report_backoff, wait_for_poll};
 use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 use crate::slashes::{SlashHistory, format_slots};
 use crate::state_file::StateFile;
@@ -85,7 +85,8 @@ impl<'a> AccountMonitor<'a> {
         }
     }
 
-    /// Queries the validators in turn, and only when the session's status shows a reason to.
+    /// Queries only when the session's status shows a reason to. It asks the session's validator, to
+    /// which it is connected. Repetitions go to the other validators in turn, because one can lie.
     pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
         self.read_state().await;
         let validators: Vec<_> =
@@ -93,8 +94,9 @@ impl<'a> AccountMonitor<'a> {
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
         let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());
-        let (mut checked_at, mut backoff) = (Instant::now(), RetryBackoff::new(CHECK_INTERVAL));
-        let mut collateral_changed_at = checked_at;
+        let (mut checked_at, mut backoff) = (Instant::now(), create_report_backoff(CHECK_INTERVAL));
+        let (mut collateral_changed_at, mut has_failed) = (checked_at, false);
+        let mut rotated_at = checked_at;
         loop {
             wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
@@ -109,8 +111,9 @@ impl<'a> AccountMonitor<'a> {
                 > 0;
             let awaits_deposit = is_short && checked_at.elapsed() > DEPOSIT_CHECK_INTERVAL;
             // Nothing shows that a list is complete, so it is requested again after doubling pauses.
-            let awaits_slashes =
-                checked_at.elapsed() > MIN_RECHECK_INTERVAL.max(checked_at - collateral_changed_at);
+            let awaits_slashes = rotated_at.elapsed()
+                > MIN_RECHECK_INTERVAL
+                    .max(rotated_at.saturating_duration_since(collateral_changed_at));
             let is_due = (awaits_deposit || awaits_slashes)
                 && checked
                     .is_none_or(|checked| checked.certified_round != progress.certified_round);
@@ -124,16 +127,23 @@ impl<'a> AccountMonitor<'a> {
                 // The validators were recovered from an earlier checkpoint, which voids later slashes.
                 (self.history, self.history_checkpoint) = Default::default();
             }
-            (query_count, checked_at) = (query_count + 1, Instant::now());
+            checked_at = Instant::now();
             if checked.is_none_or(|checked| checked.collateral != progress.collateral) {
                 collateral_changed_at = checked_at;
             }
-            let client = self.client.with_first_choice(validators[query_count % validators.len()]);
+            let validator = if awaits_slashes || has_failed || progress.collateral == 0 {
+                (query_count, rotated_at) = (query_count + 1, checked_at);
+                validators[query_count % validators.len()]
+            } else {
+                session.get_validator()
+            };
+            let client = self.client.with_first_choice(validator).with_limited_failover();
             let previous = self.reported;
             let result = self.check_account(&client, &progress).await;
             if self.reported != previous {
                 self.state_file.write_value(&self.reported);
             }
+            has_failed = result.is_err();
             if let Err(error) = result {
                 debug!(%error, "cannot check the account");
                 // A status that advances shows that the validators have time to answer.
@@ -141,7 +151,7 @@ impl<'a> AccountMonitor<'a> {
                 if std::mem::replace(&mut failed_round, round) != round {
                     backoff.reset_delay();
                 }
-                backoff.wait_for_retry().await;
+                tokio::time::sleep(backoff.take_delay()).await;
             } else {
                 checked = Some(progress);
             }

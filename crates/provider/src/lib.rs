@@ -66,7 +66,7 @@ pub use crate::needs::ProviderNeeds;
 use crate::observer::{Observer, ReceiptQueues};
 pub use crate::offers::OfferReasons;
 use crate::offers::{OFFERS_FILE_NAME, OfferMonitor};
-use crate::poll_timer::RetryBackoff;
+use crate::poll_timer::create_report_backoff;
 use crate::prover::Prover;
 pub use crate::receipts::find_receipts;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, start_receipt_writer};
@@ -239,12 +239,17 @@ async fn wait_for_other_key(
     provider: ProviderId,
     own_key: PublicKey,
 ) -> PublicKey {
-    let mut backoff = RetryBackoff::new(KEY_RETRY_DELAY);
+    let mut backoff = create_report_backoff(KEY_RETRY_DELAY);
     loop {
-        match client.get_provider_key(provider).await {
+        // Only a difference needs the confirmation, which takes a connection per three validators.
+        let result = match client.with_limited_failover().get_provider(provider).await {
+            Ok(account) if account.public_key != own_key => client.get_provider_key(provider).await,
+            result => result.map(|account| account.public_key),
+        };
+        match result {
             Ok(key) if key == own_key => return std::future::pending().await,
             Ok(key) => return key,
-            Err(_) => backoff.wait_for_retry().await,
+            Err(_) => tokio::time::sleep(backoff.take_delay()).await,
         }
     }
 }

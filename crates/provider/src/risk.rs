@@ -10,7 +10,7 @@ use proofledger_types::{Amount, OpenChallenge, Parameters, ProtocolConfig, Round
 
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
-use crate::poll_timer::{RetryBackoff, wait_for_poll};
+use crate::poll_timer::{create_report_backoff, wait_for_poll};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
@@ -88,7 +88,7 @@ impl HaltDetector {
 /// While there is no current status, checks whether the genesis file is the cause.
 pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
     let (expected, log_limit) = (client.chain().id(), LogLimit::default());
-    let mut backoff = RetryBackoff::new(CHAIN_CHECK_INTERVAL);
+    let mut backoff = create_report_backoff(CHAIN_CHECK_INTERVAL);
     loop {
         for validator in client.chain().latest_epoch().committee().iter_validators() {
             wait_for_poll(CHAIN_CHECK_INTERVAL).await;
@@ -97,7 +97,9 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
                 backoff.reset_delay();
                 continue;
             }
-            if let Ok(status) = client.with_first_choice(validator).get_status().await {
+            if let Ok(status) =
+                client.with_first_choice(validator).with_limited_failover().get_status().await
+            {
                 let (validator, actual) = (status.validator, status.chain_id);
                 metrics.wrong_chain.set((actual != expected).into());
                 if actual != expected && log_limit.admit_line(&actual.to_string()) {
@@ -108,7 +110,7 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
                     );
                 }
             }
-            backoff.wait_for_retry().await;
+            tokio::time::sleep(backoff.take_delay()).await;
         }
     }
 }

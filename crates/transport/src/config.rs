@@ -4,9 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use proofledger_resolver::NameService;
 use proofledger_types::{Chain, SecretSeed, ValidatorIndex};
-
-use crate::resolver::{ResolveName, resolve_with_system};
 
 pub struct TransportConfig {
     pub chain: Arc<Chain>,
@@ -26,11 +25,11 @@ pub struct TransportOptions {
     /// A connection is closed after this long without received bytes, plus the duration of its
     /// handshake. The other timeouts are multiples of it.
     pub idle_timeout: Duration,
-    pub resolve_name: ResolveName,
+    pub name_service: NameService,
 }
 
 impl Default for TransportOptions {
     fn default() -> Self {
-        Self { idle_timeout: Duration::from_secs(10), resolve_name: Arc::new(resolve_with_system) }
+        Self { idle_timeout: Duration::from_secs(10), name_service: NameService::default() }
     }
 }

@@ -20,5 +20,5 @@ pub use config::{TransportConfig, TransportOptions};
 pub use emulation::LinkConditions;
 pub use frame::{Frame, Priority};
 pub use mio::Waker;
-pub use resolver::ResolveName;
+pub use proofledger_resolver::NameService;
 pub use transport::{Transport, TransportEvent};

@@ -170,7 +170,7 @@ impl Transport {
                 config.accepts_older_release,
             )
             .map_err(io::Error::other)?,
-            resolver: Resolver::new(&config.chain, options.resolve_name, waker.clone()),
+            resolver: Resolver::new(&config.chain, options.name_service, waker.clone()),
             connections: BTreeMap::new(),
             last_token: WAKER,
             peers,
@@ -446,7 +446,9 @@ impl Transport {
             self.delayed.discard_frames(peer);
             self.unreported_disconnects.push(peer);
         }
-        if self.connections.range(token..).all(|(_, later)| later.peer != Some(peer)) {
+        let is_same_target =
+            |later: &Connection| (later.peer, later.address) == (Some(peer), connection.address);
+        if !self.connections.range(token..).any(|(_, later)| is_same_target(later)) {
             self.schedule_redial(peer);
         }
         self.record_failure(peer, &error);

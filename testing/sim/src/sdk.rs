@@ -99,6 +99,7 @@ impl SdkClient {
     pub fn new(chain: Arc<Chain>, seed: TestnetSeed, load: SdkLoad, mut random: Random) -> Self {
         let mut view = NetworkView::new(chain, &mut random);
         (view.clock.needs_sync, view.session_count) = (true, load.provider_count);
+        view.account_count = load.provider_count as usize;
         let providers = (0..load.provider_count).map(|index| Provider {
             session: Session::new(Route::new(load.first_choice, random.random()), false),
             key: seed.derive_provider_seed(ProviderId(index)).to_signing_key(),

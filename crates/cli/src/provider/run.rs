@@ -6,18 +6,22 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
+use proofledger_client::{Client, escape_foreign_text};
 use proofledger_node::LogFormat;
 use proofledger_provider::{AgentConfig, SlotLimits, TASK_LIMIT_HINT, run_agent};
 use proofledger_types::{ProviderId, files};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::task::spawn_blocking;
+use tracing::{error, info};
 
-use crate::network::{NetworkOptions, listen_for_shutdown};
+use crate::network::{GenesisOption, NetworkOptions, listen_for_shutdown};
 
 /// Prove slots and answer challenges until stopped
 ///
 /// The daemon learns from certificates what the provider owes, proves as soon as a period opens,
 /// and sends each proof and response until it has a certified receipt or has counted. It can be restarted at any
-/// time. A file that cannot be read is logged and retried until the deadline.
+/// time. A file that cannot be read is logged and retried until the deadline. SIGHUP makes it read the
+/// validators' addresses from the genesis file again.
 #[derive(Args)]
 #[command(after_help = "Example:
   proofledger provider run --provider 2 --key provider.key --slot-directory /srv/slots \\
@@ -63,17 +67,17 @@ pub struct RunArguments {
 impl RunArguments {
     pub async fn run(self) -> Result<()> {
         // Log rotation and a closed terminal send SIGHUP, whose default action would end the daemon.
-        let _hangups = signal(SignalKind::hangup())?;
+        let hangups = signal(SignalKind::hangup())?;
         let log_format = if self.json { LogFormat::Json } else { LogFormat::Text };
         let log_guard =
             log_format.start_logging().map_err(|error| match error.is::<io::Error>() {
                 true => error.context(format!("cannot start a thread; {TASK_LIMIT_HINT}")),
                 false => error,
             })?;
-        log_guard.finish_logging(self.run_daemon().await)
+        log_guard.finish_logging(self.run_daemon(hangups).await)
     }
 
-    async fn run_daemon(self) -> Result<()> {
+    async fn run_daemon(self, hangups: Signal) -> Result<()> {
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),
@@ -88,6 +92,33 @@ impl RunArguments {
             metrics_address: self.metrics_address,
             build_launcher_command: super::build_launcher_command,
         };
-        run_agent(&self.network.create_client()?, config, listen_for_shutdown()?).await
+        let client = self.network.create_client()?;
+        tokio::select! {
+            result = run_agent(&client, config, listen_for_shutdown()?) => result,
+            () = reload_addresses(&client, self.network.genesis, hangups) => Ok(()),
+        }
     }
+}
+
+/// Reads the genesis file again at each SIGHUP. After an error the previous addresses stay in use.
+async fn reload_addresses(client: &Client, genesis: GenesisOption, mut hangups: Signal) {
+    while hangups.recv().await.is_some() {
+        let genesis = genesis.clone();
+        let reload = async {
+            let chain = spawn_blocking(move || genesis.read_chain()).await??;
+            anyhow::Ok(client.update_addresses(&chain)?)
+        };
+        match reload.await {
+            Ok(changes) => {
+                for (validator, api_url) in &changes {
+                    info!("validator {validator} has moved to {}", escape_foreign_text(api_url));
+                }
+                info!(changed_count = changes.len(), "reloaded the addresses of the genesis file");
+            }
+            Err(error) => {
+                error!("cannot reload the genesis file, so the addresses are unchanged: {error:#}");
+            }
+        }
+    }
+    std::future::pending().await
 }

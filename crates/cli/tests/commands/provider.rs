@@ -1,5 +1,6 @@
 //! Provider agents on real files, and the commands that report on them.
 
+mod addresses;
 mod disks;
 mod files;
 mod hints;

@@ -4,8 +4,8 @@
 //! chain has advanced. So a validator that serves checkpoints late cannot make them look recent.
 //! Only differences of commit times are used, so no wall clock needs to be right.
 //!
-//! A *synchronization* asks every validator for its newest certificate, and completes when more
-//! than 1/3 of stake has answered. It shows that nothing newer is available, and moves no date.
+//! A [synchronization](super::clock_sync) asks several validators for their newest certificate. It shows
+//! that nothing newer is available, and moves no date.
 //! Without a new certificate, only the rounds that a quorum reports show that the chain is slow.
 
 use std::time::Duration;
@@ -176,7 +176,7 @@ impl ChainClock {
         reported.unwrap_or(estimate)
     }
 
-    /// Records that more than 1/3 of stake has answered the requests sent at `started_at`.
+    /// Records a synchronization whose requests were sent at `started_at` or later.
     pub fn complete_sync(&mut self, started_at: Duration) {
         self.synced = self.synced.max(Some((started_at, self.head)));
         self.needs_sync = false;

@@ -107,7 +107,7 @@ impl Delivery {
             ItemResult::Rejected { reason } if reason.is_retryable() => 1,
             _ => return Duration::ZERO,
         };
-        view.timing.get_backoff(self.failure_count)
+        view.get_delay(view.timing.get_retry_backoff(), self.failure_count, ())
     }
 
     pub fn is_untried(&self, validator: ValidatorIndex) -> bool {

@@ -254,7 +254,9 @@ fn measure_acceptance(acceptance: &SlotAcceptance) -> usize {
 impl Entry {
     fn record_failure(&mut self, now: Duration, timing: &Timing, state: OfferState) {
         self.failure_count = self.failure_count.saturating_add(1);
-        self.stage = Stage::Idle { due_at: now + timing.get_backoff(self.failure_count) };
+        // The offers that fail together are retried together, so that they can share a signature.
+        let delay = timing.get_retry_backoff().get_delay(self.failure_count, now.as_secs());
+        self.stage = Stage::Idle { due_at: now + delay };
         self.state = state;
     }
 }

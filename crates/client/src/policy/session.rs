@@ -21,7 +21,9 @@ use self::admission::Admission;
 use self::pending::{Pending, PendingMap, Stage};
 use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
-use super::{Attempt, CheckpointPosition, Context, Job, Route, SessionEvent, SessionProgress};
+use super::{
+    Attempt, CheckpointPosition, Context, Job, NetworkView, Route, SessionEvent, SessionProgress,
+};
 
 /// The most challenges that only a validator's stream vouches for.
 const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
@@ -225,9 +227,11 @@ impl Session {
         }
     }
 
-    /// Returns whether the session holds evidence that is not confirmed.
-    pub fn is_sending(&self) -> bool {
-        self.sender.retained_bytes > 0
+    /// Returns whether the host should ask all validators for their rounds while certificates are late.
+    /// Where that exceeds a sample, only evidence whose deadline may be near justifies it.
+    pub fn needs_round_bound(&self, view: &NetworkView) -> bool {
+        self.sender.has_overdue_batch()
+            || self.sender.retained_bytes > 0 && view.get_sample_size() == view.committee().size()
     }
 
     /// Returns whether the session needs the large status that `validator` is sending. If no session

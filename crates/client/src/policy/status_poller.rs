@@ -1,8 +1,9 @@
 //! When, and from whom, a session requests its certified status.
 //!
 //! A *check* lasts from the first query until the session holds a status that is younger than the
-//! poll interval. It asks one validator at a time until the status is overdue, and then more than
-//! 1/3 of stake at a time. The pause between its queries doubles.
+//! poll interval. It asks one validator at a time until the status is overdue, and then a sample
+//! at a time, but no more than it takes to exceed 1/3 of stake. The pause between its queries doubles,
+//! except during one [sweep](NetworkView::get_sweep_interval) of a large committee.
 //!
 //! Copies of a large status would fill a slow link, but a faulty validator can pretend to send one. So
 //! the queries go on, and the host cancels a copy that proves large while earlier ones are arriving.
@@ -32,6 +33,8 @@ pub(super) struct StatusPoller {
     position: Option<CheckpointPosition>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
+    /// The running check has been through the whole committee once.
+    has_asked_all: bool,
     /// The validators whose answer is still needed, in the order of the queries.
     awaited: Vec<ValidatorIndex>,
     /// The queries of the running check.
@@ -109,7 +112,7 @@ impl StatusPoller {
     }
 
     fn end_check(&mut self) {
-        (self.asked, self.cancelled, self.query_count) = Default::default();
+        (self.asked, self.has_asked_all, self.cancelled, self.query_count) = Default::default();
     }
 
     /// Returns the number of large answers that may be arriving together at `time`.
@@ -160,8 +163,13 @@ impl StatusPoller {
     }
 
     /// Returns the shortest time between the last query and the next.
-    fn get_backoff(&self, Context { view, .. }: Context) -> Duration {
-        view.timing.get_query_backoff(self.query_count.saturating_sub(IMMEDIATE_QUERY_COUNT))
+    fn get_backoff(&self, Context { view, .. }: Context, max_delay: Duration) -> Duration {
+        let delay_count = self.query_count.saturating_sub(IMMEDIATE_QUERY_COUNT);
+        view.get_delay(
+            view.timing.get_query_backoff().limit_delay(max_delay),
+            delay_count,
+            self.asked_at,
+        )
     }
 
     pub fn record_size(&mut self, context: Context, status: &ProviderStatus) {
@@ -223,6 +231,7 @@ impl StatusPoller {
         };
         if view.committee().iter_validators().all(is_excluded) {
             self.asked.clear();
+            self.has_asked_all = true;
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);
         if rotated.is_none_or(|validator| view.is_failing(validator)) {
@@ -235,7 +244,7 @@ impl StatusPoller {
         let arriving = Targets::from_iter(self.iter_busy(context));
         let candidates =
             order.filter(|other| !self.asked.contains(other) && !arriving.contains(other));
-        let limit = if is_wide { usize::MAX } else { 1 };
+        let limit = if is_wide { view.get_sample_size() } else { 1 };
         let targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
         let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
         self.paused_until = now + pause.min(2 * interval);
@@ -246,8 +255,11 @@ impl StatusPoller {
         let hedge_at = now
             + view.timing.status_batch_interval
             + view.get_hedge_delay() * self.asked.len().min(4) as u32;
-        let hedge_at = hedge_at.max(now + self.get_backoff(context));
-        let widen_at = if now < overdue_at { overdue_at } else { now + interval / 2 };
+        let hedge_at = hedge_at.max(now + self.get_backoff(context, Duration::MAX));
+        let is_sweep =
+            is_wide && !self.has_asked_all && !view.exceeds_one_third(targets.iter().copied());
+        let wide_pause = if is_sweep { view.get_sweep_interval() } else { interval / 2 };
+        let widen_at = if now < overdue_at { overdue_at } else { now + wide_pause };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets
     }
@@ -284,8 +296,8 @@ impl StatusPoller {
         }
         // Without any status nothing can be proved, and a failure takes little of a validator's link.
         let backoff = match self.position {
-            None => self.get_backoff(context).min(view.timing.checkpoint_interval),
-            Some(_) => self.get_backoff(context),
+            None => self.get_backoff(context, view.timing.checkpoint_interval),
+            Some(_) => self.get_backoff(context, Duration::MAX),
         };
         self.next_query_at = self.next_query_at.min(self.asked_at + backoff);
         is_newest

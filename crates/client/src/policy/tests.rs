@@ -4,24 +4,20 @@ mod adversary;
 mod bounded_work;
 mod chain_model;
 mod confirmation;
+mod sampling;
 mod scenario;
 mod scripted;
 mod sending;
 mod simulation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{
-    Chain, Obligation, Parameters, Registry, Round, SignatureMode, Stake, ValidatorIndex,
-};
-use rand::{SeedableRng, rngs::ChaCha8Rng};
+use proofledger_types::{Obligation, Round};
 
 use self::scenario::{BYZANTINE_FAULTS, Fault, Scenario};
 use self::simulation::Simulation;
-use super::status_poller::StatusPoller;
-use super::{Context, NetworkView, Route, START_TIME, SessionEvent};
+use super::SessionEvent;
 
 const SHORT_WINDOW: Scenario = Scenario {
     versions: &[2, 3],
@@ -340,21 +336,4 @@ fn proofs_across_the_deadline_end_with_their_true_outcome() {
 fn censors_with_more_than_a_third_of_stake_cause_misses() {
     let scenario = Scenario { faults: &[Fault::Censor], faulty_thirds: 2, ..SHORT_WINDOW };
     assert!(run_seeds(&scenario).missed_count > 0);
-}
-
-#[test]
-fn unanswered_status_check_reaches_a_third_of_stake_after_one_poll_interval() {
-    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
-    let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 100], &Registry::default());
-    let mut view =
-        NetworkView::new(Chain::new(genesis).unwrap().into(), &mut ChaCha8Rng::seed_from_u64(0));
-    view.clock.complete_sync(START_TIME);
-    let route = Route::new(Some(ValidatorIndex(0)), 0);
-    let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
-    while now <= START_TIME + view.timing.poll_interval {
-        let targets;
-        (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
-        asked.extend(targets);
-    }
-    assert!(view.exceeds_one_third(asked));
 }

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use proofledger_types::Parameters;
 
+use super::Backoff;
+
 /// Bounds every derived duration, so that sums and small multiples cannot overflow.
 const MAX_DURATION: Duration = Duration::from_secs(1 << 30);
 
@@ -45,14 +47,14 @@ impl Timing {
         multiply(self.round_interval, round_count)
     }
 
-    /// Returns the pause between queries after `failure_count` have failed.
-    pub fn get_query_backoff(&self, failure_count: u32) -> Duration {
-        multiply(self.query_interval, 1 << failure_count.min(16)).min(self.poll_interval / 2)
+    /// Returns the pauses between queries that fail.
+    pub fn get_query_backoff(&self) -> Backoff {
+        Backoff::new(self.query_interval, self.poll_interval / 2)
     }
 
-    /// Returns the delay after `failure_count` consecutive failures.
-    pub fn get_backoff(&self, failure_count: u32) -> Duration {
-        multiply(self.round_interval / 4, 1 << failure_count.min(16)).min(self.poll_interval)
+    /// Returns the delays between attempts to build or send evidence.
+    pub fn get_retry_backoff(&self) -> Backoff {
+        Backoff::new(self.round_interval / 4, self.poll_interval)
     }
 }
 

@@ -1,9 +1,11 @@
 //! What all sessions of one client know about the network.
 
+use std::hash::{BuildHasher, Hash};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use proofledger_types::{
     Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Round, Stake,
@@ -13,8 +15,11 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use super::chain_clock::{ChainClock, CheckpointPosition};
-use super::{Attempt, DownloadRates, Timing};
+use super::{Attempt, Backoff, DownloadRates, Timing};
 
+/// The validators in a sample, per account of the client. All of them are faulty with a probability
+/// below 1/81.
+const SAMPLE_SIZE_PER_ACCOUNT: usize = 4;
 const STAKE_ORDER_COUNT: usize = 256;
 /// The shortest timeout for a receipt.
 pub(super) const MIN_TIMEOUT: Duration = Duration::from_millis(350);
@@ -62,6 +67,8 @@ pub struct NetworkView {
     /// How often [`Self::replace_history`] was called.
     pub recovery_count: u32,
     pub session_count: u32,
+    /// The providers or customers that the client acts for.
+    pub account_count: usize,
     /// According to the newest certified checkpoint.
     pub unsupported_version: Option<UnsupportedVersion>,
     /// The deadline of the period that is open at that checkpoint.
@@ -82,6 +89,7 @@ pub struct NetworkView {
     pub download_rates: Arc<DownloadRates>,
     is_failing: [bool; MAX_VALIDATORS],
     stake_orders: Arc<[Vec<ValidatorIndex>]>,
+    jitter_seed: u64,
 }
 
 impl NetworkView {
@@ -89,13 +97,17 @@ impl NetworkView {
         let timing = Timing::new(chain.latest_epoch().parameters());
         let orders =
             (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(chain.latest_epoch().committee(), rng));
+        let stake_orders: Arc<[_]> = orders.collect();
+        let jitter_seed = FixedState::default().hash_one(&stake_orders);
         Self {
-            stake_orders: orders.collect(),
+            stake_orders,
             chain,
             timing,
             clock: ChainClock::new(timing),
             recovery_count: 0,
             session_count: 0,
+            account_count: 0,
+            jitter_seed,
             unsupported_version: None,
             period_deadline: Round(0),
             last_status_at: Duration::ZERO,
@@ -179,7 +191,15 @@ impl NetworkView {
         // This also sorts `pings`. A certified receipt takes about a round trip to a quorum.
         let committee = self.chain.latest_epoch().committee();
         let quorum_ping = committee.find_threshold(pings, Committee::is_quorum);
-        self.initial_latency = quorum_ping.unwrap_or_default().max(INITIAL_LATENCY);
+        // In a sample, a few faulty validators can be the slowest, so their influence is bounded.
+        let sampled_ping = pings[(pings.len() - 1) * 2 / 3].0.min(MIN_TIMEOUT);
+        let quorum_ping = quorum_ping.unwrap_or(sampled_ping);
+        self.initial_latency = quorum_ping.max(INITIAL_LATENCY);
+    }
+
+    /// Forgets the pings to `validator`, which has moved.
+    pub fn remove_ping(&mut self, validator: ValidatorIndex) {
+        Arc::make_mut(&mut self.pings).retain(|entry| entry.1 != validator);
     }
 
     pub(super) fn get_ping(&self, validator: ValidatorIndex) -> Option<Duration> {
@@ -221,6 +241,31 @@ impl NetworkView {
     /// Returns all validators in a stake-weighted random order that `salt` selects.
     pub fn get_stake_order(&self, salt: u32) -> &[ValidatorIndex] {
         &self.stake_orders[salt as usize % STAKE_ORDER_COUNT]
+    }
+
+    /// Returns the order in which the client's pings and synchronizations visit the validators.
+    pub fn get_contact_order(&self) -> &[ValidatorIndex] {
+        self.get_stake_order(0)
+    }
+
+    /// Returns how many validators the client asks at once, unless evidence is near its deadline. So the
+    /// connections of all clients together grow with the accounts, and not with the committee.
+    pub fn get_sample_size(&self) -> usize {
+        (SAMPLE_SIZE_PER_ACCOUNT * self.account_count.max(1)).min(self.committee().size())
+    }
+
+    /// Returns the pause between samples during a *sweep*, which looks for any validator that works. It
+    /// covers a third of the committee per quarter of a poll interval, and ends at the first success.
+    pub fn get_sweep_interval(&self) -> Duration {
+        let share = self.get_sample_size() as f64 / self.committee().size() as f64;
+        self.timing.poll_interval.mul_f64(0.75 * share)
+    }
+
+    /// Returns the delay of `backoff` after `delay_count` earlier ones. Its jitter depends on `key`,
+    /// `delay_count` and the client.
+    pub fn get_delay(&self, backoff: Backoff, delay_count: u32, key: impl Hash) -> Duration {
+        let entropy = FixedState::with_seed(self.jitter_seed).hash_one((delay_count, key));
+        backoff.get_delay(delay_count, entropy)
     }
 
     /// Sums the stake of `validators`, which must be distinct.

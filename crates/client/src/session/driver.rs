@@ -1,7 +1,7 @@
 //! Runs the state machine of one session on whichever thread has an input for it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
@@ -30,6 +30,8 @@ pub(crate) struct Driver {
     pub(super) config: SessionConfig,
     /// The state machine, and the tick of its earliest timer entry.
     state: Mutex<(Session, Tick)>,
+    /// The session is included in `Shared::round_bound_request_count`.
+    needs_round_bound: AtomicBool,
     /// Wakes the threads that wait for `Session::has_room`.
     has_room: Condvar,
     /// The proofs of a scheduler that wait for others to share their signature.
@@ -41,7 +43,7 @@ pub(crate) struct Driver {
 impl Drop for Driver {
     fn drop(&mut self) {
         self.client.shared.session_count.fetch_sub(1, Relaxed);
-        self.client.shared.record_sending_change(self.state.get_mut().0.is_sending(), false);
+        self.set_needs_round_bound(false);
     }
 }
 
@@ -56,10 +58,20 @@ impl Driver {
             client,
             config,
             state: Mutex::new((session, Tick::MAX)),
+            needs_round_bound: AtomicBool::new(false),
             has_room: Condvar::new(),
             unsigned_proofs: Mutex::default(),
             acceptor: Mutex::default(),
         })
+    }
+
+    fn set_needs_round_bound(&self, is_needed: bool) {
+        let request_count = &self.client.shared.round_bound_request_count;
+        match (self.needs_round_bound.swap(is_needed, Relaxed), is_needed) {
+            (false, true) => _ = request_count.fetch_add(1, Relaxed),
+            (true, false) => _ = request_count.fetch_sub(1, Relaxed),
+            _ => {}
+        }
     }
 
     /// Returns `None` if the evidence for `job` is no longer needed.
@@ -92,10 +104,9 @@ impl Driver {
         let mut state = self.state.lock();
         let (output, actions) = shared.with_context(|context| {
             let (session, scheduled_tick) = &mut *state;
-            let was_sending = session.is_sending();
             let output = update(session, context);
             let (actions, timeout_at) = session.advance(context);
-            shared.record_sending_change(was_sending, session.is_sending());
+            self.set_needs_round_bound(session.needs_round_bound(context.view));
             let tick = get_next_tick(timeout_at.max(context.now));
             if tick < *scheduled_tick {
                 *scheduled_tick = tick;

@@ -2,6 +2,7 @@
 
 mod arbitrary_answers;
 mod bounded_answers;
+mod connections;
 mod corruption;
 mod customer;
 mod network;

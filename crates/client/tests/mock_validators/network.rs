@@ -1,6 +1,7 @@
 //! Four validators of equal stake whose answers a test scripts.
 
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -38,6 +39,8 @@ pub enum Response {
         json: serde_json::Value,
     },
     Error(u16, &'static str),
+    /// What a load balancer without a backend answers.
+    ProxyError,
     Hang,
     Delayed(Duration, Vec<u8>),
     /// Sends the body 50 ms after the flag is set.
@@ -168,15 +171,18 @@ impl Request {
         };
         let shares: Vec<_> =
             self.chain.genesis_epoch().committee().iter_validators().map(sign).collect();
+        let bytes = shares.chunks(8).map(|chunk| u8::MAX >> (8 - chunk.len()));
+        let signers = Bitmap(bytes.collect());
         let signature = self.chain.genesis_epoch().aggregate_shares(&shares).unwrap();
-        let certificate = Certificate { index, digest, signers: Bitmap(vec![0b1111]), signature };
+        let certificate = Certificate { index, digest, signers, signature };
         CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
     }
 }
 
 pub struct Network {
     pub chain: Arc<Chain>,
-    pub connection_count: Mutex<usize>,
+    /// The validator and the client's address of each connection so far, with whether it is open.
+    pub connections: Mutex<Vec<(ValidatorIndex, SocketAddr, bool)>>,
     requests: Mutex<Vec<Request>>,
     script: Box<dyn Fn(&Request) -> Response + Send + Sync>,
     tls: Option<TlsAcceptor>,
@@ -221,13 +227,22 @@ impl Network {
             listeners.push(listener);
         }
         let (chain, script) = (Arc::new(Chain::new(genesis).unwrap()), Box::new(script));
-        let (connection_count, requests) = Default::default();
-        let network = Arc::new(Self { chain, connection_count, requests, script, tls });
+        let (connections, requests) = Default::default();
+        let network = Arc::new(Self { chain, connections, requests, script, tls });
         for (listener, validator) in listeners.into_iter().zip((0..).map(ValidatorIndex)) {
             let network = network.clone();
             tokio::spawn(async move {
-                while let Ok((socket, _)) = listener.accept().await {
-                    tokio::spawn(network.clone().serve_connection(validator, socket));
+                while let Ok((socket, address)) = listener.accept().await {
+                    let network = network.clone();
+                    let index = {
+                        let mut connections = network.connections.lock();
+                        connections.push((validator, address, true));
+                        connections.len() - 1
+                    };
+                    tokio::spawn(async move {
+                        network.clone().serve_connection(validator, socket).await;
+                        network.connections.lock()[index].2 = false;
+                    });
                 }
             });
         }
@@ -240,6 +255,10 @@ impl Network {
             ClientConfig { first_choice: Some(FIRST), ..config },
         )
         .unwrap()
+    }
+
+    pub fn count_open_connections(&self) -> usize {
+        self.connections.lock().iter().filter(|connection| connection.2).count()
     }
 
     pub fn count_requests(&self) -> usize {
@@ -255,7 +274,6 @@ impl Network {
         validator: ValidatorIndex,
         socket: TcpStream,
     ) -> Option<()> {
-        *self.connection_count.lock() += 1;
         socket.set_nodelay(true).ok()?;
         let stream = match &self.tls {
             Some(acceptor) => Either::Left(acceptor.accept(socket).await.ok()?),
@@ -263,6 +281,10 @@ impl Network {
         };
         let service =
             hyper::service::service_fn(|request| self.clone().serve_request(validator, request));
+        if matches!(&stream, Either::Left(tls) if tls.get_ref().1.alpn_protocol() != Some(b"h2")) {
+            let builder = hyper::server::conn::http1::Builder::new();
+            return builder.serve_connection(TokioIo::new(stream), service).await.ok();
+        }
         let builder = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
         builder.serve_connection(TokioIo::new(stream), service).await.ok()
     }
@@ -294,6 +316,7 @@ impl Network {
                 let body = ErrorBody { code: code.into(), message: "scripted\x1b".into() };
                 (status, serde_json::to_vec(&body).unwrap())
             }
+            Response::ProxyError => (503, b"<html>No server is available.</html>".into()),
             Response::Delayed(delay, body) => {
                 tokio::time::sleep(delay).await;
                 (200, body)

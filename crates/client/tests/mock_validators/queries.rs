@@ -164,5 +164,5 @@ async fn idle_connection_stays_open() {
         tokio::time::sleep(request_timeout / 10).await;
         tokio::time::resume();
     }
-    assert_eq!(*network.connection_count.lock(), 1);
+    assert_eq!(network.connections.lock().len(), 1);
 }

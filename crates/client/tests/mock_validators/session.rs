@@ -275,7 +275,7 @@ async fn client_does_not_take_its_own_queue_for_a_slow_validator() {
     assert_eq!(network.list_requests("/v1/certified-status")[0].validator, FIRST);
 }
 
-fn start_idle_session(client: &Client, index: u32) -> ProviderSession {
+pub fn start_idle_session(client: &Client, index: u32) -> ProviderSession {
     let (key, observer) = (derive_client_key(), Arc::new(|_, _| ()));
     client.start_session(SessionConfig::new(
         ProviderId(index),

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use proofledger_client::{Client, ClientConfig, ClientError, SessionConfig, TokenEvidence};
 use proofledger_types::api::{CREDENTIAL_HEADER, Credential};
-use proofledger_types::{Checkpoint, CustomerId, Domain, ProviderId, SlotId, ValidatorId};
+use proofledger_types::{Checkpoint, CustomerId, Domain, ProviderId, Round, SlotId, ValidatorId};
 use rcgen::{
     BasicConstraints, Certificate, CertificateParams, DnType, IsCa, Issuer, KeyPair, date_time_ymd,
 };
@@ -14,6 +14,7 @@ use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use tokio::sync::mpsc;
 
 use crate::network::*;
+use crate::session::{answer_query, start_idle_session};
 
 const HOST: &str = "127.0.0.1";
 
@@ -26,19 +27,23 @@ fn build_ca_parameters(common_name: &str, alternative_name: Option<&str>) -> Cer
     parameters
 }
 
-async fn start_server(
-    certificate: &Certificate,
-    key: &KeyPair,
-    trusted_pem: Option<String>,
-    script: impl Fn(&Request) -> Response + Send + Sync + 'static,
-) -> (Arc<Network>, Client) {
+fn build_server_config(certificate: &Certificate, key: &KeyPair) -> rustls::ServerConfig {
     let provider = rustls::crypto::aws_lc_rs::default_provider();
     let key =
         provider.key_provider.load_private_key(PrivateKeyDer::Pkcs8(key.serialize_der().into()));
     let identity = CertifiedKey::new(vec![certificate.der().clone()], key.unwrap());
     let builder = rustls::ServerConfig::builder_with_provider(provider.into());
     let builder = builder.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
-    let mut tls = builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)));
+    builder.with_cert_resolver(Arc::new(SingleCertAndKey::from(identity)))
+}
+
+async fn start_server(
+    certificate: &Certificate,
+    key: &KeyPair,
+    trusted_pem: Option<String>,
+    script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+) -> (Arc<Network>, Client) {
+    let mut tls = build_server_config(certificate, key);
     tls.alpn_protocols = vec![b"h2".to_vec()];
     let network = Network::start_with_tls(Some(Arc::new(tls).into()), script).await;
     let root_certificate_pem = trusted_pem.map(String::into_bytes);
@@ -179,8 +184,8 @@ async fn a_handshake_offers_a_credential_that_no_request_can_show() {
     let key = SEED.derive_customer_seed(CustomerId(0)).to_signing_key();
     let receive_credential = async {
         loop {
-            if let [http, name] = &protocol_lists.recv().await.unwrap()[..] {
-                assert_eq!(http, b"h2");
+            if let [http2, http1, name] = &protocol_lists.recv().await.unwrap()[..] {
+                assert_eq!([&http2[..], http1], [&b"h2"[..], b"http/1.1"]);
                 break Credential::from_protocol_name(name).unwrap();
             }
         }
@@ -197,4 +202,34 @@ async fn a_handshake_offers_a_credential_that_no_request_can_show() {
         })
     };
     assert_eq!([Domain::HandshakeCredential, Domain::Credential].map(is_valid), [true, false]);
+}
+
+/// The open challenge stream occupies one connection, so the submissions need another.
+#[tokio::test]
+async fn session_proves_through_a_server_that_offers_only_http1() {
+    let key = KeyPair::generate().unwrap();
+    let certificate = build_ca_parameters(HOST, None).self_signed(&key).unwrap();
+    for protocols in [vec![b"http/1.1".to_vec()], Vec::new()] {
+        let mut tls = build_server_config(&certificate, &key);
+        tls.alpn_protocols = protocols;
+        let network = Network::start_with_tls(Some(Arc::new(tls).into()), |request| match request
+            .uri
+            .path()
+        {
+            "/v1/challenges/stream" => Response::IdleStream,
+            "/v1/submissions" => encode_response(&request.receipt_items()),
+            _ => answer_query(request, Round(1), &Default::default()),
+        })
+        .await;
+        let root_certificate_pem = Some(certificate.pem().into_bytes());
+        let client =
+            network.create_client(ClientConfig { root_certificate_pem, ..Default::default() });
+        let _session = start_idle_session(&client, 0);
+        let has_request = |path| !network.list_requests(path).is_empty();
+        wait_until(async || has_request("/v1/challenges/stream") && has_request("/v1/submissions"))
+            .await;
+        let request = network.list_requests("/v1/submissions").remove(0);
+        assert!(request.headers["host"].as_bytes().starts_with(HOST.as_bytes()));
+        assert!(request.headers.contains_key(CREDENTIAL_HEADER));
+    }
 }

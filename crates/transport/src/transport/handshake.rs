@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
 use mio::{Interest, Token};
+use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
 use tracing::{debug, error, warn};
@@ -26,27 +27,40 @@ const MAX_KERNEL_UNSENT_BYTES: u32 = 16 << 10;
 impl Transport {
     /// Dials the higher validators that are not connected, and probes the own address.
     ///
-    /// A pending attempt may be slow or lost. So it stays open, and another one starts beside it
-    /// after each idle timeout.
+    /// A pending attempt may be slow or lost. So it stays open, and another one starts beside it: soon
+    /// at the name's next address, and after each idle timeout at the same one.
     pub(super) fn dial_peers(&mut self, now: Instant) {
         for peer in (self.own_index.0..self.peers.len() as u16).map(ValidatorIndex) {
             let state = &mut self.peers[peer.to_usize()];
             if state.token.is_none() && now >= state.next_dial_at && !self.paused.contains(&peer) {
                 state.next_dial_at = now + self.idle_timeout;
-                if self.has_connection(peer) {
+                if self.iter_attempts(peer).any(|attempt| self.is_overdue(attempt, now)) {
                     self.record_failure(peer, &ErrorKind::TimedOut.into());
                 }
-                if let Err(error) = self.dial_peer(peer) {
+                if let Err(error) = self.dial_peer(peer, now) {
                     self.schedule_redial(peer);
                     self.record_failure(peer, &error);
                 }
             }
+            self.next_maintenance_at = match self.peers[peer.to_usize()].next_dial_at {
+                time if time > now => self.next_maintenance_at.min(time),
+                _ => self.next_maintenance_at,
+            };
         }
+    }
+
+    fn iter_attempts(&self, peer: ValidatorIndex) -> impl Iterator<Item = &Connection> {
+        self.connections.values().map(|it| &**it).filter(move |it| it.peer == Some(peer))
+    }
+
+    /// The margin covers the time between a dial and the creation of its connection.
+    fn is_overdue(&self, attempt: &Connection, now: Instant) -> bool {
+        now >= attempt.last_received_at + self.idle_timeout * 9 / 10
     }
 
     /// Returns whether a connection to `peer` is established or being dialed.
     fn has_connection(&self, peer: ValidatorIndex) -> bool {
-        self.connections.values().any(|connection| connection.peer == Some(peer))
+        self.iter_attempts(peer).next().is_some()
     }
 
     /// The own address is probed only once per idle timeout.
@@ -56,8 +70,25 @@ impl Transport {
         }
     }
 
-    fn dial_peer(&mut self, peer: ValidatorIndex) -> io::Result<()> {
-        let Some(address) = self.resolver.choose_address(peer)? else { return Ok(()) };
+    fn dial_peer(&mut self, peer: ValidatorIndex, now: Instant) -> io::Result<()> {
+        self.resolver.start_lookup(peer)?;
+        let mut addresses = self.resolver.get_host(peer).addresses().to_vec();
+        if peer == self.own_index {
+            // The first dials wait for this probe, so it tries all addresses at once.
+            let results = addresses.into_iter().map(|address| self.dial_address(peer, address));
+            return results.reduce(Result::or).unwrap_or(Ok(()));
+        }
+        addresses.retain(|&address| {
+            self.iter_attempts(peer).all(|it| it.address != address || self.is_overdue(it, now))
+        });
+        if addresses.len() > 1 {
+            self.peers[peer.to_usize()].next_dial_at = now + NEXT_ADDRESS_DELAY;
+        }
+        addresses.first().map_or(Ok(()), |&address| self.dial_address(peer, address))
+    }
+
+    fn dial_address(&mut self, peer: ValidatorIndex, address: SocketAddr) -> io::Result<()> {
+        self.resolver.get_host(peer).move_to_back(address);
         self.add_connection(TcpStream::connect(address)?, address, Some(peer))
     }
 
@@ -208,6 +239,7 @@ impl Transport {
         }
         self.cancel_other_attempts(token, peer);
         let connection = self.connections.get_mut(&token).expect("only others were closed");
+        self.resolver.get_host(peer).move_to_front(connection.address);
         connection.peer = Some(peer);
         connection.handshake_duration = Some(now - connection.last_received_at);
         connection.supports_chunks = supports_chunks(&connection.session);

@@ -1,7 +1,6 @@
 //! Two processes with one validator key.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
 
 use proofledger_types::ValidatorIndex;
 
@@ -25,7 +24,8 @@ fn peer_detects_instances_that_cannot_reach_each_other_and_keeps_the_first() {
     let mut network = Network::new();
     let spare_address = network.addresses[3];
     network.peer_addresses[0] = "first.invalid:1".into();
-    network.options.resolve_name = Arc::new(|_| Err(ErrorKind::NotFound.into()));
+    network.options.name_service =
+        proofledger_transport::NameService::new(|_| Err(ErrorKind::NotFound.into()));
     (0..2).for_each(|index| network.start_transport(index, |_| {}));
     network.wait_for_pair();
 

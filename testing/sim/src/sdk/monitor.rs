@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofledger_client::policy::ClockSync;
 use proofledger_types::ValidatorIndex;
 use proofledger_types::api::{ItemResult, Rejection};
 
@@ -15,8 +16,7 @@ const PROBE_DELAY: Duration = Duration::from_millis(200);
 pub struct Monitor {
     has_pinged: bool,
     next_sync_at: Duration,
-    /// The validators that have answered each incomplete synchronization, by its start time.
-    syncs: BTreeMap<Duration, Vec<ValidatorIndex>>,
+    sync: ClockSync,
     probe_times: BTreeMap<ValidatorIndex, Duration>,
 }
 
@@ -24,14 +24,14 @@ impl SdkClient {
     pub(super) fn monitor_validators(&mut self) {
         let (now, validators) = (self.now, self.view.committee().iter_validators());
         if !std::mem::replace(&mut self.monitor.has_pinged, true) {
-            for validator in validators.clone() {
+            for validator in validators {
                 self.start_call(validator, Purpose::Ping, ApiRequest::Load);
             }
         }
         if self.view.clock.needs_sync && now >= self.monitor.next_sync_at {
-            self.monitor.next_sync_at = now + self.view.timing.max_lag / 2;
-            self.monitor.syncs.insert(now, Vec::new());
-            for validator in validators {
+            let (targets, pause) = self.monitor.sync.start_round(&self.view);
+            self.monitor.next_sync_at = now + pause;
+            for validator in targets {
                 self.start_call(validator, Purpose::Sync, ApiRequest::LatestCertificate);
             }
         }
@@ -59,13 +59,10 @@ impl SdkClient {
             ApiResponse::CertifiedStatus(answer) => {
                 self.view.observe_checkpoint(now, &answer.checkpoint);
                 if let Purpose::Sync = purpose
-                    && let Some(responders) = self.monitor.syncs.get_mut(&sent_at)
+                    && let Some(started_at) =
+                        self.monitor.sync.record_answer(&self.view, validator, sent_at)
                 {
-                    responders.push(validator);
-                    if self.view.exceeds_one_third(responders.iter().copied()) {
-                        self.monitor.syncs.remove(&sent_at);
-                        self.view.clock.complete_sync(sent_at);
-                    }
+                    self.view.clock.complete_sync(started_at);
                 }
             }
             ApiResponse::Ready => {

@@ -104,6 +104,10 @@ impl Fallback {
 }
 
 impl Sender {
+    pub fn has_overdue_batch(&self) -> bool {
+        !self.fallback.overdue.is_empty()
+    }
+
     pub(super) fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
         let round_duration = context.view.clock.round_duration;
         let (earliest, margin_rounds) = match transfer.fallback_at {

@@ -50,7 +50,8 @@ impl Session {
 
     fn schedule_rebuild(&mut self, context: Context, pending: &mut Pending) {
         pending.failure_count += 1;
-        let delay = context.view.timing.get_backoff(pending.failure_count + 2);
+        let backoff = context.view.timing.get_retry_backoff();
+        let delay = context.view.get_delay(backoff, pending.failure_count + 2, ());
         self.set_stage(pending, Stage::Idle(context.now + delay));
     }
 

@@ -54,8 +54,9 @@ impl Session {
         let timing = &context.view.timing;
         self.owed_failure_count =
             if owed_slots.is_some() { 0 } else { self.owed_failure_count + 1 };
-        let backoff = timing.get_query_backoff(self.owed_failure_count / 2);
-        self.owed_fetch_at = context.now + backoff.min(timing.checkpoint_interval);
+        let backoff = timing.get_query_backoff().limit_delay(timing.checkpoint_interval);
+        let delay = context.view.get_delay(backoff, self.owed_failure_count / 2, context.now);
+        self.owed_fetch_at = context.now + delay;
         let Some(owed_slots) = owed_slots else { return };
         for pending in self.pending.values_mut().filter(|pending| pending.content.is_none()) {
             let index = owed_slots.binary_search_by_key(&pending.slot, |owed| owed.slot);

@@ -47,8 +47,7 @@ pub struct Simulation {
     session: Session,
     timeout_at: Duration,
     next_sync_at: Duration,
-    /// The validators that have answered each synchronization, by its start time.
-    syncs: BTreeMap<Duration, Vec<ValidatorIndex>>,
+    sync: ClockSync,
     callbacks: BTreeMap<Duration, Vec<Callback>>,
 }
 
@@ -81,7 +80,7 @@ impl Simulation {
             view,
             timeout_at: Duration::ZERO,
             next_sync_at: Duration::ZERO,
-            syncs: BTreeMap::new(),
+            sync: ClockSync::default(),
             callbacks: BTreeMap::new(),
         };
         simulation.view.clock.needs_sync = true;
@@ -158,15 +157,13 @@ impl Simulation {
             self.update_session(Session::handle_timeout);
         }
         if self.view.clock.needs_sync && self.now >= self.next_sync_at {
-            let started_at = self.now;
-            self.next_sync_at = started_at + self.view.timing.max_lag / 2;
-            for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
-                self.request_checkpoint(validator, move |simulation, checkpoint| {
-                    let responders = simulation.syncs.entry(started_at).or_default();
-                    let was_complete = simulation.view.exceeds_one_third(responders.clone());
-                    responders.extend(checkpoint.map(|_| validator));
-                    if !was_complete && simulation.view.exceeds_one_third(responders.clone()) {
-                        simulation.view.clock.complete_sync(started_at);
+            let (asked_at, (targets, pause)) = (self.now, self.sync.start_round(&self.view));
+            self.next_sync_at = asked_at + pause;
+            for validator in targets {
+                self.request_checkpoint(validator, move |Self { sync, view, .. }, checkpoint| {
+                    let record_answer = |_| sync.record_answer(view, validator, asked_at);
+                    if let Some(started_at) = checkpoint.and_then(record_answer) {
+                        view.clock.complete_sync(started_at);
                     }
                 });
             }

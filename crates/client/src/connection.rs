@@ -1,0 +1,202 @@
+//! The connections to one validator.
+//!
+//! They are opened on demand and closed when idle, so a client is connected only to the validators
+//! that it uses. HTTP/2 needs one connection, and HTTP/1.1 one per open request.
+
+mod dial;
+mod established;
+mod target;
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::combinators::BoxBody;
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, Response};
+use parking_lot::Mutex;
+use proofledger_types::ValidatorIndex;
+use proofledger_types::api::{CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+pub(crate) use self::dial::ConnectionSettings;
+use self::established::{Connection, Lease, SendError};
+use self::target::Target;
+use crate::credentials::Credentials;
+use crate::policy::Backoff;
+
+/// Further requests wait until one of these is free.
+const MAX_HTTP1_CONNECTIONS: usize = 64;
+/// A request is given to this many connections, if each closes before it has sent the request.
+const MAX_SEND_ATTEMPTS: u32 = 3;
+
+pub(crate) type ResponseBody = BoxBody<Bytes, hyper::Error>;
+type ConnectionError = Arc<dyn Error + Send + Sync>;
+
+fn create_error(message: impl Into<String>) -> ConnectionError {
+    Box::<dyn Error + Send + Sync>::from(message.into()).into()
+}
+
+struct DialFailure {
+    error: ConnectionError,
+    retry_at: Instant,
+}
+
+struct PoolState {
+    target: Arc<Target>,
+    connections: Vec<Arc<Connection>>,
+    is_dialing: bool,
+    dial_count: u64,
+    /// Present if the last dial has failed.
+    failure: Option<DialFailure>,
+    backoff: Backoff,
+}
+
+pub(crate) struct ConnectionPool {
+    pub validator: ValidatorIndex,
+    pub credentials: Arc<Credentials>,
+    settings: ConnectionSettings,
+    state: Mutex<PoolState>,
+    /// Notified when a dial ends, and when an HTTP/1.1 connection becomes free.
+    changed: Arc<Notify>,
+}
+
+impl ConnectionPool {
+    pub fn new(
+        validator: ValidatorIndex,
+        api_url: &str,
+        settings: ConnectionSettings,
+        credentials: Arc<Credentials>,
+    ) -> Arc<Self> {
+        let state = Mutex::new(PoolState {
+            target: Target::new(api_url, &settings.resolver).into(),
+            connections: Vec::new(),
+            is_dialing: false,
+            dial_count: 0,
+            failure: None,
+            backoff: settings.dial_backoff,
+        });
+        Arc::new(Self { validator, credentials, settings, state, changed: Arc::default() })
+    }
+
+    pub fn get_api_url(&self) -> String {
+        self.state.lock().target.api_url.clone()
+    }
+
+    /// Sends later requests to `api_url`. Returns whether that is a change.
+    pub fn set_api_url(&self, api_url: &str) -> bool {
+        let (target, mut state) =
+            (Target::new(api_url, &self.settings.resolver), self.state.lock());
+        if target.api_url == state.target.api_url {
+            return false;
+        }
+        state.connections.drain(..).for_each(|connection| connection.retire());
+        (state.target, state.is_dialing, state.failure) = (target.into(), false, None);
+        state.backoff.reset_delay();
+        self.changed.notify_waiters();
+        true
+    }
+
+    /// Records an error that is not the API's own, such as that of a load balancer without a backend.
+    pub fn record_proxy_error(&self) {
+        self.state.lock().connections.iter().for_each(|connection| connection.report_error());
+    }
+
+    /// Adds the validator's URL and the credentials to `request`, whose URI is a path. The connection
+    /// stays open for `idle_timeout` after the response body is dropped.
+    pub async fn send_request(
+        self: &Arc<Self>,
+        request: Request<Full<Bytes>>,
+        idle_timeout: Duration,
+    ) -> Result<Response<ResponseBody>, ConnectionError> {
+        let mut attempt_count = 0;
+        loop {
+            let (lease, mut request) = (self.acquire_lease(idle_timeout).await?, request.clone());
+            let credentials = self.credentials.build_headers(self.validator);
+            // Several HTTP/1.1 connections share the credentials.
+            if !credentials.is_empty() && lease.connection.is_multiplexed() {
+                let scope = CONNECTION_SCOPE.try_into().expect("the scope is a valid header");
+                request.headers_mut().insert(CREDENTIAL_SCOPE_HEADER, scope);
+            }
+            for credential in credentials {
+                request.headers_mut().append(CREDENTIAL_HEADER, credential);
+            }
+            attempt_count += 1;
+            match lease.connection.send_request(request).await {
+                Ok(response) => return Ok(response.map(|body| lease.attach_to(body).boxed())),
+                Err(SendError { is_unsent: true, .. }) if attempt_count < MAX_SEND_ATTEMPTS => {}
+                Err(SendError { error, .. }) => return Err(error),
+            }
+        }
+    }
+
+    async fn acquire_lease(
+        self: &Arc<Self>,
+        idle_timeout: Duration,
+    ) -> Result<Lease, ConnectionError> {
+        let first_dial_count = self.state.lock().dial_count;
+        loop {
+            let changed = self.changed.notified();
+            if let Some(result) = self.try_acquire_lease(first_dial_count, idle_timeout) {
+                return result;
+            }
+            changed.await;
+        }
+    }
+
+    /// Returns `None` if the caller has to wait. It began after `first_dial_count` dials had ended.
+    fn try_acquire_lease(
+        self: &Arc<Self>,
+        first_dial_count: u64,
+        idle_timeout: Duration,
+    ) -> Option<Result<Lease, ConnectionError>> {
+        let mut state = self.state.lock();
+        state.connections.retain(|connection| connection.is_usable());
+        if let Some(lease) = state.connections.iter().find_map(|it| it.try_lease(idle_timeout)) {
+            return Some(Ok(lease));
+        }
+        // The parts of a session retry independently, so only this backoff bounds their sum. A call
+        // has one loop with a backoff of its own.
+        if let Some(DialFailure { error, retry_at }) = &state.failure
+            && (state.dial_count > first_dial_count
+                || Instant::now() < *retry_at && self.credentials.has_provider())
+        {
+            return Some(Err(error.clone()));
+        }
+        if state.dial_count > first_dial_count + u64::from(MAX_SEND_ATTEMPTS)
+            && state.connections.is_empty()
+        {
+            return Some(Err(create_error("the server closes each connection at once")));
+        }
+        if !state.is_dialing && state.connections.len() < MAX_HTTP1_CONNECTIONS {
+            state.is_dialing = true;
+            // It is a task, so that a cancelled request does not waste the validator's key exchange.
+            tokio::spawn(self.clone().run_dial(state.target.clone()));
+        }
+        None
+    }
+
+    async fn run_dial(self: Arc<Self>, target: Arc<Target>) {
+        let get_credential = || self.credentials.start_connection(self.validator);
+        let result = self.settings.dial_target(&target, get_credential, self.changed.clone()).await;
+        let mut state = self.state.lock();
+        if !Arc::ptr_eq(&state.target, &target) {
+            return;
+        }
+        (state.is_dialing, state.dial_count) = (false, state.dial_count + 1);
+        match result {
+            Ok(connection) => {
+                state.connections.push(connection);
+                state.backoff.reset_delay();
+                state.failure = None;
+            }
+            Err(error) => {
+                let retry_at = Instant::now() + state.backoff.take_delay();
+                state.failure = Some(DialFailure { error, retry_at });
+            }
+        }
+        self.changed.notify_waiters();
+    }
+}

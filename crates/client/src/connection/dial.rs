@@ -1,0 +1,144 @@
+//! From a host name to an established connection.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use proofledger_resolver::NEXT_ADDRESS_DELAY;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Notify;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+use tokio_util::either::Either;
+
+use super::established::Connection;
+use super::target::{Server, Target};
+use super::{ConnectionError, create_error};
+use crate::local_delay::await_answer;
+use crate::network_time::NetworkTime;
+use crate::policy::{Backoff, Timing};
+use crate::resolver::Resolver;
+use crate::tls::{ValidityCheck, build_tls_config};
+use crate::{ClientConfig, ClientError};
+
+const HTTP2_PROTOCOL: &[u8] = b"h2";
+const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
+const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
+/// Leaves evidence in its fallback, which begins 56 rounds before a deadline, three dials.
+const MAX_DIAL_DELAY_ROUNDS: u64 = 16;
+/// An open connection compares its address with its name once per this many poll intervals.
+const ADDRESS_CHECK_POLLS: u32 = 2;
+
+/// What the connections to all validators share.
+#[derive(Clone)]
+pub(crate) struct ConnectionSettings {
+    pub(super) resolver: Resolver,
+    pub(super) dial_backoff: Backoff,
+    pub(super) request_timeout: Duration,
+    pub(super) address_check_interval: Duration,
+    source_address: Option<IpAddr>,
+    tls: Arc<rustls::ClientConfig>,
+}
+
+impl ConnectionSettings {
+    pub fn new(
+        config: &ClientConfig,
+        timing: &Timing,
+        network_time: Arc<NetworkTime>,
+    ) -> Result<Self, ClientError> {
+        let max_dial_delay = timing.get_min_duration(MAX_DIAL_DELAY_ROUNDS);
+        Ok(Self {
+            resolver: Resolver::new(config.name_service.clone()),
+            dial_backoff: Backoff::new(MIN_DIAL_DELAY, max_dial_delay),
+            request_timeout: config.request_timeout,
+            address_check_interval: timing.poll_interval * ADDRESS_CHECK_POLLS,
+            source_address: config.source_address,
+            tls: build_tls(config, ValidityCheck::LocalOrNetworkTime(network_time))?,
+        })
+    }
+
+    pub fn ignore_validity_periods(&self, config: &ClientConfig) -> Result<Self, ClientError> {
+        Ok(Self { tls: build_tls(config, ValidityCheck::Skipped)?, ..self.clone() })
+    }
+
+    /// `get_credential` is called once the server has accepted. `released` is notified whenever an
+    /// HTTP/1.1 connection becomes free.
+    pub(super) async fn dial_target(
+        &self,
+        target: &Arc<Target>,
+        get_credential: impl FnOnce() -> Option<Vec<u8>>,
+        released: Arc<Notify>,
+    ) -> Result<Arc<Connection>, ConnectionError> {
+        let Server { name, tls_name, .. } = target.get_server()?;
+        let addresses = name.resolve_addresses().await.map_err(|error| error as ConnectionError)?;
+        let (address, socket) = self.limit_step("TCP", self.race_addresses(addresses)).await?;
+        // A server that accepts and then fails must not hide the other addresses.
+        name.host.lock().move_to_back(address);
+        let credential = get_credential();
+        let (stream, is_http2) = match tls_name {
+            None => (Either::Left(socket), true),
+            Some(tls_name) => {
+                let mut tls = rustls::ClientConfig::clone(&self.tls);
+                tls.alpn_protocols = vec![HTTP2_PROTOCOL.into(), HTTP1_PROTOCOL.into()];
+                tls.alpn_protocols.extend(credential);
+                let handshake = TlsConnector::from(Arc::new(tls)).connect(tls_name.clone(), socket);
+                let stream = self.limit_step("TLS", handshake).await?;
+                let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2_PROTOCOL);
+                (Either::Right(Box::new(stream)), is_http2)
+            }
+        };
+        let start = Connection::start(self, target.clone(), address, stream, is_http2, released);
+        self.limit_step("HTTP", async { start.await.map_err(io::Error::other) }).await
+    }
+
+    async fn limit_step<T>(
+        &self,
+        protocol: &str,
+        handshake: impl Future<Output = io::Result<T>>,
+    ) -> Result<T, ConnectionError> {
+        let timeout = self.request_timeout;
+        match await_answer(timeout, handshake).await {
+            Some(Ok(output)) => Ok(output),
+            Some(Err(error)) => Err(create_error(format!("{protocol} connect error: {error}"))),
+            None => Err(create_error(format!("no {protocol} handshake within {timeout:?}"))),
+        }
+    }
+
+    /// Returns the first connection that succeeds. A failure, or [`NEXT_ADDRESS_DELAY`] without a
+    /// result, starts the attempt at the next of `addresses`.
+    async fn race_addresses(
+        &self,
+        addresses: Vec<SocketAddr>,
+    ) -> io::Result<(SocketAddr, TcpStream)> {
+        let (mut untried, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+        let mut last_error = io::ErrorKind::AddrNotAvailable.into();
+        loop {
+            attempts.extend(untried.next().map(|address| self.connect_socket(address)));
+            match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+                Ok(Some(Ok(connected))) => return Ok(connected),
+                Ok(Some(Err(error))) => last_error = error,
+                Ok(None) => return Err(last_error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn connect_socket(&self, address: SocketAddr) -> io::Result<(SocketAddr, TcpStream)> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_nodelay(true)?;
+        self.source_address.map(|source| socket.bind((source, 0).into())).transpose()?;
+        Ok((address, socket.connect(address).await?))
+    }
+}
+
+fn build_tls(
+    config: &ClientConfig,
+    validity_check: ValidityCheck,
+) -> Result<Arc<rustls::ClientConfig>, ClientError> {
+    let tls = build_tls_config(config.root_certificate_pem.as_deref(), validity_check);
+    tls.map(Arc::new).map_err(|error| {
+        ClientError::InvalidArgument(format!("root_certificate_pem is not valid: {error}"))
+    })
+}

@@ -1,0 +1,133 @@
+//! Finds the nearby validators, without ever being connected to many.
+//!
+//! Each *wave* pings one sample of the validators that have no ping yet, and the pause between waves
+//! doubles. So a client begins with the nearest of a few, and knows the whole committee later.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use proofledger_types::ValidatorIndex;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use crate::ClientError;
+use crate::client::Shared;
+use crate::policy::{Backoff, add_jitter};
+
+/// The pause before each ping. The first opens the connection, and a busy start can delay the second.
+const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 1500];
+/// The longest pause between two waves, in poll intervals.
+const MAX_WAVE_POLLS: u32 = 32;
+/// The pause between later pings. A validator judges its uplink by the providers that are connected to
+/// it, so these pings reopen a connection that has ended.
+const PING_INTERVAL: Duration = Duration::from_secs(120);
+const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// The pause between pings while a gateway has credentials that the connection has not shown.
+const CREDENTIAL_PING_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct PingQueue {
+    validators: Mutex<VecDeque<ValidatorIndex>>,
+    wave_request: Notify,
+}
+
+impl PingQueue {
+    pub fn new(order: &[ValidatorIndex]) -> Self {
+        Self { validators: VecDeque::from(order.to_vec()).into(), wave_request: Notify::new() }
+    }
+
+    pub fn add_validator(&self, validator: ValidatorIndex) {
+        let mut validators = self.validators.lock();
+        if !validators.contains(&validator) {
+            validators.push_back(validator);
+        }
+    }
+
+    /// Starts the next wave now.
+    pub fn request_wave(&self) {
+        self.wave_request.notify_waiters();
+    }
+
+    fn take_validators(&self, max_count: usize) -> Vec<ValidatorIndex> {
+        let mut validators = self.validators.lock();
+        std::iter::from_fn(|| validators.pop_front()).take(max_count).collect()
+    }
+}
+
+impl Shared {
+    pub fn start_pings(self: &Arc<Self>) {
+        self.pings_started.call_once(|| {
+            self.spawn_task(self.clone().watch_rounds());
+            self.spawn_task(self.clone().run_time_queries());
+            self.spawn_task(self.clone().run_waves());
+            if self.config.idle_timeout == Duration::MAX {
+                for validator in self.ping_queue.take_validators(usize::MAX) {
+                    self.spawn_task(self.clone().stay_connected(validator));
+                }
+            }
+        });
+    }
+
+    async fn run_waves(self: Arc<Self>) {
+        let poll_interval = self.timing.poll_interval;
+        let mut backoff = Backoff::new(poll_interval / 2, poll_interval * MAX_WAVE_POLLS);
+        loop {
+            let request = self.ping_queue.wave_request.notified();
+            for validator in self.ping_queue.take_validators(self.view.load().get_sample_size()) {
+                self.spawn_task(self.clone().ping_validator(validator));
+            }
+            // The first samples can all be faulty, and agree on an old checkpoint.
+            if !self.clock_sync.lock().has_honest_responder(&self.view.load()) {
+                self.request_sync();
+            }
+            _ = timeout(backoff.take_delay(), request).await;
+        }
+    }
+
+    async fn ping_validator(self: Arc<Self>, validator: ValidatorIndex) {
+        let endpoint = self.get_link(validator).endpoint.with_short_idle_timeout();
+        for delay_ms in PING_DELAYS_MS {
+            sleep(Duration::from_millis(delay_ms)).await;
+            let sent_at = self.get_time();
+            match endpoint.fetch_load_table().await {
+                Err(ClientError::Transport { .. } | ClientError::InvalidResponse { .. }) => {
+                    return self.ping_queue.add_validator(validator);
+                }
+                _ => self.record_ping(validator, sent_at),
+            }
+        }
+    }
+
+    async fn stay_connected(self: Arc<Self>, validator: ValidatorIndex) {
+        self.clone().ping_validator(validator).await;
+        loop {
+            let next_ping_at = self.get_time() + add_jitter(PING_INTERVAL);
+            while self.get_time() < next_ping_at {
+                sleep(add_jitter(CREDENTIAL_CHECK_INTERVAL)).await;
+                if self.show_credentials(validator).await.is_err() {
+                    sleep(next_ping_at.saturating_sub(self.get_time())).await;
+                }
+            }
+            if !self.view.load().is_failing(validator) {
+                _ = self.get_link(validator).endpoint.fetch_load_table().await;
+            }
+        }
+    }
+
+    /// Pings until the connection has shown all of a gateway's credentials.
+    async fn show_credentials(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
+        while !self.view.load().is_failing(validator)
+            && self.credentials.request_missing_credentials(validator)
+        {
+            self.get_link(validator).endpoint.fetch_load_table().await?;
+            sleep(CREDENTIAL_PING_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    pub fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {
+        let round_trip_time = self.get_time() - sent_at;
+        self.update_view(|view| view.record_ping(validator, round_trip_time));
+    }
+}

@@ -1,0 +1,93 @@
+//! A client with one account, in a committee of 100 whose first 33 validators are faulty.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use proofledger_types::testnet::TestnetSeed;
+use proofledger_types::{Chain, Parameters, Registry, SignatureMode, Stake, ValidatorIndex};
+use rand::SeedableRng;
+use rand::rngs::ChaCha8Rng;
+
+use crate::policy::status_poller::StatusPoller;
+use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME};
+
+const SAMPLE_SIZE: usize = 4;
+const FAULTY_COUNT: u16 = 33;
+
+fn iter_views() -> impl Iterator<Item = NetworkView> {
+    let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
+    let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 100], &Registry::default());
+    let chain = Arc::new(Chain::new(genesis).unwrap());
+    (0..500).map(move |seed| NetworkView::new(chain.clone(), &mut ChaCha8Rng::seed_from_u64(seed)))
+}
+
+fn has_honest(validators: &BTreeSet<ValidatorIndex>) -> bool {
+    validators.iter().any(|validator| validator.0 >= FAULTY_COUNT)
+}
+
+#[test]
+fn unanswered_status_check_asks_a_sample_at_a_time_and_reaches_every_validator() {
+    for mut view in iter_views() {
+        view.clock.complete_sync(START_TIME);
+        let (route, poll_interval) =
+            (Route::new(Some(ValidatorIndex(0)), 0), view.timing.poll_interval);
+        let (mut poller, mut asked, mut now) =
+            (StatusPoller::default(), BTreeSet::new(), START_TIME);
+        while asked.len() < 100 {
+            let targets;
+            (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
+            assert!(targets.len() <= SAMPLE_SIZE, "{targets:?}");
+            asked.extend(targets);
+            assert!(now <= START_TIME + poll_interval || has_honest(&asked), "{asked:?}");
+            assert!(now <= START_TIME + 2 * poll_interval, "{} were asked", asked.len());
+        }
+        let (swept_at, mut query_count) = (now, 0);
+        while now < swept_at + 10 * poll_interval {
+            let targets;
+            (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
+            query_count += targets.len();
+        }
+        assert!(query_count <= 10 * 3 * SAMPLE_SIZE, "{query_count} queries after the sweep");
+    }
+}
+
+#[test]
+fn unanswered_status_check_of_a_gateway_reaches_a_third_of_stake_after_one_poll_interval() {
+    let mut view = iter_views().next().unwrap();
+    view.clock.complete_sync(START_TIME);
+    view.account_count = 10;
+    let route = Route::new(Some(ValidatorIndex(0)), 0);
+    let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
+    while now <= START_TIME + view.timing.poll_interval {
+        let targets;
+        (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
+        asked.extend(targets);
+    }
+    assert!(view.exceeds_one_third(asked));
+}
+
+#[test]
+fn synchronizations_without_a_newer_checkpoint_walk_through_the_committee() {
+    for view in iter_views() {
+        let (mut sync, mut asked, mut now) = (ClockSync::default(), BTreeSet::new(), START_TIME);
+        for _ in 0..100 / SAMPLE_SIZE {
+            let (targets, pause) = sync.start_round(&view);
+            let results = targets.iter().map(|&target| sync.record_answer(&view, target, now));
+            assert_eq!(Vec::from_iter(results), [None, None, None, Some(now)]);
+            asked.extend(targets);
+            assert_eq!(sync.has_honest_responder(&view), asked.len() > FAULTY_COUNT.into());
+            assert!(pause <= view.timing.poll_interval / 2);
+            now += pause;
+            assert!(now <= START_TIME + view.timing.poll_interval || has_honest(&asked));
+        }
+        assert_eq!(asked.len(), 100);
+    }
+}
+
+#[test]
+fn repeated_answers_of_a_few_validators_complete_no_synchronization() {
+    let (view, mut sync) = (iter_views().next().unwrap(), ClockSync::default());
+    for index in 0..100 {
+        assert_eq!(sync.record_answer(&view, ValidatorIndex(index % 3), START_TIME), None);
+    }
+}

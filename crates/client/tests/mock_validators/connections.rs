@@ -1,0 +1,226 @@
+//! How many connections a client has, and to which addresses.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use proofledger_client::{Client, ClientConfig, NameService};
+use proofledger_types::api::LoadTable;
+use proofledger_types::*;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+
+use crate::network::*;
+use crate::session::{answer_query, list_obligations, start_idle_session};
+
+const VALIDATOR_COUNT: usize = 40;
+const SAMPLE_SIZE: usize = 4;
+
+fn answer_idle_provider(request: &Request, round: Round) -> Response {
+    match request.uri.path() {
+        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/load" => encode_response(&LoadTable {
+            queue_delays: Vec::new(),
+            round,
+            period_deadline_round: Round(36_000),
+        }),
+        _ => answer_query(request, round, &BTreeSet::from(list_obligations(0))),
+    }
+}
+
+async fn start_large_committee(
+    min_round_interval_ms: u64,
+    script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+) -> (Arc<Network>, Client) {
+    let parameters = Parameters { min_round_interval_ms, ..Parameters::default() };
+    let stakes = [Stake(1); VALIDATOR_COUNT];
+    let network = Network::start_with_stakes(&stakes, parameters, None, script).await;
+    let config = ClientConfig { idle_timeout: Duration::from_millis(200), ..Default::default() };
+    (network.clone(), Client::new(network.chain.clone(), config).unwrap())
+}
+
+fn list_contacted(network: &Network) -> BTreeSet<ValidatorIndex> {
+    network.connections.lock().iter().map(|connection| connection.0).collect()
+}
+
+/// The rounds are so long that no second wave of pings is due.
+#[tokio::test]
+async fn session_contacts_a_sample_and_keeps_one_connection() {
+    let (network, client) =
+        start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
+    let _session = start_idle_session(&client, 0);
+    wait_until(async || !network.list_requests("/v1/challenges/stream").is_empty()).await;
+    wait_until(async || network.count_open_connections() == 1).await;
+    // The first validator refuses the list of owed slots, which two others then get.
+    let contacted = list_contacted(&network);
+    assert!(contacted.len() <= SAMPLE_SIZE + 3, "{contacted:?}");
+}
+
+#[tokio::test]
+async fn session_finds_the_only_nearby_validator() {
+    const NEARBY: ValidatorIndex = ValidatorIndex(17);
+    let (_, client) = start_large_committee(1, |request| {
+        match (answer_idle_provider(request, Round(1)), request.uri.path()) {
+            (Response::Document { binary, .. }, "/v1/load") if request.validator != NEARBY => {
+                Response::Delayed(Duration::from_secs(1), binary)
+            }
+            (response, _) => response,
+        }
+    })
+    .await;
+    // Three accounts make the waves fewer.
+    let sessions = [0, 1, 2].map(|index| start_idle_session(&client, index));
+    wait_until(async || sessions[0].get_validator() == NEARBY).await;
+}
+
+/// All validators but one serve an old checkpoint as their newest.
+#[tokio::test]
+async fn session_reaches_the_only_validator_with_a_current_status() {
+    let (_, client) = start_large_committee(2, |request| {
+        answer_idle_provider(request, Round(if request.validator.0 == 17 { 1000 } else { 1 }))
+    })
+    .await;
+    let session = start_idle_session(&client, 0);
+    wait_until(async || session.get_progress().is_some_and(|it| it.certified_round == 1000)).await;
+}
+
+/// The bound grows with the elapsed time, so a slow machine cannot break it.
+#[tokio::test]
+async fn session_dials_few_validators_per_poll_interval_while_all_refuse_handshakes() {
+    let (dial_count, poll_interval) = (Arc::new(Mutex::new(0)), Duration::from_millis(1500));
+    let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
+    let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 100], &Registry::default());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    for entry in &mut genesis.validators {
+        entry.api_url = format!("https://{}", listener.local_addr().unwrap());
+    }
+    let listener_count = dial_count.clone();
+    tokio::spawn(async move {
+        while listener.accept().await.is_ok() {
+            *listener_count.lock() += 1;
+        }
+    });
+    let config = ClientConfig { idle_timeout: Duration::from_secs(20), ..Default::default() };
+    let client = Client::new(Chain::new(genesis).unwrap().into(), config).unwrap();
+    let _session = start_idle_session(&client, 0);
+    // One sweep comes first.
+    wait_until(async || client.list_failures().len() == 100).await;
+    let (started_at, first_count) = (Instant::now(), *dial_count.lock());
+    tokio::time::sleep(2 * poll_interval).await;
+    let dial_count = f64::from(*dial_count.lock() - first_count);
+    let rate = dial_count / started_at.elapsed().div_duration_f64(poll_interval);
+    assert!(rate <= 30.0, "{rate} dials per poll interval");
+}
+
+#[tokio::test]
+async fn connections_come_from_the_source_address() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    let source_address = Some(Ipv4Addr::new(127, 0, 0, 9).into());
+    let client = network.create_client(ClientConfig { source_address, ..Default::default() });
+    client.get_status().await.unwrap();
+    assert_eq!(Some(network.connections.lock()[0].1.ip()), source_address);
+}
+
+fn get_address(network: &Network, validator: u16) -> SocketAddr {
+    let url = &network.chain.get_addresses(ValidatorIndex(validator)).api_url;
+    url.trim_start_matches("http://").parse().unwrap()
+}
+
+fn replace_first_url(network: &Network, api_url: String) -> Chain {
+    let mut genesis = network.chain.genesis().clone();
+    genesis.validators[0].api_url = api_url;
+    Chain::new(genesis).unwrap()
+}
+
+/// Returns a client that asks only the first validator, whose name resolves to `addresses`.
+fn create_named_client(network: &Network, addresses: &Arc<Mutex<Vec<SocketAddr>>>) -> Client {
+    let addresses = addresses.clone();
+    let name_service = NameService::new(move |_| Ok(addresses.lock().clone()));
+    let request_timeout = Duration::from_secs(3600);
+    let config = ClientConfig { name_service, request_timeout, ..Default::default() };
+    let chain = replace_first_url(network, "http://validator.invalid".into());
+    Client::new(chain.into(), config).unwrap().with_validator(FIRST)
+}
+
+/// The mock validators stand for the addresses of one name.
+async fn wait_for_server(client: &Client, expected: u16) {
+    wait_until(async || client.get_status().await.is_ok_and(|it| it.validator.0 == expected)).await;
+}
+
+#[tokio::test]
+async fn client_leaves_a_working_connection_whose_name_has_moved() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    let addresses = Arc::new(Mutex::new(vec![get_address(&network, 1)]));
+    let client = create_named_client(&network, &addresses);
+    wait_for_server(&client, 1).await;
+    *addresses.lock() = vec![get_address(&network, 2)];
+    wait_for_server(&client, 2).await;
+}
+
+/// The rounds are so long that no periodic lookup is due.
+#[tokio::test]
+async fn error_of_a_proxy_makes_the_client_use_another_address() {
+    let parameters = Parameters { min_round_interval_ms: 10_000, ..Parameters::default() };
+    let network = Network::start_with_parameters(parameters, None, |request| {
+        if request.validator.0 == 1 { Response::ProxyError } else { request.answer_status(0) }
+    })
+    .await;
+    for later_validators in [&[2][..], &[1, 2]] {
+        let addresses = Arc::new(Mutex::new(vec![get_address(&network, 1)]));
+        let client = create_named_client(&network, &addresses);
+        client.get_status().await.unwrap_err();
+        *addresses.lock() = later_validators.iter().map(|&it| get_address(&network, it)).collect();
+        wait_for_server(&client, 2).await;
+    }
+}
+
+/// The request's timeout exceeds the test's, so only an attempt beside the silent one can connect.
+#[tokio::test]
+async fn silent_address_does_not_delay_the_next_one_by_a_timeout() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    // The kernel drops the SYNs for a listener whose queue is full.
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind((Ipv4Addr::LOCALHOST, 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let silent_address = listener.local_addr().unwrap();
+    let _queued = TcpStream::connect(silent_address).await.unwrap();
+    let addresses = Arc::new(Mutex::new(vec![silent_address, get_address(&network, 2)]));
+    let client = create_named_client(&network, &addresses);
+    let status = tokio::time::timeout(Duration::from_secs(60), client.get_status()).await;
+    assert_eq!(status.expect("the second address is dialed").unwrap().validator.0, 2);
+}
+
+#[tokio::test]
+async fn client_takes_new_addresses_only_from_its_own_chain() {
+    let (network, client) = Network::start(|request| request.answer_status(0)).await;
+    let (client, url) =
+        (client.with_validator(FIRST), format!("http://{}", get_address(&network, 3)));
+    wait_for_server(&client, 0).await;
+
+    let mut other_genesis = replace_first_url(&network, url.clone()).genesis().clone();
+    other_genesis.parameters.period_rounds += 1;
+    let error = client.update_addresses(&Chain::new(other_genesis).unwrap()).unwrap_err();
+    assert!(error.to_string().contains(&network.chain.id().to_string()), "{error}");
+    assert_eq!(client.get_status().await.unwrap().validator, FIRST);
+
+    let changes = client.update_addresses(&replace_first_url(&network, url.clone())).unwrap();
+    assert_eq!(changes, [(FIRST, url)]);
+    assert_eq!(client.get_status().await.unwrap().validator.0, 3);
+}
+
+#[tokio::test]
+async fn error_names_a_cleartext_server_without_http2() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let addresses = Arc::new(Mutex::new(vec![listener.local_addr().unwrap()]));
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            _ = socket.write_all(b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n").await;
+            _ = socket.read_to_end(&mut Vec::new()).await;
+        }
+    });
+    let error = create_named_client(&network, &addresses).get_status().await.unwrap_err();
+    assert!(error.to_string().contains("does not speak HTTP/2"), "{error}");
+}
