@@ -20,6 +20,15 @@ fn load_with_usual_backlog(seed: u64) -> Schedule {
     schedule
 }
 
+/// Expects the violation `expected` with the random seed of `schedule` or one of the next. Whether a
+/// single seed shows it changes with every change of the clients' timing.
+fn expect_violation(expected: &str, schedule: &Schedule) {
+    let mut violations = (schedule.seed..schedule.seed + 64)
+        .filter_map(|seed| run_schedule(&Schedule { seed, ..schedule.clone() }).err());
+    let violation = violations.find(|violation| violation.to_string().contains(expected));
+    expect_failure(expected, || assert!(violation.is_none(), "{}", violation.as_ref().unwrap()));
+}
+
 /// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
 #[test]
 fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
@@ -40,7 +49,7 @@ fn backfill_without_attested_customers_ends_in_time() {
 #[test]
 fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
     let schedule = load_schedule(5_001_470);
-    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    expect_violation("the SDK missed", &schedule);
     let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
     run_checked(&Schedule { limits, ..schedule.clone() });
     run_checked(&Schedule { genesis_version: 4, ..schedule });
@@ -50,7 +59,7 @@ fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
 #[test]
 fn known_issue_schedule_with_small_blocks_causes_a_miss_only_before_version_4() {
     let schedule = load_schedule(12_083_042);
-    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    expect_violation("the SDK missed", &schedule);
     let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
     run_checked(&Schedule { limits, ..schedule.clone() });
     run_checked(&Schedule { genesis_version: 4, ..schedule });
@@ -99,5 +108,5 @@ fn known_issue_backlog_limit_of_one_byte_delays_commits() {
 
 #[test]
 fn known_issue_catch_up_on_an_empty_disk_is_late() {
-    expect_failure("did not catch up", || _ = run_checked(&load_schedule(12_023_931)));
+    expect_violation("did not catch up", &load_schedule(12_023_931));
 }
