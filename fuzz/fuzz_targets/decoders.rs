@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
-use proofledger_ledger::{Executor, OrderedCommit, read_consensus_state};
+use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, read_consensus_state};
 use proofledger_types::api::*;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
@@ -104,6 +104,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         }
         18 => _ = decode_body::<LoadTable>(bytes),
         19 => _ = verify_compact_evidence(bytes),
+        20 => _ = decode_body::<Vec<Handover>>(bytes).map(|list| chain.verify_handovers(&list)),
+        21 => _ = decode_prefix::<PayloadHeader>(bytes),
+        22 => _ = decode_body::<HeartbeatRequest>(bytes),
         _ => execute_payload(bytes),
     }
 });

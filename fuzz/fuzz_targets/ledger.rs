@@ -17,7 +17,7 @@ const SEED: TestnetSeed = TestnetSeed(0);
 
 /// The rounds since the last commit, its saturation, stream header, submissions and time, and the votes
 /// of its blocks, which announce versions and recoveries too.
-type CommitInput = (u8, u8, Option<StreamHeader>, [Option<SubmissionBody>; 2], u64, Vec<Vote>);
+type CommitInput = (u8, u8, Option<StreamHeader>, [Option<SubmissionBody>; 2], u64, PayloadHeader);
 
 static REGISTRY: LazyLock<Arc<Registry>> =
     LazyLock::new(|| Arc::new(SEED.build_registry(2, 2, [0, 1, 0].map(ProviderId))));
@@ -64,13 +64,14 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let admission = Admission::new(epoch.clone(), author, key.clone(), executor.ledger().clone());
     let (mut order, mut round) = (PayloadOrder::new(epoch), Round(0));
     for index in CommitIndex::iter(CommitIndex(1)..) {
-        let Ok((round_count, saturated_quarters, header, bodies, time_ms, votes)) =
+        let Ok((round_count, saturated_quarters, header, bodies, time_ms, own_header)) =
             CommitInput::deserialize(&mut bytes)
         else {
             return;
         };
         round += u64::from(round_count) + 1;
-        let payload = [encode(&PayloadHeader::default()), encode(&header.unwrap_or_default())];
+        let payload =
+            [PayloadHeader::default().encode(epoch.config()), encode(&header.unwrap_or_default())];
         let block = Block::sign(epoch, &key, author, round, 0, &[], payload.concat().into());
         let blocks = vec![Arc::new(block)];
         order.apply_commit(epoch, &Commit { index, previous_digest: chain.id(), blocks });
@@ -84,7 +85,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let submissions = encodings.map(Into::into).collect();
         let fragment = Fragment::new(FragmentBody { submissions, ..FragmentBody::default() });
         admission.find_pending(&fragment);
-        let payload = encode(&PayloadHeader { votes, certificate: None });
+        let payload = PayloadHeader { certificate: None, ..own_header }.encode(epoch.config());
         let commit = OrderedCommit {
             time_ms,
             blocks: epoch

@@ -11,6 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::fixtures::*;
+use crate::{histories, restarts};
 
 /// The position of a corruption, the count of bytes removed there, and the bytes inserted.
 type Splice = (Index, usize, Vec<u8>);
@@ -100,6 +101,33 @@ fn corrupted_history_never_verifies() {
     check_decoders(certified.certificate, |certificate| {
         assert!(certificate.verify(&chain).is_err())
     });
+}
+
+#[test]
+fn corrupted_formats_of_version_5_never_verify() {
+    let parameters = Parameters {
+        signatures: SignatureMode::Simulated,
+        max_pause_rounds: Some(7),
+        ..Parameters::default()
+    };
+    let chain =
+        Chain::new(Genesis { parameters, ..histories::build_chain(5).genesis().clone() }).unwrap();
+    let (manifest, epoch) = histories::restart_epoch(chain.genesis_epoch(), 10, 1);
+    check_decoders(manifest.clone(), |changed| {
+        // Only the addresses are not encoded.
+        let has_same_encoding = encode(&changed) == encode(&manifest);
+        assert!(has_same_encoding || chain.verify_handovers(&[changed]).is_err());
+    });
+    check_decoders(restarts::sign_receipt(&epoch), |receipt| {
+        assert!(receipt.verify(&chain).is_err())
+    });
+    check_decoders(restarts::promise_fragment(&epoch), |receipt| {
+        assert!(receipt.verify(&chain).is_err() || !receipt.submission_paths.is_empty());
+    });
+    check_decoders(
+        ProviderStatus { is_heartbeat_required: true, ..prove_status(ProviderId(2)).status },
+        drop,
+    );
 }
 
 #[test]

@@ -47,6 +47,12 @@ fn proof_of_possession_is_bound_to_its_key() {
 fn invalid_genesis_is_rejected_with_its_cause() {
     let small_order_key = PublicKey([0; 32]);
     assert_rejected("format version 6", |genesis| genesis.version = 6);
+    assert_rejected("need protocol version 5", |genesis| {
+        genesis.parameters.max_pause_rounds = Some(1)
+    });
+    assert_rejected("heartbeat_sample_size is 1025", |genesis| {
+        genesis.parameters.heartbeat_sample_size = Some(1025)
+    });
     assert_rejected("validator count is 0", |genesis| genesis.validators.clear());
     assert_rejected("period_rounds is 0", |genesis| genesis.parameters.period_rounds = 0);
     assert_rejected("stake", |genesis| genesis.validators[0].stake = Stake(0));

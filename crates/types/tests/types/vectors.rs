@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::compact::{IndexedFile, build_compact_parameters};
 use crate::fixtures::*;
+use crate::{histories, restarts};
 
 fn describe_value(value: &(impl BorshSerialize + serde::Serialize)) -> Value {
     json!({ "json": value, "binary": hex::encode(encode(value)) })
@@ -228,6 +229,37 @@ fn describe_certified_receipt(chain: &Chain) -> Value {
     })
 }
 
+/// Describes a chain that a recovery has taken from protocol version 4 to version 5.
+fn describe_version_5() -> Value {
+    let chain = Chain::new(Genesis {
+        version: 4,
+        parameters: build_genesis(SignatureMode::Real, &[Stake(1)]).parameters,
+        ..histories::build_chain(4).genesis().clone()
+    });
+    let chain = chain.unwrap();
+    let (manifest, epoch) = histories::close_epoch(
+        chain.genesis_epoch(),
+        10,
+        Some(histories::build_recovery(1, 10)),
+        |next| (next.protocol_version, next.parameters.max_pause_rounds) = (5, Some(900)),
+    );
+    chain.add_handover(&manifest).unwrap();
+    let certified_receipt = restarts::promise_fragment(&epoch);
+    let status =
+        ProviderStatus { is_heartbeat_required: true, ..prove_status(ProviderId(2)).status };
+    json!({
+        "genesis": chain.genesis(),
+        "manifest": describe_value(&manifest),
+        "identity": describe_value(&epoch.epoch_identity()),
+        "certified_checkpoint": describe_value(&histories::certify_index(&epoch, 11)),
+        "receipt": describe_value(&restarts::sign_receipt(&epoch)),
+        "certified_receipt": describe_value(&certified_receipt),
+        "fragment_digest": certified_receipt.header.compute_digest(),
+        "reveal_message_of_round_7": hash_reveal(&epoch, Round(7)),
+        "status": describe_value(&status),
+    })
+}
+
 fn build_vectors() -> Value {
     let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
@@ -278,6 +310,7 @@ fn build_vectors() -> Value {
         "offer": describe_offer(&chain),
         "verdict_details": describe_details(&chain),
         "version_3": describe_version_3(&chain),
+        "version_5": describe_version_5(),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),
