@@ -8,7 +8,8 @@ use clap::Args;
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::VerdictInfo;
 use proofledger_types::{
-    Chain, ChallengeId, Obligation, Period, Receipt, Slash, SlotId, Verdict, VerdictProof, files,
+    Chain, ChallengeId, EpochIdentity, Obligation, Period, Receipt, Slash, SlotId, Verdict,
+    VerdictProof, files,
 };
 use serde_json::json;
 
@@ -153,7 +154,16 @@ impl ExplainArguments {
                 receipts.extend(stored.into_iter().filter(|receipt| receipt.verify(chain).is_ok()));
             }
         }
-        receipts.sort_by_key(|receipt| (receipt.validator, receipt.obligations.len()));
+        // Only a receipt of the verdict's incarnation can accuse its signer.
+        let get_incarnation = |identity: Option<EpochIdentity>| Some(identity?.get_incarnation());
+        let incarnation = get_incarnation(proof.certified.checkpoint.get_stated_identity());
+        receipts.sort_by_key(|receipt| {
+            (
+                receipt.validator,
+                get_incarnation(receipt.identity) != incarnation,
+                receipt.obligations.len(),
+            )
+        });
         receipts.dedup_by_key(|receipt| receipt.validator);
         Ok(receipts)
     }
@@ -187,8 +197,7 @@ pub async fn report_verdict(
     });
     let chain = connection.client.chain();
     let mut sentences = info.explain_verdict(chain);
-    let version = info.proof.certified.checkpoint.get_protocol_version();
-    let evidence = EvidenceFile { version, proof: info.proof, receipts };
+    let evidence = EvidenceFile::new(chain, info.proof, receipts);
     let mut verifier = Verifier::new(chain);
     verifier.verify_evidence(&evidence)?;
     let mut broken_receipts = find_broken_receipts(&verifier.findings, &verifier.segments);

@@ -42,7 +42,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
     max_term_width = 100,
     after_help = "Start with `proofledger demo`. `proofledger COMMAND --help` shows examples.
 
-Exit codes: 0 success, 1 failure, 2 invalid arguments."
+Exit codes: 0 success, 1 failure, 2 invalid arguments, 3 not proved (`verify`)."
 )]
 struct Arguments {
     #[command(subcommand)]
@@ -94,7 +94,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Market(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),
         Command::Explain(arguments) => run_async(arguments.run()),
-        Command::Verify(arguments) => arguments.run(),
+        Command::Verify(arguments) => return arguments.run(),
         Command::Slashes(arguments) => run_async(arguments.run()),
         Command::Query(command) => run_async(command.run()),
         Command::Customer(command) => run_async(command.run()),

@@ -1,32 +1,43 @@
 //! `proofledger verify`, and the evidence file that it checks.
 
+mod continuity;
 mod document;
+mod fields;
 mod finding;
 mod fork;
+mod receipts;
 mod slash;
 
 use std::path::{Path, PathBuf};
+use std::process::ExitCode;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Args;
 use proofledger_client::escape_foreign_text;
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, ProtocolVersion, Receipt, SignatureMode, VerdictProof, files,
+    CertifiedCheckpoint, Chain, Handover, ProtocolVersion, Receipt, SignatureMode, VerdictProof,
+    decode, encode, files,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 
+use self::continuity::{find_missing_manifests, find_unlinked_checkpoints};
+use self::document::Document;
 pub use self::document::Verifier;
-
-pub use self::finding::{Finding, find_broken_receipts};
+pub use self::finding::Finding;
 use self::fork::find_fork;
+pub use self::receipts::find_broken_receipts;
 pub use self::slash::check_slash;
 use crate::network::GenesisOption;
 use crate::output::print_json;
 
+/// Nothing in the files is false, but they do not prove all that they state.
+const UNPROVED_EXIT_CODE: u8 = 3;
+
 /// A certified verdict, with any receipts for the same obligation.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EvidenceFile {
     /// The protocol version of `proof`, so that a release that lacks it says so. Release 0.2
@@ -34,19 +45,39 @@ pub struct EvidenceFile {
     pub version: ProtocolVersion,
     pub proof: VerdictProof,
     pub receipts: Vec<Receipt>,
+    /// The restart manifests that precede `proof`. They join it with the evidence of earlier generations.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
-/// Check certificates, verdicts, receipts and evidence files offline
+impl EvidenceFile {
+    pub fn new(chain: &Chain, proof: VerdictProof, receipts: Vec<Receipt>) -> Self {
+        let checkpoint = &proof.certified.checkpoint;
+        let manifests = chain.iter_handovers().filter(|handover| {
+            handover.get_restart().is_some()
+                && handover.certified.checkpoint.index < checkpoint.index
+        });
+        // The binary encoding drops the validators' addresses, which no signature covers.
+        let handovers =
+            decode(&encode(&Vec::from_iter(manifests))).expect("the encoding is canonical");
+        Self { version: checkpoint.get_protocol_version(), proof, receipts, handovers }
+    }
+}
+
+/// Check certificates, verdicts, receipts, handovers and evidence files offline
 ///
 /// Only the genesis file is trusted. A receipt for an obligation that one of the files certifies
 /// as missing is reported as proof against its signer. A field that no signature covers is reported
-/// as NOT VERIFIED. The exit code is 1 if a file is not authentic or if the files certify conflicting
-/// histories, and otherwise 0, whatever the verdicts.
+/// as NOT VERIFIED.
+///
+/// The exit code is 1 if a file is not authentic, or if the files certify conflicting histories. It
+/// is 3 if they state a slash without its proof, or if a handover that they need is absent.
+/// Otherwise it is 0, whatever the verdicts.
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger verify evidence-slot-7-period-3.json
   proofledger certificate --period 3 --json > certificate.json
-  proofledger verify certificate.json
+  proofledger verify --strict certificate.json
   proofledger verify verdict.json receipt.json --genesis network/genesis.json")]
 pub struct VerifyArguments {
     /// JSON files from `explain`, `certificate --json` or the HTTP API
@@ -54,47 +85,92 @@ pub struct VerifyArguments {
     files: Vec<PathBuf>,
     #[command(flatten)]
     genesis: GenesisOption,
+    /// Also exit with code 3 for a field that is NOT VERIFIED, for a replaced committee, for simulated
+    /// signatures, and unless the files prove that all their checkpoints are of one history
+    #[arg(long)]
+    strict: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
 }
 
 impl VerifyArguments {
-    pub fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<ExitCode> {
         let chain = self.genesis.read_chain()?;
-        if chain.latest_epoch().parameters().signatures == SignatureMode::Simulated {
-            print_diagnostic!("warning: genesis has signatures=simulated, which anyone can forge");
+        let is_simulated = chain.identity().signature_mode() == SignatureMode::Simulated;
+        let simulation_warning = "genesis has signatures=simulated, which anyone can forge";
+        if is_simulated {
+            print_diagnostic!("warning: {simulation_warning}");
         }
-        let verify_file = |path: &PathBuf| Verifier::new(&chain).verify_file(path);
-        let (mut findings, mut segments, mut errors) = (Vec::new(), Vec::new(), Vec::new());
-        for result in self.files.par_iter().map(verify_file).collect::<Vec<_>>() {
-            match result {
-                Ok(verifier) => {
-                    findings.extend(verifier.findings);
-                    segments.extend(verifier.segments);
-                }
-                Err(error) => errors.push(format!("{error:#}")),
-            }
-        }
-        match find_fork(&segments) {
+        let (mut verifier, mut errors) = verify_files(&chain, &self.files);
+        let Verifier { findings, segments, .. } = &verifier;
+        let conclusions = match find_fork(segments) {
             // A receipt may hold in one history and not in the other, so it accuses nobody.
-            Some(fork) => {
-                findings.push(fork);
-                errors.push("the files prove a fork, so none of their verdicts is final".into());
+            Some(conflict) => {
+                errors.push(match conflict {
+                    Finding::Fork { .. } => "the files prove a fork, so none of their verdicts is final",
+                    _ => "a restart has abandoned a checkpoint in the files, so its verdicts are void",
+                }.into());
+                vec![conflict]
             }
             None if errors.is_empty() => {
-                findings.extend(find_broken_receipts(&findings, &segments))
+                let mut causes = find_missing_manifests(segments);
+                causes.extend(findings.is_empty().then(|| "the files contain no signature".into()));
+                if self.strict {
+                    causes.extend(find_unlinked_checkpoints(segments));
+                    causes.extend(is_simulated.then(|| simulation_warning.into()));
+                }
+                let unproved = causes.into_iter().map(|cause| Finding::Unproved { cause });
+                find_broken_receipts(findings, segments).into_iter().chain(unproved).collect()
             }
             None => bail!(errors.join("\nerror: ")),
-        }
+        };
+        verifier.findings.extend(conclusions);
+        let findings = verifier.findings;
         if self.json {
             print_json(&findings)?;
         } else {
             findings.iter().try_for_each(|finding| print_line!("{}", finding.describe(&chain)))?;
         }
         ensure!(errors.is_empty(), errors.join("\nerror: "));
-        Ok(())
+        let is_unproved = findings.iter().any(|finding| match finding {
+            Finding::Unproved { .. } => true,
+            Finding::Unverified { .. } | Finding::ReplacedCommittee { .. } => self.strict,
+            _ => false,
+        });
+        if is_unproved && !self.json {
+            print_diagnostic!("error: the files do not prove all that they state");
+        }
+        Ok(if is_unproved { UNPROVED_EXIT_CODE.into() } else { ExitCode::SUCCESS })
     }
+}
+
+/// Returns the findings of the authentic files, and an error for each other one. It first adds the
+/// handovers in the files to `chain`, so that their order does not matter.
+fn verify_files<'a>(chain: &'a Chain, paths: &[PathBuf]) -> (Verifier<'a>, Vec<String>) {
+    let documents: Vec<_> = paths.par_iter().map(|path| Document::read_file(path)).collect();
+    let mut handovers =
+        Vec::from_iter(documents.iter().flatten().flat_map(Document::list_handovers));
+    handovers.sort_by_key(|handover| (handover.next_epoch.incarnation, handover.next_epoch.index));
+    for handover in handovers {
+        // One that lacks its predecessors adds no committee. Its file is still verified below.
+        _ = chain.add_handover(&handover);
+    }
+    let results: Vec<_> = documents
+        .into_par_iter()
+        .map(|document| Verifier::new(chain).verify_document(&document?))
+        .collect();
+    let (mut merged, mut errors) = (Verifier::new(chain), Vec::new());
+    for result in results {
+        match result {
+            Ok(verifier) => {
+                merged.findings.extend(verifier.findings);
+                merged.segments.extend(verifier.segments);
+            }
+            Err(error) => errors.push(format!("{error:#}")),
+        }
+    }
+    (merged, errors)
 }
 
 pub fn verify_checkpoint(chain: &Chain, certified: CertifiedCheckpoint) -> Result<Vec<Finding>> {

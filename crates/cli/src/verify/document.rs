@@ -3,21 +3,24 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_client::escape_foreign_text;
 use proofledger_types::api::{CertifiedStatus, ItemResult, SlashProof, VerdictInfo};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, CertifiedReceipt, CertifiedSubmission, Chain, Checkpoint,
-    LATEST_PROTOCOL_VERSION, Obligation, Receipt, Slash, Verdict, VerdictProof,
+    EpochIdentity, Handover, LATEST_PROTOCOL_VERSION, Obligation, Receipt, Slash, ValidatorIndex,
+    Verdict, VerdictProof, VerificationError,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
+use serde_json::{Value, json};
 
+use super::fields::list_uncovered_fields;
 use super::fork::CertifiedSegment;
 use super::{EvidenceFile, Finding, check_slash};
 
 /// The body of the verdict and explanation endpoints.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 struct VerdictFile {
     verdict: Verdict,
     proof: VerdictProof,
@@ -27,7 +30,7 @@ struct VerdictFile {
 }
 
 /// The response to a submission.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
 struct ResponseFile {
     #[serde(default)]
     results: Vec<ItemResult>,
@@ -36,17 +39,44 @@ struct ResponseFile {
     certified_receipts: Vec<CertifiedReceipt>,
 }
 
-/// Fails for an evidence file of a later release, whose other fields may have another form.
-fn check_format_version(text: &str) -> Result<()> {
-    let value: Value = serde_json::from_str(text).unwrap_or_default();
-    if let Some(version) = value.get("receipts").and(value["version"].as_u64()) {
-        ensure!(
-            (1..=LATEST_PROTOCOL_VERSION.into()).contains(&version),
-            "it has format version {version}, but this release reads versions 1 to \
-             {LATEST_PROTOCOL_VERSION}"
-        );
+/// The body of `GET /v1/handovers`.
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+struct HandoverPage {
+    items: Vec<Handover>,
+}
+
+/// A JSON file of any kind.
+pub struct Document {
+    file: String,
+    text: String,
+    value: Value,
+}
+
+impl Document {
+    /// Also fails for an evidence file of a later release, whose other fields may have another form.
+    pub fn read_file(path: &Path) -> Result<Self> {
+        let file = escape_foreign_text(path.display());
+        let text = std::fs::read_to_string(path).with_context(|| file.clone())?;
+        let text = text.trim_start_matches('\u{feff}').to_owned();
+        let value: Value =
+            serde_json::from_str(&text).with_context(|| format!("{file} is NOT valid"))?;
+        if let Some(version) = value.get("receipts").and(value["version"].as_u64()) {
+            ensure!(
+                (1..=LATEST_PROTOCOL_VERSION.into()).contains(&version),
+                "cannot check {file}: it has format version {version}, but this release reads \
+                 versions 1 to {LATEST_PROTOCOL_VERSION}"
+            );
+        }
+        Ok(Self { file, text, value })
     }
-    Ok(())
+
+    /// Returns the unverified handovers in the file.
+    pub fn list_handovers(&self) -> Vec<Handover> {
+        let lists =
+            ["handovers", "items"].into_iter().filter_map(|name| self.value[name].as_array());
+        let values = lists.flatten().chain([&self.value]);
+        values.filter_map(|value| Deserialize::deserialize(value).ok()).collect()
+    }
 }
 
 pub struct Verifier<'a> {
@@ -61,20 +91,22 @@ impl<'a> Verifier<'a> {
         Self { chain, file: String::new(), findings: Vec::new(), segments: Vec::new() }
     }
 
-    pub fn verify_file(mut self, path: &Path) -> Result<Self> {
-        self.file = escape_foreign_text(path.display());
-        let text = std::fs::read_to_string(path).with_context(|| self.file.clone())?;
-        let text = text.trim_start_matches('\u{feff}');
-        check_format_version(text).with_context(|| format!("cannot check {}", self.file))?;
-        let result = self.verify_text(text);
-        // A parser's error quotes the file, which could otherwise print a line of its choice.
-        let result = result.map_err(|error| anyhow!(escape_foreign_text(format!("{error:#}"))));
-        result.with_context(|| format!("{} is NOT valid", self.file))?;
-        Ok(self)
+    pub fn verify_document(mut self, Document { file, text, value }: &Document) -> Result<Self> {
+        self.file.clone_from(file);
+        let Err(error) = self.verify_text(text, value) else { return Ok(self) };
+        let Some(VerificationError::UnknownCommittee(epoch)) = error.downcast_ref() else {
+            // A parser's error quotes the file, which could otherwise print a line of its choice.
+            let error = anyhow!(escape_foreign_text(format!("{error:#}")));
+            return Err(error.context(format!("{file} is NOT valid")));
+        };
+        let cause = format!(
+            "{file} names a committee for epoch {epoch} that no known handover leads to; add the \
+             answer of GET /v1/handovers"
+        );
+        Ok(Self { findings: vec![Finding::Unproved { cause }], ..Self::new(self.chain) })
     }
 
-    fn verify_text(&mut self, text: &str) -> Result<()> {
-        let value: &Value = &serde_json::from_str(text)?;
+    fn verify_text(&mut self, text: &str, value: &Value) -> Result<()> {
         let has_field = |name| value.get(name).is_some();
         if has_field("receipts") {
             self.verify_as(text, value, Self::verify_evidence)
@@ -96,14 +128,21 @@ impl<'a> Verifier<'a> {
             self.verify_as(text, value, Self::verify_response)
         } else if has_field("obligations") {
             self.verify_as(text, value, Self::verify_receipt)
+        } else if has_field("next_epoch") {
+            self.verify_as(text, value, Self::verify_handover)
+        } else if value["items"][0].get("next_epoch").is_some() || value["items"] == json!([]) {
+            self.verify_as(text, value, |this, page: &HandoverPage| {
+                page.items.iter().try_for_each(|handover| this.verify_handover(handover))
+            })
         } else {
             bail!(
-                "expected a certificate, a verdict, a certified status, a receipt or an evidence file"
+                "expected a certificate, a verdict, a certified status, a receipt, a handover or an \
+                 evidence file"
             )
         }
     }
 
-    fn verify_as<T: Serialize + DeserializeOwned>(
+    fn verify_as<T: Serialize + DeserializeOwned + BorshSerialize + BorshDeserialize>(
         &mut self,
         text: &str,
         value: &Value,
@@ -112,30 +151,10 @@ impl<'a> Verifier<'a> {
         // Unlike `value`, `text` still has duplicate keys, which this refuses.
         let document: T = serde_json::from_str(text)?;
         verify(self, &document)?;
-        self.report_unknown_fields(value, &serde_json::to_value(document)?, "");
+        list_uncovered_fields(value, &document)?
+            .into_iter()
+            .for_each(|path| self.report_unverified(path));
         Ok(())
-    }
-
-    fn report_unknown_fields(&mut self, actual: &Value, parsed: &Value, prefix: &str) {
-        match actual {
-            _ if actual == parsed => {}
-            Value::Object(fields) => {
-                for (name, field) in fields {
-                    let path = format!("{prefix}{name}");
-                    match parsed.get(name) {
-                        Some(parsed) => self.report_unknown_fields(field, parsed, &(path + ".")),
-                        None if field.is_null() => {}
-                        None => self.report_unverified(path),
-                    }
-                }
-            }
-            Value::Array(items) => {
-                for (index, item) in items.iter().enumerate() {
-                    self.report_unknown_fields(item, &parsed[index], &format!("{prefix}{index}."));
-                }
-            }
-            _ => {}
-        }
     }
 
     fn report_unverified(&mut self, field: impl Into<String>) {
@@ -143,7 +162,7 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_evidence(&mut self, evidence: &EvidenceFile) -> Result<()> {
-        let EvidenceFile { version, proof, receipts } = evidence;
+        let EvidenceFile { version, proof, receipts, handovers } = evidence;
         self.verify_proof(proof)?;
         match proof.certified.checkpoint.get_protocol_version() {
             expected if expected == *version => {}
@@ -153,7 +172,25 @@ impl<'a> Verifier<'a> {
                 bail!("version is {version}, but the proof has protocol version {expected}")
             }
         }
-        receipts.iter().try_for_each(|receipt| self.verify_receipt(receipt))
+        receipts.iter().try_for_each(|receipt| self.verify_receipt(receipt))?;
+        handovers.iter().try_for_each(|handover| self.verify_handover(handover))
+    }
+
+    fn verify_handover(
+        &mut self,
+        handover @ Handover { certified, next_epoch }: &Handover,
+    ) -> Result<()> {
+        self.authenticate_checkpoints(certified)?;
+        ensure!(
+            certified.checkpoint.get_next_epoch_digest() == Some(next_epoch.compute_digest()),
+            VerificationError::InvalidHandover(certified.checkpoint.index)
+        );
+        self.findings.push(Finding::Handover {
+            epoch: next_epoch.index,
+            protocol_version: next_epoch.protocol_version,
+            restart: handover.get_restart(),
+        });
+        Ok(())
     }
 
     fn verify_verdict(&mut self, file: &VerdictFile) -> Result<()> {
@@ -193,14 +230,19 @@ impl<'a> Verifier<'a> {
                      that slash names, or set slash to null"
                 );
                 self.report_unverified("slash");
+                let cause = format!(
+                    "{} states slash {} without its proof; check it with `proofledger slashes`",
+                    self.file, slash.sequence
+                );
+                self.findings.push(Finding::Unproved { cause });
                 if file.sentences.is_some() {
                     self.report_unverified("sentences");
                 }
             }
             (Some(slash), Some(proof)) => {
-                proof.verify(self.chain).context("slash_proof")?;
+                self.authenticate_checkpoints(&proof.certified).context("slash_proof")?;
+                proof.verify_path().context("slash_proof")?;
                 ensure!(proof.slashes.contains(&slash), "slash is not among the certified slashes");
-                self.record_checkpoints(&proof.certified);
                 self.findings.push(Finding::Slash(slash));
             }
         }
@@ -208,17 +250,19 @@ impl<'a> Verifier<'a> {
     }
 
     fn verify_proof(&mut self, proof: &VerdictProof) -> Result<Verdict> {
-        let verdict = proof.verify(self.chain)?;
-        self.record_checkpoints(&proof.certified);
+        self.authenticate_checkpoints(&proof.certified)?;
+        let verdict = proof.verify_path()?;
+        let identity = proof.certified.checkpoint.get_stated_identity();
         self.findings.push(Finding::Verdict {
             obligation: proof.obligation,
             verdict,
             slot: proof.find_challenged_slot(),
             provider: proof.find_missing_provider(proof.obligation),
+            identity,
         });
         self.findings.extend(proof.find_missed_challenge().and_then(|miss| {
             let (challenge, first_challenge) = (miss.challenge, miss.first_challenge?);
-            Some(Finding::SharedOpening { challenge, first_challenge })
+            Some(Finding::SharedOpening { challenge, first_challenge, identity })
         }));
         Ok(verdict)
     }
@@ -235,16 +279,15 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_checkpoint(&mut self, certified: &CertifiedCheckpoint) -> Result<()> {
-        certified.verify(self.chain)?;
-        self.record_checkpoints(certified);
+        self.authenticate_checkpoints(certified)?;
         self.findings.push(Finding::Checkpoint(certified.checkpoint.clone().into()));
         Ok(())
     }
 
     fn verify_certificate(&mut self, certificate: &Certificate) -> Result<()> {
         certificate.verify(self.chain).with_context(|| self.describe_mismatch("certificate"))?;
-        self.record_certificate(certificate.clone(), Vec::new());
-        Ok(())
+        let identity = self.chain.find_certifying_epoch(certificate.index).epoch_identity();
+        self.record_certificate(&identity, certificate.clone(), Vec::new())
     }
 
     fn verify_certified_submission(&mut self, certified: &CertifiedSubmission) -> Result<()> {
@@ -268,6 +311,7 @@ impl<'a> Verifier<'a> {
     fn record_promises(&mut self, receipt: &CertifiedReceipt, obligations: Vec<Obligation>) {
         let (header, signer_count) = (receipt.header, receipt.signatures.len());
         self.findings.push(Finding::CertifiedReceipt { header, signer_count, obligations });
+        self.report_replaced_committee(&header.epoch.get_identity(self.chain.genesis_epoch()));
     }
 
     fn verify_response(&mut self, file: &ResponseFile) -> Result<()> {
@@ -283,7 +327,7 @@ impl<'a> Verifier<'a> {
             stated_count <= signed_count,
             "results has {stated_count} receipted items, but the receipt lists {signed_count}"
         );
-        if stated_count < results.len() {
+        if !results.is_empty() && stated_count < results.len().max(signed_count) {
             self.report_unverified("results");
         }
         Ok(())
@@ -291,8 +335,11 @@ impl<'a> Verifier<'a> {
 
     fn verify_receipt(&mut self, receipt: &Receipt) -> Result<()> {
         receipt.verify(self.chain).with_context(|| self.describe_mismatch("receipt"))?;
-        let Receipt { validator, obligations, .. } = receipt.clone();
-        self.findings.push(Finding::Receipt { validator, obligations });
+        let Receipt { validator, obligations, identity, .. } = receipt.clone();
+        self.findings.push(Finding::Receipt { validator, obligations, identity });
+        self.report_replaced_committee(
+            &identity.unwrap_or(self.chain.genesis_epoch().epoch_identity()),
+        );
         Ok(())
     }
 
@@ -304,19 +351,54 @@ impl<'a> Verifier<'a> {
         )
     }
 
-    /// `certified` must have been verified.
-    fn record_checkpoints(&mut self, certified: &CertifiedCheckpoint) {
+    /// Checks the certificate of `certified`, and records it. Whether a restart has abandoned it
+    /// is decided later, from all files.
+    fn authenticate_checkpoints(&mut self, certified: &CertifiedCheckpoint) -> Result<()> {
+        certified.authenticate(self.chain)?;
         let CertifiedCheckpoint { checkpoint, successors, certificate } = certified.clone();
-        self.record_certificate(certificate, [checkpoint].into_iter().chain(successors).collect());
+        let identity = self.chain.genesis_epoch().identify_checkpoint(&checkpoint);
+        self.record_certificate(
+            &identity,
+            certificate,
+            [checkpoint].into_iter().chain(successors).collect(),
+        )
     }
 
-    fn record_certificate(&mut self, certificate: Certificate, checkpoints: Vec<Checkpoint>) {
-        let (validators, signers) = (&self.chain.genesis().validators, &certificate.signers);
+    fn record_certificate(
+        &mut self,
+        identity: &EpochIdentity,
+        certificate: Certificate,
+        checkpoints: Vec<Checkpoint>,
+    ) -> Result<()> {
+        let epoch = self.chain.find_signing_epoch(identity)?;
+        let members = certificate
+            .signers
+            .iter_ones()
+            .map(|index| epoch.get_member(ValidatorIndex(index as u16)));
+        let (signers, stakes): (Vec<_>, Vec<_>) =
+            members.map(|member| (member.id, member.entry.stake)).unzip();
+        let segment =
+            CertifiedSegment { file: self.file.clone(), certificate, signers, checkpoints };
         self.findings.push(Finding::Certificate {
-            checkpoint: certificate.index,
-            signer_count: signers.iter_ones().count(),
-            signed_stake: signers.iter_ones().map(|index| validators[index].stake).sum(),
+            checkpoint: segment.certificate.index,
+            signer_count: stakes.len(),
+            signed_stake: stakes.iter().sum(),
+            validator_count: epoch.committee().size(),
+            total_stake: epoch.committee().total_stake(),
+            generation: segment.get_generation(),
         });
-        self.segments.push(CertifiedSegment { file: self.file.clone(), certificate, checkpoints });
+        self.segments.push(segment);
+        self.report_replaced_committee(identity);
+        Ok(())
+    }
+
+    fn report_replaced_committee(&mut self, identity: &EpochIdentity) {
+        if identity.committee_digest != self.chain.latest_epoch().epoch_identity().committee_digest
+        {
+            self.findings.push(Finding::ReplacedCommittee {
+                file: self.file.clone(),
+                epoch: identity.epoch,
+            });
+        }
     }
 }

@@ -1,15 +1,12 @@
 //! What `verify` reports.
 
-use std::collections::HashSet;
-
 use proofledger_types::api::format_time;
 use proofledger_types::{
-    Chain, ChallengeId, Checkpoint, CheckpointIndex, FragmentHeader, Obligation, ProviderId, Round,
-    Slash, SlotId, Stake, ValidatorId, ValidatorIndex, Verdict,
+    Chain, ChallengeId, Checkpoint, CheckpointIndex, EpochIdentity, EpochIndex, FragmentHeader,
+    Obligation, ProtocolVersion, ProviderId, Restart, Round, Slash, SlotId, Stake, ValidatorId,
+    Verdict,
 };
 use serde::Serialize;
-
-use super::fork::CertifiedSegment;
 
 /// A fact that a signature check has established, or a field that none covers.
 #[derive(Serialize)]
@@ -19,6 +16,11 @@ pub enum Finding {
         checkpoint: CheckpointIndex,
         signer_count: usize,
         signed_stake: Stake,
+        validator_count: usize,
+        total_stake: Stake,
+        /// Absent if the file has only the certificate.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        generation: Option<u32>,
     },
     Checkpoint(Box<Checkpoint>),
     Verdict {
@@ -30,10 +32,27 @@ pub enum Finding {
         /// Who owed a missing proof or response, if the evidence shows it.
         #[serde(skip_serializing_if = "Option::is_none")]
         provider: Option<ProviderId>,
+        /// Absent before protocol version 5.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        identity: Option<EpochIdentity>,
     },
     SharedOpening {
         challenge: ChallengeId,
         first_challenge: ChallengeId,
+        /// Absent before protocol version 5.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        identity: Option<EpochIdentity>,
+    },
+    Handover {
+        epoch: EpochIndex,
+        protocol_version: ProtocolVersion,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        restart: Option<Restart>,
+    },
+    /// A known handover has replaced the committee that signed the file.
+    ReplacedCommittee {
+        file: String,
+        epoch: EpochIndex,
     },
     Slash(Slash),
     Status {
@@ -43,6 +62,9 @@ pub enum Finding {
     Receipt {
         validator: ValidatorId,
         obligations: Vec<Obligation>,
+        /// Absent before protocol version 5.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        identity: Option<EpochIdentity>,
     },
     CertifiedReceipt {
         header: FragmentHeader,
@@ -54,16 +76,27 @@ pub enum Finding {
         validator: ValidatorId,
         obligation: Obligation,
     },
-    /// A broken receipt, unless it was signed before the recovery. A receipt has no time.
+    /// A receipt for a miss that a recovery between the two may have voided.
     UndatedReceipt {
         validator: ValidatorId,
         obligation: Obligation,
-        recovery_round: Round,
+        /// Absent if the receipt and the miss do not state the same incarnation.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        recovery_round: Option<Round>,
     },
     Fork {
         files: [String; 2],
         cause: String,
-        common_signers: Vec<ValidatorIndex>,
+        common_signers: Vec<ValidatorId>,
+    },
+    /// A restart has abandoned a checkpoint of the first file, as the second shows.
+    Abandoned {
+        files: [String; 2],
+        cause: String,
+    },
+    /// A statement that is neither proved nor refuted.
+    Unproved {
+        cause: String,
     },
     Unverified {
         file: String,
@@ -71,47 +104,50 @@ pub enum Finding {
     },
 }
 
-/// Returns a finding for each receipt that lists an obligation with the verdict `Missing`.
-pub fn find_broken_receipts(findings: &[Finding], segments: &[CertifiedSegment]) -> Vec<Finding> {
-    let checkpoints = segments.iter().flat_map(|segment| &segment.checkpoints);
-    let recovery_points = checkpoints.flat_map(Checkpoint::get_recovery_points);
-    let recovery_round = recovery_points.map(|point| point.commit_round).max();
-    let missing = findings.iter().filter_map(|finding| match finding {
-        Finding::Verdict { obligation, verdict: Verdict::Missing, .. } => Some(*obligation),
-        Finding::SharedOpening { first_challenge, .. } => {
-            Some(Obligation::Response { challenge: *first_challenge })
-        }
-        _ => None,
-    });
-    let (missing, mut broken) = (missing.collect::<HashSet<_>>(), Vec::new());
-    for finding in findings {
-        let &Finding::Receipt { validator, ref obligations } = finding else { continue };
-        let listed = obligations.iter().filter(|obligation| missing.contains(obligation));
-        broken.extend(listed.map(|&obligation| match recovery_round {
-            Some(recovery_round) => {
-                Finding::UndatedReceipt { validator, obligation, recovery_round }
-            }
-            None => Finding::BrokenReceipt { validator, obligation },
-        }));
-    }
-    broken
-}
-
 impl Finding {
     pub fn describe(&self, chain: &Chain) -> String {
         let format_validator = |validator: &ValidatorId| {
-            let name = &chain.genesis().validators[validator.to_usize()].name;
+            let mut members =
+                chain.iter_epochs().rev().flat_map(|epoch| &epoch.descriptor().validators);
+            let member = members.find(|member| member.id == *validator);
+            let name = &member.expect("a known epoch has each signer").entry.name;
             format!("validator {validator} ({name:?})")
         };
         match self {
-            Self::Certificate { checkpoint, signer_count, signed_stake } => format!(
-                "Valid certificate: {signer_count} of {} validators, with stake {signed_stake} of {}, \
-                 signed checkpoint {checkpoint}.",
-                chain.latest_epoch().committee().size(),
-                chain.latest_epoch().committee().total_stake()
+            Self::Certificate {
+                checkpoint,
+                signer_count,
+                signed_stake,
+                validator_count,
+                total_stake,
+                generation,
+            } => format!(
+                "Valid certificate: {signer_count} of {validator_count} validators, with stake \
+                 {signed_stake} of {total_stake}, signed checkpoint {checkpoint}{}.",
+                describe_generation(*generation)
             ),
+            Self::Handover { epoch, protocol_version, restart } => {
+                let subject =
+                    restart.map_or("handover: it".into(), |Restart { kind, incarnation }| {
+                        format!(
+                            "restart manifest: the {kind} to generation {}",
+                            incarnation.generation
+                        )
+                    });
+                format!(
+                    "Valid {subject} starts epoch {epoch}, in protocol version {protocol_version}."
+                )
+            }
+            Self::ReplacedCommittee { file, epoch } => format!(
+                "REPLACED COMMITTEE: a handover has replaced the validators of epoch {epoch}, who \
+                 signed {file}. It holds only if they have kept their keys secret."
+            ),
+            Self::Abandoned { files: [first, second], cause } => format!(
+                "ABANDONED: {first} is of a history that a restart has abandoned, as {second} shows: {cause}."
+            ),
+            Self::Unproved { cause } => format!("NOT PROVED: {cause}."),
             Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
-            Self::Verdict { obligation, verdict, slot, provider } => {
+            Self::Verdict { obligation, verdict, slot, provider, .. } => {
                 let verdict = describe_verdict(*obligation, *verdict, *slot);
                 let owner = provider.map(|provider| format!(" Provider {provider} owed it."));
                 format!("Valid verdict: {verdict}.{}", owner.unwrap_or_default())
@@ -124,7 +160,7 @@ impl Finding {
                      {provider} for slot {slot} in period {period}{time}."
                 )
             }
-            Self::SharedOpening { challenge, first_challenge } => format!(
+            Self::SharedOpening { challenge, first_challenge, .. } => format!(
                 "Challenge {challenge} shares the opening of challenge {first_challenge}, whose \
                  response is therefore missing too."
             ),
@@ -134,42 +170,54 @@ impl Finding {
             Self::Fork { files: [first, second], cause, common_signers } => format!(
                 "FORK: {first} and {second} certify conflicting histories: {cause}. Signers of both \
                  certificates: {}.",
-                common_signers
-                    .iter()
-                    .map(|&signer| format_validator(&chain.latest_epoch().get_member(signer).id))
-                    .collect::<Vec<_>>()
-                    .join(", ")
+                common_signers.iter().map(format_validator).collect::<Vec<_>>().join(", ")
             ),
             Self::Unverified { file, field } => {
                 format!("NOT VERIFIED: no signature covers the field {field:?} of {file}.")
             }
-            Self::Receipt { validator, obligations } => {
+            Self::Receipt { validator, obligations, identity } => {
                 let subject = describe_obligations(obligations);
-                format!("Valid receipt: {} signed for {subject}.", format_validator(validator))
+                let generation = describe_generation(identity.map(|identity| identity.generation));
+                format!(
+                    "Valid receipt: {} signed for {subject}{generation}.",
+                    format_validator(validator)
+                )
             }
             Self::CertifiedReceipt { header, signer_count, obligations } => {
                 let FragmentHeader { epoch, round, due_round, .. } = header;
-                let epoch = epoch.index();
+                let EpochIdentity { epoch, generation, .. } =
+                    epoch.get_identity(chain.genesis_epoch());
                 let contents = match obligations.is_empty() {
                     true => "The file shows none of its evidence".into(),
                     false => format!(
                         "It holds evidence for {}. If that is valid, was owed before round {round} \
-                         and has a deadline of at least round {due_round}, it cannot be missed",
+                         and has a deadline of at least round {due_round}, only a recovery \
+                         can make it missed",
                         describe_obligations(obligations)
                     ),
                 };
                 format!(
                     "Valid certified receipt: {signer_count} validators, with more than 2/3 of \
-                     stake, promised a fragment of round {round} in epoch {epoch}. {contents}."
+                     stake, promised a fragment of round {round} in epoch {epoch} of generation \
+                     {generation}. {contents}."
                 )
             }
             Self::BrokenReceipt { validator, obligation } => format!(
                 "PROOF AGAINST {}: it signed a receipt for {obligation}, which is certified as \
-                 missing. An honest validator never does that, unless `recover` has voided the \
-                 receipt.",
+                 missing. An honest validator never does that, unless a `recover` before protocol \
+                 version 5 has voided the receipt.",
                 format_validator(validator)
             ),
-            Self::UndatedReceipt { validator, obligation, recovery_round } => format!(
+            Self::UndatedReceipt { validator, obligation, recovery_round: None } => format!(
+                "UNDATED RECEIPT: {} signed for {obligation}, which is certified as missing. The \
+                 two do not state the same incarnation, so a recovery may have voided the receipt.",
+                format_validator(validator)
+            ),
+            Self::UndatedReceipt {
+                validator,
+                obligation,
+                recovery_round: Some(recovery_round),
+            } => format!(
                 "UNDATED RECEIPT: {} signed for {obligation}, which is certified as missing. That \
                  is a fault only if it signed after the recovery at round {recovery_round}, which \
                  the receipt does not show.",
@@ -177,6 +225,10 @@ impl Finding {
             ),
         }
     }
+}
+
+fn describe_generation(generation: Option<u32>) -> String {
+    generation.map_or_else(String::new, |generation| format!(" in generation {generation}"))
 }
 
 fn describe_obligations(obligations: &[Obligation]) -> String {

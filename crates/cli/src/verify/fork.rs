@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use proofledger_types::{Certificate, Checkpoint, ValidatorIndex};
+use proofledger_types::{Certificate, Checkpoint, Incarnation, ValidatorId};
 
 use super::Finding;
 
@@ -10,21 +10,79 @@ use super::Finding;
 pub struct CertifiedSegment {
     pub file: String,
     pub certificate: Certificate,
+    pub signers: Vec<ValidatorId>,
     pub checkpoints: Vec<Checkpoint>,
+}
+
+impl CertifiedSegment {
+    /// Returns the generation of the signed checkpoint, if the file has that.
+    pub fn get_generation(&self) -> Option<u32> {
+        Some(self.checkpoints.last()?.get_incarnation().generation)
+    }
+}
+
+fn iter_checkpoints(
+    segments: &[CertifiedSegment],
+) -> impl Iterator<Item = (&Checkpoint, &CertifiedSegment)> + Clone {
+    segments
+        .iter()
+        .flat_map(|segment| segment.checkpoints.iter().map(move |checkpoint| (checkpoint, segment)))
 }
 
 /// Returns one conflict among `segments`, if they have any.
 pub fn find_fork(segments: &[CertifiedSegment]) -> Option<Finding> {
-    find_digest_conflict(segments)
+    find_incarnation_conflict(segments)
+        .or_else(|| find_restart_conflict(segments))
+        .or_else(|| find_digest_conflict(segments))
         .or_else(|| find_order_conflict(segments))
         .or_else(|| find_recovery_conflict(segments))
 }
 
-/// Finds a checkpoint that a recovery abandoned, by the recovery points of another.
-fn find_recovery_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
-    let entries = segments.iter().flat_map(|segment| {
-        segment.checkpoints.iter().map(move |checkpoint| (checkpoint, segment))
+/// Finds two incarnations with one generation.
+fn find_incarnation_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
+    let mut known = HashMap::new();
+    iter_checkpoints(segments).find_map(|(checkpoint, segment)| {
+        let stated = checkpoint.get_stated_identity().map(|identity| identity.get_incarnation());
+        stated.into_iter().chain([checkpoint.get_incarnation()]).find_map(|incarnation| {
+            let Incarnation { generation, incarnation_id } = incarnation;
+            let (known_id, other) = *known.entry(generation).or_insert((incarnation_id, segment));
+            (known_id != incarnation_id).then(|| {
+                let cause = format!(
+                    "generation {generation} has the incarnations {known_id} and {incarnation_id}"
+                );
+                build_fork([other, segment], cause)
+            })
+        })
+    })
+}
+
+/// Finds a checkpoint that follows the base of a restart, or whose generation a restart has skipped.
+fn find_restart_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
+    let restarts = iter_checkpoints(segments).filter_map(|(closing, segment)| {
+        let restart = closing.get_restart()?;
+        Some((
+            restart.incarnation,
+            (restart, closing.index, closing.get_stated_identity()?, segment),
+        ))
     });
+    BTreeMap::from_iter(restarts).into_values().find_map(|(restart, index, closed, second)| {
+        let generation = restart.incarnation.generation;
+        let (abandoned, first) = iter_checkpoints(segments).find(|(checkpoint, _)| {
+            let own_generation = checkpoint.get_incarnation().generation;
+            own_generation < generation && (own_generation, checkpoint.index) >= (closed.generation, index)
+        })?;
+        let cause = format!(
+            "the {} to generation {generation} replaced checkpoint {index} of generation {} and all \
+             later ones, which include checkpoint {}",
+            restart.kind, closed.generation, abandoned.index
+        );
+        Some(Finding::Abandoned { files: [first, second].map(|segment| segment.file.clone()), cause })
+    })
+}
+
+/// Finds a checkpoint that a recovery of protocol version 4 abandoned, by the recovery points of another.
+fn find_recovery_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
+    let entries = iter_checkpoints(segments);
     let mut points = BTreeMap::new();
     for (checkpoint, segment) in entries.clone() {
         for point in checkpoint.get_recovery_points() {
@@ -65,10 +123,7 @@ fn find_digest_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
 
 /// Compares checkpoints that no hash chain in the files connects.
 fn find_order_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
-    let mut entries = Vec::new();
-    for segment in segments {
-        entries.extend(segment.checkpoints.iter().map(|checkpoint| (checkpoint, segment)));
-    }
+    let mut entries = Vec::from_iter(iter_checkpoints(segments));
     entries.sort_by_key(|(checkpoint, _)| checkpoint.index);
     entries.dedup_by_key(|(checkpoint, _)| checkpoint.index);
     entries.iter().zip(entries.iter().skip(1)).find_map(|(&(earlier, first), &(later, second))| {
@@ -90,8 +145,15 @@ fn describe_conflict(earlier: &Checkpoint, later: &Checkpoint) -> Option<String>
     if earlier.commit_index == later.commit_index && earlier.commit_digest != later.commit_digest {
         return Some(format!("have different digests for commit {}", later.commit_index));
     }
+    if earlier.get_next_epoch_digest().is_some() && later.get_epoch() == earlier.get_epoch() {
+        return Some(format!("are both of epoch {}, which the first closes", later.get_epoch()));
+    }
+    let [earlier_generation, later_generation] =
+        [earlier, later].map(|checkpoint| checkpoint.get_incarnation().generation.into());
     let preceding_period = later.closed_period.map_or(later.period, |closed| closed.period);
     let counters = [
+        ("generation", earlier_generation, later_generation),
+        ("epoch", earlier.get_epoch().0.into(), later.get_epoch().0.into()),
         ("open period", earlier.period.into(), preceding_period.into()),
         ("closed challenge count", earlier.closed_challenge_end.0, later.closed_challenge_start.0),
         ("challenge count", earlier.challenge_count, later.challenge_count),
@@ -105,12 +167,22 @@ fn describe_conflict(earlier: &Checkpoint, later: &Checkpoint) -> Option<String>
     Some(format!("make the {name} decrease from {before} to {after}"))
 }
 
-fn build_finding(segments: [&CertifiedSegment; 2], cause: String) -> Finding {
-    let [first, second] = segments.map(|segment| &segment.certificate.signers);
-    let common = first.iter_ones().filter(|&index| second.contains(index));
+/// A conflict between two generations is no fork: the restart has abandoned the earlier one.
+fn build_finding(mut segments: [&CertifiedSegment; 2], cause: String) -> Finding {
+    match segments.map(CertifiedSegment::get_generation) {
+        [Some(first), Some(second)] if first != second => {
+            segments.sort_by_key(|segment| segment.get_generation());
+            Finding::Abandoned { files: segments.map(|segment| segment.file.clone()), cause }
+        }
+        _ => build_fork(segments, cause),
+    }
+}
+
+fn build_fork(segments @ [first, second]: [&CertifiedSegment; 2], cause: String) -> Finding {
+    let common_signers = first.signers.iter().filter(|signer| second.signers.contains(signer));
     Finding::Fork {
         files: segments.map(|segment| segment.file.clone()),
         cause,
-        common_signers: common.map(|index| ValidatorIndex(index as u16)).collect(),
+        common_signers: common_signers.copied().collect(),
     }
 }

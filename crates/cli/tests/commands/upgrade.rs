@@ -2,7 +2,7 @@
 
 mod earlier_releases;
 mod rolling;
-mod stored_network;
+pub mod stored_network;
 
 use std::sync::mpsc::{TryRecvError, channel};
 

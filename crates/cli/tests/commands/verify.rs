@@ -1,24 +1,52 @@
 //! `verify` on authentic and altered files.
 
+mod generations;
+#[path = "../../../types/tests/types/histories.rs"]
+mod histories;
+
 use std::sync::LazyLock;
 
-use proofledger_expected_failure::expect_failure;
-use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 
+use self::histories::{build_chain, derive_keys};
 use crate::harness::{WorkingDirectory, assert_contains};
 
-const SEED: TestnetSeed = TestnetSeed(1);
+/// A chain whose formats state no incarnation.
+static CHAIN: LazyLock<Chain> = LazyLock::new(|| build_chain(4));
 
-static CHAIN: LazyLock<Chain> = LazyLock::new(|| {
-    Chain::new(SEED.build_genesis(Parameters::default(), &[Stake(1); 4], &Registry::default()))
-        .unwrap()
-});
+/// Checks the exit code of `verify arguments`, and that either of its outputs contains `expected`.
+#[track_caller]
+fn assert_verification(
+    directory: &WorkingDirectory,
+    arguments: &str,
+    exit_code: i32,
+    expected: &str,
+) {
+    let output = directory.build_command(&format!("verify {arguments}")).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(exit_code), "verify {arguments}: {text}");
+    assert_contains(&text, expected);
+}
 
-fn derive_keys(validator: u16) -> ValidatorKeys {
-    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(validator)))
+/// Makes `checkpoint` close period 0 with slot 1 missing, and returns the proof for `slot`.
+fn build_missing_proof(
+    mut checkpoint: Checkpoint,
+    slot: u32,
+    certify: impl FnOnce(Checkpoint) -> CertifiedCheckpoint,
+) -> VerdictProof {
+    let missing = MissingSet { slots: vec![SlotId(1)], challenges: Vec::new() };
+    checkpoint.closed_period = Some(ClosedPeriod { period: 0, is_void: false, slot_count: 4 });
+    checkpoint.missing_proof_count = 1;
+    checkpoint.missing_root = missing.build_tree(&checkpoint).root();
+    VerdictProof {
+        obligation: Obligation::Proof { slot: SlotId(slot), period: 0 },
+        certified: certify(checkpoint),
+        chunk: VerdictChunk::Slots(missing.slots),
+        details: None,
+        path: Vec::new(),
+    }
 }
 
 /// Signs the last of `checkpoints` with the validators in the bitmap `signers`.
@@ -68,30 +96,20 @@ fn build_extended_evidence(
 ) -> Value {
     let chain = &*CHAIN;
     files::write_json(&directory.get_path("genesis.json"), chain.genesis()).unwrap();
-    let missing = MissingSet { slots: vec![SlotId(1)], challenges: Vec::new() };
-    let mut checkpoint = Checkpoint {
+    let checkpoint = Checkpoint {
         chain_id: chain.id(),
         index: CheckpointIndex(9),
-        closed_period: Some(ClosedPeriod { period: 0, is_void: false, slot_count: 4 }),
-        missing_proof_count: 1,
         extension,
         ..Default::default()
     };
-    checkpoint.missing_root = missing.build_tree(&checkpoint).root();
     let version = checkpoint.get_protocol_version();
-    let obligation = Obligation::Proof { slot: SlotId(slot), period: 0 };
-    let proof = VerdictProof {
-        obligation,
-        certified: certify_checkpoints(&[checkpoint], 0b111),
-        chunk: VerdictChunk::Slots(missing.slots),
-        details: None,
-        path: Vec::new(),
-    };
+    let proof =
+        build_missing_proof(checkpoint, slot, |closing| certify_checkpoints(&[closing], 0b111));
     let receipt = Receipt::sign(
         chain.genesis_epoch(),
         ValidatorIndex(2),
         &derive_keys(2).signing_key,
-        vec![obligation],
+        vec![proof.obligation],
     );
     json!({"version": version, "proof": proof, "receipts": [receipt]})
 }
@@ -275,15 +293,18 @@ fn fork_between_distant_checkpoints_is_reported() {
     {
         directory.write_file(name, json!(certify_checkpoints(checkpoints, 0b111)).to_string());
     }
-    expect_failure("the fork is not reported", || {
-        assert!(directory.try_command("verify first second").is_err(), "the fork is not reported");
-    });
+    assert_verification(&directory, "first second --strict", 3, "may be of two histories");
+    directory.write_file(
+        "second",
+        json!(certify_checkpoints(&build_history(2)[2..], 0b111)).to_string(),
+    );
+    assert_verification(&directory, "second first --strict", 0, "Valid certificate");
 }
 
 #[test]
 fn forged_slash_beside_a_verdict_of_version_1_is_refused() {
     let directory = WorkingDirectory::new();
-    let verify_slash = |slot, challenge: Option<u64>| {
+    let verify_slash = |slot, challenge: Option<u64>, exit_code, expected| {
         let mut proof: VerdictProof =
             serde_json::from_value(build_evidence(&directory, slot)["proof"].take()).unwrap();
         let checkpoint = Checkpoint { challenge_count: 7, ..proof.certified.checkpoint };
@@ -297,13 +318,12 @@ fn forged_slash_beside_a_verdict_of_version_1_is_refused() {
             "file",
             json!({"verdict": verdict, "proof": proof, "slash": slash}).to_string(),
         );
-        directory.try_command("verify file")
+        assert_verification(&directory, "file", exit_code, expected);
     };
-    assert_contains(&verify_slash(2, Some(7)).unwrap_err(), "slash.challenge is 7, but only 7");
-    assert_contains(&verify_slash(2, Some(6)).unwrap_err(), "the file proves no miss");
+    verify_slash(2, Some(7), 1, "slash.challenge is 7, but only 7");
+    verify_slash(2, Some(6), 1, "the file proves no miss");
     // The miss implies a slash. No signature covers its provider or its amount.
-    let result = verify_slash(1, None);
-    expect_failure("is accepted", || assert!(result.is_err(), "the forged slash is accepted"));
+    verify_slash(1, None, 3, "NOT PROVED: file states slash 77 without its proof");
 }
 
 #[test]
@@ -359,7 +379,8 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
         *altered.pointer_mut(pointer).unwrap() = value;
         assert_contains(&verify_document(&altered).unwrap_err(), expected);
     };
-    assert_contains(&verify_document(&verdict).unwrap(), "no signature covers the field \"slash\"");
+    directory.write_file("file", verdict.to_string());
+    assert_verification(&directory, "file", 3, "no signature covers the field \"slash\"");
     assert_refused(&verdict, "/slash/slot", json!(2), "do not match the proof for slot 1");
     assert_refused(&verdict, "/slash/amount", json!(u64::MAX), "but slash_amount is");
     assert_refused(&verdict, "/slash/checkpoint", json!(8), "slash.checkpoint is 8");
@@ -398,6 +419,7 @@ fn each_field_beside_a_proof_is_checked_or_reported_as_unverified() {
 
     let response = json!({"results": [{"status": "applied"}], "receipt": evidence["receipts"][0]});
     assert_contains(&verify_document(&response).unwrap(), "the field \"results\"");
+    assert_verification(&directory, "file --strict", 3, "the field \"results\"");
     assert_refused(
         &response,
         "/results",

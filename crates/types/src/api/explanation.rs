@@ -141,7 +141,9 @@ pub fn format_time(time_ms: u64) -> String {
 }
 
 fn describe_certificate(proof: &VerdictProof, chain: &Chain) -> String {
-    let (certificate, committee) = (&proof.certified.certificate, chain.latest_epoch().committee());
+    let identity = chain.genesis_epoch().identify_checkpoint(&proof.certified.checkpoint);
+    let epoch = chain.find_signing_epoch(&identity).unwrap_or(chain.latest_epoch());
+    let (certificate, committee) = (&proof.certified.certificate, epoch.committee());
     let signers = committee
         .iter_validators()
         .filter(|validator| certificate.signers.contains(validator.to_usize()));

@@ -128,6 +128,11 @@ pub struct SlashLeaf {
 impl SlashProof {
     pub fn verify(&self, chain: &Chain) -> Result<(), VerificationError> {
         self.certified.verify(chain)?;
+        self.verify_path()
+    }
+
+    /// Checks `slashes` against `certified`, which the caller has authenticated.
+    pub fn verify_path(&self) -> Result<(), VerificationError> {
         let checkpoint = &self.certified.checkpoint;
         let digest = match &self.leaf {
             Some(leaf) => compute_root(hash_leaf(&self.slashes), leaf.index as usize, &leaf.path),
