@@ -47,7 +47,7 @@ def check_promises(verdicts: Verdicts) -> Iterator[str]:
     for obligation, header, is_covering in iterate_fragments(verdicts):
         if header.due_round - header.round not in PROMISE_DISTANCES:
             yield f"{header}: expected due_round - round in {PROMISE_DISTANCES}"
-        if header.due_round > epoch_ends.get(header.epoch, header.due_round):
+        if header.due_round > epoch_ends.get(header.get_epoch(), header.due_round):
             yield f"{header} is due after the end of its epoch"
         # A response can count before any status has certified its terms.
         if (

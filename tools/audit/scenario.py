@@ -68,7 +68,7 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
     cheater_fraction: float
     byzantine_validators: list[int] = []
     operations_per_period: int = 0
-    protocol_version: int = 4
+    protocol_version: int = 5
     proof_scheme: Literal["token", "compact"] = "token"
     upgrade_periods: list[int] = []
     adoption_period: int | None = None

@@ -7,7 +7,13 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from .client.chain import Chain, VerificationError
-from .client.formats import Checkpoint, EpochDescriptor, Member, SchemeRange
+from .client.formats import (
+    Checkpoint,
+    EpochDescriptor,
+    EpochIdentity,
+    Member,
+    SchemeRange,
+)
 from .record import History, Record
 from .scenario import ADOPTED_SAMPLE_COUNTS
 
@@ -240,6 +246,9 @@ def check_epochs(record: Record, chain: Chain) -> Iterator[str]:
         )
         for checkpoint in list_checkpoints(history):
             extension, version = checkpoint.get_extension(), epoch.protocol_version
+            identity = EpochIdentity(
+                epoch.index, 0, chain.chain_id, chain.committee_digest
+            )
             is_closing = (
                 bool(checkpoint.closed_period) and checkpoint.period in first_periods
             )
@@ -248,6 +257,7 @@ def check_epochs(record: Record, chain: Chain) -> Iterator[str]:
                 or (extension.next_epoch is not None) != is_closing
                 or (extension.details_root is not None) != (version > 1)
                 or (extension.timing is not None) != (version > 2)
+                or extension.identity != (identity if version > 4 else None)
                 # Release 0.1.0 cannot verify a checkpoint with an extension.
                 or (checkpoint.extension is not None) != (version > 1 or is_closing)
             ):

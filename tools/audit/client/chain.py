@@ -106,6 +106,8 @@ class Chain:
         self.parameters = genesis.parameters
         self.validators = genesis.validators
         self.chain_id = hash_tagged("genesis", genesis.encode())
+        members = (formats.Member(*member) for member in enumerate(self.validators))
+        self.committee_digest = formats.compute_committee_digest(members)
         self._bls_keys = []
         for entry in self.validators:
             key = G2Point.from_compressed_bytes(bytes.fromhex(entry.bls_public_key))
@@ -234,6 +236,12 @@ class Chain:
                 f"invalid {tag} signature {signature} of validator {validator}"
             ) from error
 
+    def _verify_committee(self, identity: formats.EpochIdentity | None) -> None:
+        verify_condition(
+            identity is None or identity.committee_digest == self.committee_digest,
+            f"{identity} does not name the committee of genesis",
+        )
+
     def _verify_quorum(self, bitmap: Hex, name: str) -> list[int]:
         """Returns the signers that `bitmap` names."""
         signers = formats.decode_bitmap(bitmap)
@@ -251,6 +259,7 @@ class Chain:
         """Verifies that a quorum promised each submission of `request` that has a path."""
         header = receipt.header
         digest = header.compute_digest()
+        self._verify_committee(header.identity)
         signers = self._verify_quorum(receipt.signers, f"fragment {digest}")
         verify_condition(
             len(signers) == len(receipt.signatures),
@@ -279,8 +288,12 @@ class Chain:
         message = pack("<H", receipt.validator) + formats.encode_list(
             obligation.encode() for obligation in obligations
         )
+        self._verify_committee(identity := receipt.identity)
+        tag, prefix = (
+            ("v5/receipt", identity.encode()) if identity else ("v1/receipt", b"")
+        )
         self._verify_signature(
-            receipt.validator, "v1/receipt", message, receipt.signature
+            receipt.validator, tag, prefix + message, receipt.signature
         )
         return set(obligations)
 
@@ -301,6 +314,10 @@ class Chain:
         verify_condition(
             last.chain_id == self.chain_id, f"unexpected chain_id {last.chain_id}"
         )
+        for checkpoint in last, *certified.successors:
+            extension = checkpoint.get_extension()
+            verify_condition(extension.is_well_formed(), f"{extension} mixes formats")
+            self._verify_committee(extension.identity)
         for successor in certified.successors:
             verify_condition(
                 successor.previous_digest == last.compute_digest()
@@ -348,6 +365,15 @@ class Chain:
             and closing.get_extension().next_epoch
             == handover.next_epoch.compute_digest(),
             f"checkpoint {closing.index} does not name epoch {handover.next_epoch.index}",
+        )
+        extension, successor = closing.get_extension(), handover.next_epoch
+        first = formats.Incarnation(0, self.chain_id)
+        closed = extension.identity.get_incarnation() if extension.identity else first
+        expected = extension.restart.incarnation if extension.restart else closed
+        verify_condition(
+            (successor.incarnation or first) == expected
+            and (extension.restart is None or expected.generation > closed.generation),
+            f"epoch {successor.index} cannot have {successor.incarnation} after {closed}",
         )
 
     def verify_slash(self, slash: formats.Slash, proof: formats.SlashProof) -> None:

@@ -65,12 +65,27 @@ class Parameters(Struct):
     # Only under the `compact` scheme.
     proof_sample_count: int = 0
     response_sample_count: int = 0
+    # Only from version 5. An absent one has its default.
+    max_pause_rounds: int | None = None
+    heartbeat_sample_size: int | None = None
+
+    def get_max_pause_rounds(self) -> int:
+        if self.max_pause_rounds is None:
+            return 32 * self.response_window_rounds
+        return self.max_pause_rounds
 
     def encode(self) -> bytes:
-        values = astuple(self)
+        *values, pause_rounds, sample_size = astuple(self)
         signatures = ["real", "simulated"].index(self.signatures)
+        prefix = b""
+        if (pause_rounds, sample_size) != (None, None):
+            prefix = b"\5" + encode_optional_u64(pause_rounds)
+            prefix += encode_option(
+                None if sample_size is None else pack("<I", sample_size)
+            )
         return (
-            bytes([signatures, PROOF_SCHEMES.index(self.proof_scheme)])
+            prefix
+            + bytes([signatures, PROOF_SCHEMES.index(self.proof_scheme)])
             + (pack("<II", *values[-2:]) if self.proof_scheme == "compact" else b"")
             + pack("<I9QI", *values[2:-2])
         )
@@ -85,12 +100,17 @@ class ValidatorEntry(Struct):
     bls_proof_of_possession: Hex
     api_url: str
 
+    def encode_keys(self) -> bytes:
+        return bytes.fromhex(
+            self.public_key + self.transport_public_key + self.bls_public_key
+        )
+
     def encode(self) -> bytes:
-        keys = self.public_key + self.transport_public_key + self.bls_public_key
         return (
             encode_bytes(self.name.encode())
             + pack("<Q", self.stake)
-            + bytes.fromhex(keys + self.bls_proof_of_possession)
+            + self.encode_keys()
+            + bytes.fromhex(self.bls_proof_of_possession)
         )
 
 
@@ -110,6 +130,36 @@ class Genesis(Struct):
             + encode_list(entry.encode() for entry in self.validators)
             + bytes.fromhex(self.market_public_key + self.registry_digest)
         )
+
+
+class Incarnation(Struct, frozen=True, gc=False):
+    generation: int
+    incarnation_id: Digest
+
+    def encode(self) -> bytes:
+        return pack("<I", self.generation) + bytes.fromhex(self.incarnation_id)
+
+
+class EpochIdentity(Struct, frozen=True, gc=False):
+    epoch: int
+    generation: int
+    incarnation_id: Digest
+    committee_digest: Digest
+
+    def get_incarnation(self) -> Incarnation:
+        return Incarnation(self.generation, self.incarnation_id)
+
+    def encode(self) -> bytes:
+        digests = bytes.fromhex(self.incarnation_id + self.committee_digest)
+        return pack("<II", self.epoch, self.generation) + digests
+
+
+class Restart(Struct):
+    kind: Literal["migration", "recovery"]
+    incarnation: Incarnation
+
+    def encode(self) -> bytes:
+        return bytes([self.kind == "recovery"]) + self.incarnation.encode()
 
 
 class ProofId(Struct, frozen=True, gc=False):
@@ -157,6 +207,7 @@ class Receipt(Struct):
     validator: int
     obligations: list[TaggedObligation]
     signature: Hex
+    identity: EpochIdentity | None = None
 
 
 class ClosedPeriod(Struct):
@@ -201,11 +252,28 @@ class CheckpointExtension(Struct):
     scheduled_upgrade: ScheduledUpgrade | None = None
     timing: CheckpointTiming | None = None
     recovery_points: tuple[RecoveryPoint, ...] = ()
+    identity: EpochIdentity | None = None
+    restart: Restart | None = None
+
+    def get_tag(self) -> int | None:
+        """Returns the tag of a format in which `snapshot` is an option."""
+        if self.identity:
+            return 6
+        return 5 if self.recovery_points else 4 if self.timing else None
+
+    def is_well_formed(self) -> bool:
+        """Returns whether the encoding has every field."""
+        if self.identity is None:
+            return self.restart is None
+        return self.identity.epoch == self.epoch and not self.recovery_points
 
     def encode(self) -> bytes:
         upgrade = self.scheduled_upgrade
         tail = self.timing.encode() if self.timing else b""
-        if points := self.recovery_points:
+        if self.identity:
+            tail = encode_option(tail or None) + self.identity.encode()
+            tail += encode_option(self.restart.encode() if self.restart else None)
+        elif points := self.recovery_points:
             tail = encode_option(tail or None) + pack("<I", len(points))
             tail += b"".join(pack("<QQ", *astuple(point)) for point in points)
         return (
@@ -284,8 +352,8 @@ class Checkpoint(Struct):
             bytes.fromhex(self.slashes_digest),
             pack("<I", self.provider_count),
             bytes.fromhex(self.provider_root),
-            bytes([4 + bool(self.get_extension().recovery_points), bool(snapshot)])
-            if self.get_extension().timing or self.get_extension().recovery_points
+            bytes([tag, bool(snapshot)])
+            if (tag := self.get_extension().get_tag())
             else bytes([bool(snapshot) + 2 * bool(self.extension)]),
             bytes.fromhex(snapshot.state_digest) + pack("<Q", snapshot.byte_count)
             if snapshot
@@ -313,6 +381,14 @@ class Member(Struct):
     entry: ValidatorEntry
 
 
+def compute_committee_digest(members: Iterable[Member]) -> Hex:
+    encoded = (
+        pack("<HQ", member.id, member.entry.stake) + member.entry.encode_keys()
+        for member in members
+    )
+    return hash_tagged("committee", encode_list(encoded), version=5)
+
+
 class SchemeRange(Struct):
     slot_end: int
     scheme: str
@@ -326,10 +402,12 @@ class EpochDescriptor(Struct):
     parameters: Parameters
     validators: list[Member]
     earlier_schemes: list[SchemeRange]
+    incarnation: Incarnation | None = None
 
     def compute_digest(self) -> Hex:
         encoded = (
-            pack("<IIQQ", *astuple(self)[:4])
+            (b"\xff" * 4 + self.incarnation.encode() if self.incarnation else b"")
+            + pack("<IIQQ", *astuple(self)[:4])
             + self.parameters.encode()
             + encode_list(
                 pack("<H", member.id) + member.entry.encode()
@@ -454,10 +532,12 @@ class ProviderStatus(Struct):
     proved: Hex
     open_challenges: list[OpenChallenge]
     offers: OfferSummary | None = None
+    is_heartbeat_required: bool = False
 
     def encode(self) -> bytes:
         return (
-            (b"\xff" * 4 + self.offers.encode() if self.offers else b"")
+            (b"\xfe\xff\xff\xff\1" if self.is_heartbeat_required else b"")
+            + (b"\xff" * 4 + self.offers.encode() if self.offers else b"")
             + pack("<IQI", self.provider, self.collateral, self.owed_count)
             + bytes.fromhex(self.owed_digest)
             + encode_bytes(bytes.fromhex(self.proved))

@@ -1,26 +1,39 @@
 """Certified receipts, and the rule by which one covers an obligation."""
 
 from struct import pack
-from typing import Literal
 
 from msgspec import Struct
 from msgspec.structs import astuple
 
-from .formats import Checkpoint, Digest, Hex, OpenChallenge, Parameters, hash_tagged
+from .formats import (
+    Checkpoint,
+    Digest,
+    EpochIdentity,
+    Hex,
+    OpenChallenge,
+    Parameters,
+    hash_tagged,
+)
 
 
 class FragmentHeader(Struct, frozen=True, gc=False):
-    version: Literal["v3"]
-    epoch: int
     author: int
     round: int
     due_round: int
     is_delayed: bool
     submission_count: int
     submissions_root: Digest
+    # Protocol versions 3 and 4 state only `epoch`, and version 5 only `identity`.
+    epoch: int = 0
+    identity: EpochIdentity | None = None
+
+    def get_epoch(self) -> int:
+        return self.identity.epoch if self.identity else self.epoch
 
     def compute_digest(self) -> Digest:
-        encoded = pack("<BIHQQ?I", 3, *astuple(self)[1:-1])
+        identity = self.identity
+        encoded = b"\5" + identity.encode() if identity else pack("<BI", 3, self.epoch)
+        encoded += pack("<HQQ?I", *astuple(self)[:5])
         root = bytes.fromhex(self.submissions_root)
         return hash_tagged("fragment", encoded + root, version=3)
 
@@ -50,7 +63,7 @@ class CoverageTerms(Struct, frozen=True, array_like=True, gc=False):
         return (
             self.created_round < header.round
             and 0 < header.due_round <= self.deadline_round
-            and header.epoch >= self.epoch
+            and header.get_epoch() >= self.epoch
         )
 
 

@@ -359,7 +359,7 @@ def miss_covered_proof(record):
 def miss_covered_response(record):
     response, attempt = find_promised(record, ResponseId)
     header = attempt.fragments[0]
-    terms = CoverageTerms(header.epoch, header.round - 1, header.due_round)
+    terms = CoverageTerms(header.get_epoch(), header.round - 1, header.due_round)
     attempt.receipt_signers, attempt.response_terms = (), frozenset([terms])
     misses = record.histories[0].missed_challenges
     misses.append(replace(misses[0], challenge=response.challenge, slot=attempt.slot))
@@ -421,6 +421,12 @@ def change_missing_providers(record):
 @register_mutation("epochs")
 def omit_checkpoint_timing(record):
     list_checkpoints(record)[1].extension.timing = None
+
+
+@register_mutation("epochs")
+def change_generation(record):
+    extension = list_checkpoints(record)[1].extension
+    extension.identity = replace(extension.identity, generation=1)
 
 
 @register_mutation("epochs", "local-upgrade")

@@ -244,3 +244,37 @@ def test_checkpoint_after_a_recovery():
     vector = VERSION_3["recovered_checkpoint"]
     checkpoint = msgspec.convert(vector["checkpoint"]["json"], formats.Checkpoint)
     assert checkpoint.compute_digest() == vector["digest"]
+
+
+VERSION_5 = VECTORS["version_5"]
+RESTARTED_CHAIN = Chain(msgspec.convert(VERSION_5["genesis"], formats.Genesis))
+
+
+def test_manifest_covers_its_kind():
+    manifest = msgspec.convert(VERSION_5["manifest"]["json"], formats.Handover)
+    RESTARTED_CHAIN.verify_handover(manifest)
+    manifest.certified.checkpoint.extension.restart.kind = "migration"
+    with pytest.raises(VerificationError, match="is not for checkpoint"):
+        RESTARTED_CHAIN.verify_handover(manifest)
+
+
+def test_receipts_of_version_5_cover_their_identity():
+    receipt = msgspec.convert(VERSION_5["receipt"]["json"], formats.Receipt)
+    certified = msgspec.convert(
+        VERSION_5["certified_receipt"]["json"], CertifiedReceipt
+    )
+    assert RESTARTED_CHAIN.verify_receipt(receipt) == {formats.ResponseId(7)}
+    RESTARTED_CHAIN.verify_certified_receipt(certified, [])
+    for identity in None, replace(receipt.identity, generation=2):
+        with pytest.raises(VerificationError, match="receipt signature"):
+            RESTARTED_CHAIN.verify_receipt(replace(receipt, identity=identity))
+        header = replace(certified.header, identity=identity)
+        with pytest.raises(VerificationError, match="promise signature"):
+            RESTARTED_CHAIN.verify_certified_receipt(
+                replace(certified, header=header), []
+            )
+
+
+def test_status_with_a_heartbeat():
+    status = msgspec.convert(VERSION_5["status"]["json"], formats.ProviderStatus)
+    assert status.encode().hex() == VERSION_5["status"]["binary"]
