@@ -28,7 +28,7 @@ use crate::pings::PingQueue;
 use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
 use crate::recovery::RecoveryState;
 use crate::request_budget::RequestBudget;
-use crate::session::{ChunkCache, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
+use crate::session::{ChunkCache, Heartbeats, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
@@ -130,6 +130,7 @@ pub(crate) struct Shared {
     pub round_bound_request_count: AtomicU32,
     pub probe_budget: RequestBudget,
     pub timers: SessionTimers,
+    pub heartbeats: Heartbeats,
     pub fetch_permits: Semaphore,
     pub proof_permits: Semaphore,
     pub acceptance_permits: Semaphore,
@@ -248,6 +249,7 @@ impl Client {
         let shutdown = CancellationToken::new();
         let shared = Arc::new(Shared {
             links: links.collect(),
+            heartbeats: Heartbeats::new(view.committee().size()),
             connection_settings,
             credentials,
             network_time,

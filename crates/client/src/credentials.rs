@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use proofledger_types::api::{
     Account, CREDENTIAL_LIFETIME, Credential, MAX_CREDENTIALS_PER_REQUEST,
 };
-use proofledger_types::{Chain, SigningKey, ValidatorIndex};
+use proofledger_types::{Chain, ProviderId, SigningKey, ValidatorIndex};
 
 use crate::network_time::NetworkTime;
 
@@ -56,6 +56,8 @@ struct ValidatorState {
     shown_count: usize,
     /// The further credentials to show at the highest rate.
     urgent_count: usize,
+    /// The indexes of the further accounts whose credentials the validator has asked for.
+    requested_indexes: Vec<usize>,
 }
 
 #[derive(Default)]
@@ -110,6 +112,19 @@ impl Credentials {
         }
     }
 
+    /// Makes the next request to `validator` show new credentials of the first of `providers`.
+    pub fn request_credentials(&self, validator: ValidatorIndex, providers: &[ProviderId]) {
+        let State { keys, validators } = &mut *self.state.lock();
+        let state = validators.entry(validator).or_default();
+        let indexes = providers.iter().filter_map(|&id| keys.get_index_of(&Account::Provider(id)));
+        state.requested_indexes = indexes.collect();
+        if state.requested_indexes.contains(&0) {
+            state.first_header = None;
+        }
+        state.requested_indexes.retain(|&index| index > 0);
+        state.requested_indexes.truncate(MAX_CREDENTIALS_PER_REQUEST - 1);
+    }
+
     /// Makes the next request to `validator` show credentials that its connection lacks. Returns
     /// whether there are any.
     pub fn request_missing_credentials(&self, validator: ValidatorIndex) -> bool {
@@ -150,6 +165,10 @@ impl Credentials {
             state.first_header.get_or_insert_with(|| sign_header(0, state.first_time.advance(now)));
         let mut headers = vec![first_header.clone()];
 
+        if !state.requested_indexes.is_empty() {
+            headers.extend(state.requested_indexes.drain(..).map(|index| sign_header(index, now)));
+            return headers;
+        }
         state.request_count += 1;
         let urgent_count = state.urgent_count.min(MAX_CREDENTIALS_PER_REQUEST - 1);
         state.urgent_count -= urgent_count;
@@ -166,7 +185,7 @@ impl Credentials {
 #[cfg(test)]
 mod tests {
     use proofledger_types::testnet::TestnetSeed;
-    use proofledger_types::{CustomerId, Parameters, ProviderId, Stake};
+    use proofledger_types::{CustomerId, Parameters, Stake};
 
     use super::*;
 

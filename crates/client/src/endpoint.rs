@@ -195,9 +195,33 @@ impl Endpoint {
 
     /// For frequent or large answers. It ignores the bytes that a later release has appended.
     pub async fn fetch_binary<T: BorshDeserialize>(&self, path: &str) -> Result<T, ClientError> {
-        let bytes = self.fetch_bytes(path, BINARY_CONTENT_TYPE).await?;
+        self.decode_binary(&self.fetch_bytes(path, BINARY_CONTENT_TYPE).await?)
+    }
+
+    fn decode_binary<T: BorshDeserialize>(&self, bytes: &[u8]) -> Result<T, ClientError> {
         T::deserialize(&mut &bytes[..])
             .map_err(|error| self.to_invalid_response(DecodeError::from(error)))
+    }
+
+    async fn post_bytes(
+        &self,
+        path: &str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> Result<Bytes, ClientError> {
+        let sent_at = Instant::now();
+        let body =
+            self.apply_timeout(self.open_response(path, BINARY_CONTENT_TYPE, Some(body))).await?;
+        self.read_body(body, max_response_bytes, sent_at, |_| ()).await
+    }
+
+    pub async fn post_binary<T: BorshDeserialize>(
+        &self,
+        path: &str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> Result<T, ClientError> {
+        self.decode_binary(&self.post_bytes(path, body, max_response_bytes).await?)
     }
 
     pub async fn post_submissions(
@@ -213,10 +237,7 @@ impl Endpoint {
         };
         let factor = if options.certified { SESSION_TIMEOUT_FACTOR } else { 1 };
         let endpoint = Self { request_timeout: self.request_timeout * factor, ..self.clone() };
-        let sent_at = Instant::now();
-        let response = endpoint.open_response(path, BINARY_CONTENT_TYPE, Some(body));
-        let body = endpoint.apply_timeout(response).await?;
-        let bytes = endpoint.read_body(body, max_response_bytes, sent_at, |_| ()).await?;
+        let bytes = endpoint.post_bytes(path, body, max_response_bytes).await?;
         CertifiedResponse::decode_answer(&bytes).map_err(|error| self.to_invalid_response(error))
     }
 

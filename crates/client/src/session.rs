@@ -3,6 +3,7 @@
 mod challenge_feed;
 mod driver;
 mod fetch;
+mod heartbeats;
 mod load_queue;
 mod offers;
 mod scheduled;
@@ -17,12 +18,15 @@ use proofledger_types::{
     CertifiedSubmission, Evidence, Period, ProviderId, SigningKey, SlotId, Statement,
     ValidatorIndex,
 };
+use tokio::time::{sleep, timeout};
 
 pub(crate) use self::driver::Driver;
 pub(crate) use self::fetch::ChunkCache;
+pub(crate) use self::heartbeats::Heartbeats;
 pub(crate) use self::offers::MAX_ACCEPTANCE_THREADS;
 pub use self::scheduled::{EvidenceRequest, EvidenceScheduler};
 pub(crate) use self::timers::SessionTimers;
+use crate::client::Shared;
 use crate::policy::Session;
 use crate::{Client, PendingOffer, SessionEvent, SessionProgress};
 
@@ -123,8 +127,11 @@ pub struct SessionConfig {
     pub first_choice: Option<ValidatorIndex>,
     /// The most proofs under one signature, from 1 to 4,096. Submissions are also split at 32 KiB.
     pub proofs_per_submission: usize,
-    /// Prove every owed slot as soon as its period is known.
+    /// Prove every owed slot in every period.
     pub prove_automatically: bool,
+    /// Start the automatic proofs at the provider's own offset in the first half of a period, if the
+    /// previous period has shown that this leaves ample time. Otherwise they start when it opens.
+    pub spread_proofs: bool,
 }
 
 impl SessionConfig {
@@ -142,6 +149,7 @@ impl SessionConfig {
             first_choice: None,
             proofs_per_submission: 256,
             prove_automatically: true,
+            spread_proofs: true,
         }
     }
 }
@@ -179,6 +187,24 @@ impl ProviderSession {
         self.0.update_session(|session, context| {
             session.handle_proof_request(context, period, slots)
         });
+    }
+
+    /// Prepares a planned stop. It sends the proofs that the session has deferred, and waits for their
+    /// confirmation for at most `retry_timeout`. Then it tells the validators that the end of its
+    /// heartbeats is no outage. Returns whether no deferred proof is left unconfirmed.
+    ///
+    /// The session goes on proving and answering until it is dropped.
+    pub async fn close(&self) -> bool {
+        let Shared { config, timing, .. } = &*self.0.client.shared;
+        self.0.update_session(|session, _| session.set_spreading(false));
+        let wait_for_proofs = async {
+            while self.0.read_session(|session, _| session.has_deferred_proofs()) {
+                sleep(timing.round_interval).await;
+            }
+        };
+        let is_confirmed = timeout(config.retry_timeout, wait_for_proofs).await.is_ok();
+        self.0.stop_heartbeats().await;
+        is_confirmed
     }
 
     /// Returns the certified offers to the provider, each with the reason why it is not owed yet.

@@ -46,7 +46,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use futures::future::{join_all, maybe_done, try_join};
-use proofledger_client::{Client, SessionConfig};
+use proofledger_client::{Client, ProviderSession, SessionConfig};
 use proofledger_types::{OwedSlot, ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
@@ -100,6 +100,8 @@ pub struct AgentConfig {
     pub max_receipt_bytes: u64,
     /// The same for certified receipts.
     pub max_certified_receipt_bytes: u64,
+    /// See [`SessionConfig::spread_proofs`].
+    pub spread_proofs: bool,
     /// Where to serve `GET /metrics`.
     pub metrics_address: Option<SocketAddr>,
     /// Returns the command of a process that calls [`serve_workers`].
@@ -170,8 +172,10 @@ pub async fn run_agent(
     let cleanup = Cleanup { scheduler: &scheduler, store, slot_directories: &roots };
     let (public_key, periods) = (key.public_key(), observer.watch_periods());
     let (gate, acceptances) = AcceptanceGate::new(config.slot_limits, prover.clone());
-    let session =
-        client.start_session(SessionConfig::new(provider, key, gate.clone(), observer.clone()));
+    let session = client.start_session(SessionConfig {
+        spread_proofs: config.spread_proofs,
+        ..SessionConfig::new(provider, key, gate.clone(), observer.clone())
+    });
     tracing::info!(%provider, chain_id = %client.chain().id(), "started");
     let prepare_slots = async {
         let mut periods = observer.watch_periods();
@@ -187,7 +191,7 @@ pub async fn run_agent(
     };
     let result = tokio::select! {
         () = prepare_slots => Ok(()),
-        () = shutdown => Ok(()),
+        () = close_session(&session, shutdown) => Ok(()),
         result = hold_lock => result,
         () = observer.wait_for_key_rejection() => Err(anyhow!(
             "the validators reject the signatures of key {public_key}; \
@@ -216,6 +220,17 @@ pub async fn run_agent(
     let writers = timeout(EXIT_TIMEOUT, try_join(plain_writer, certified_writer)).await;
     result?;
     Ok(writers.context("the last receipts are not stored")?.map(drop)?)
+}
+
+/// Completes once `shutdown` has, and the proofs that the session has deferred are sent.
+async fn close_session(session: &ProviderSession, shutdown: impl Future<Output = ()>) {
+    shutdown.await;
+    tracing::info!("stopping, after any proofs that were deferred");
+    if !session.close().await {
+        tracing::warn!(
+            "proofs of the open period are unconfirmed; restart the daemon before its deadline"
+        );
+    }
 }
 
 /// Fails only if every directory fails, because one lost or hung disk must not stop the others.

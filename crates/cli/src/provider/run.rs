@@ -18,7 +18,7 @@ use crate::network::{GenesisOption, NetworkOptions, listen_for_shutdown};
 
 /// Prove slots and answer challenges until stopped
 ///
-/// The daemon learns from certificates what the provider owes, proves as soon as a period opens,
+/// The daemon learns from certificates what the provider owes, proves in the first half of each period,
 /// and sends each proof and response until it has a certified receipt or has counted. It can be restarted at any
 /// time. A file that cannot be read is logged and retried until the deadline. SIGHUP makes it read the
 /// validators' addresses from the genesis file again.
@@ -54,6 +54,9 @@ pub struct RunArguments {
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_certified_receipt_mib: u32,
+    /// Prove as soon as a period opens, instead of at this provider's offset in its first half
+    #[arg(long)]
+    prove_at_once: bool,
     /// Serve Prometheus metrics at http://IP:PORT/metrics
     #[arg(long, value_name = "IP:PORT")]
     metrics_address: Option<SocketAddr>,
@@ -89,6 +92,7 @@ impl RunArguments {
             },
             max_receipt_bytes: u64::from(self.max_receipt_mib) << 20,
             max_certified_receipt_bytes: u64::from(self.max_certified_receipt_mib) << 20,
+            spread_proofs: !self.prove_at_once,
             metrics_address: self.metrics_address,
             build_launcher_command: super::build_launcher_command,
         };

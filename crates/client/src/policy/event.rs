@@ -46,6 +46,8 @@ pub struct SessionProgress {
     pub open_challenge_count: u32,
     /// Obligations of the session that have no final event yet.
     pub pending_count: usize,
+    /// The round until which the session defers this period's proofs, or has deferred them.
+    pub proof_start_round: Option<Round>,
     /// The time since the status was last known to be the newest.
     pub status_age: Duration,
 }

@@ -34,12 +34,18 @@ pub(super) struct Deadline {
     pub priority_round: Round,
     /// Until this time, an honest validator gives a certified receipt.
     pub certifiable_until: Duration,
+    /// Only a validator's stream says that the obligation exists.
+    pub is_streamed: bool,
 }
 
 impl Deadline {
     /// For evidence that has counted and only lacks a receipt. It is sent after all other evidence.
-    pub const NONE: Self =
-        Self { round: Round::MAX, priority_round: Round::MAX, certifiable_until: Duration::ZERO };
+    pub const NONE: Self = Self {
+        round: Round::MAX,
+        priority_round: Round::MAX,
+        certifiable_until: Duration::ZERO,
+        is_streamed: false,
+    };
 }
 
 /// `Deadline::priority_round`, and the time at which the batch was queued. So a retry goes behind first sends.
@@ -361,6 +367,26 @@ impl Sender {
         let stake = context.view.sum_stake(supporters.map(|entry| entry.0));
         !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
             && is_conclusive(context.view.committee(), result, stake)
+    }
+
+    /// Returns since when the oldest evidence that has not counted waits for a receipt. The wait of a
+    /// proof begins at `proofs_due_at` at the earliest.
+    pub fn get_oldest_wait(&self, proofs_due_at: Duration) -> Option<Duration> {
+        let unknown = ItemResult::Rejected { reason: Rejection::UnknownChallenge };
+        let get_wait =
+            |Transfer { batch, deadline, ready_at, receipted_at, answers, .. }: &Transfer| {
+                // A faulty stream must not silence a provider by inventing a challenge.
+                let is_doubted = deadline.is_streamed
+                    && answers.iter().any(|answer| answer.1.contains(&unknown));
+                match batch.jobs[0].statement.obligation {
+                    _ if receipted_at.is_some() || deadline.round == Round::MAX || is_doubted => {
+                        None
+                    }
+                    Obligation::Proof { .. } => Some(proofs_due_at.max(*ready_at)),
+                    Obligation::Response { .. } => Some(*ready_at),
+                }
+            };
+        self.transfers.values().filter_map(|transfer| get_wait(transfer)).min()
     }
 
     /// Returns the time of the batch's last plain receipt that no status has contradicted.

@@ -4,8 +4,10 @@
 mod admission;
 mod answers;
 mod confirmation;
+mod heartbeats;
 mod pending;
 mod proofs;
+mod spreading;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,11 +16,12 @@ use std::time::Duration;
 use proofledger_types::api::LoadTable;
 use proofledger_types::{
     Bitmap, CertifiedSubmission, ChallengeId, Digest, EpochIndex, Obligation, OpenChallenge,
-    OwedSlot, Period, Round, SlotId, Statement, ValidatorIndex,
+    OwedSlot, Period, ProviderId, Round, SlotId, Statement, ValidatorIndex,
 };
 
 use self::admission::Admission;
 use self::pending::{Pending, PendingMap, Stage};
+use self::spreading::ProofSchedule;
 use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
 use super::{
@@ -89,6 +92,8 @@ struct CertifiedState {
     proved: Bitmap,
     /// Statuses have shown the period's deadline moving.
     is_postponed: bool,
+    provider: ProviderId,
+    is_heartbeat_required: bool,
 }
 
 #[derive(Debug)]
@@ -96,6 +101,7 @@ pub struct Session {
     sender: Sender,
     poller: StatusPoller,
     prove_automatically: bool,
+    proof_schedule: ProofSchedule,
     /// The host waits for [`Self::has_room`] after it has built a proof, instead of before.
     admits_all_proofs: bool,
     certified: Option<CertifiedState>,
@@ -146,6 +152,7 @@ impl Session {
             sender: Sender::new(route),
             poller: StatusPoller::default(),
             prove_automatically,
+            proof_schedule: ProofSchedule::default(),
             admits_all_proofs: false,
             certified: None,
             recovery_count: 0,
@@ -180,6 +187,7 @@ impl Session {
         Some(SessionProgress {
             pending_count: self.unfinished_count
                 + self.backlog.values().map(VecDeque::len).sum::<usize>(),
+            proof_start_round: self.proof_schedule.start_round.filter(|_| self.is_period_open),
             status_age: context.now.saturating_sub(current_at),
             ..certified.progress
         })
@@ -192,6 +200,16 @@ impl Session {
     /// Requests all proofs of a period at once, for a host that waits for [`Self::has_room`].
     pub fn admit_all_proofs(&mut self) {
         self.admits_all_proofs = true;
+    }
+
+    /// Sets whether automatic proofs wait for the provider's offset. `false` starts those that wait.
+    pub fn set_spreading(&mut self, is_enabled: bool) {
+        self.proof_schedule.is_enabled = is_enabled;
+    }
+
+    /// Returns whether proofs that have waited for the provider's offset are unconfirmed.
+    pub fn has_deferred_proofs(&self) -> bool {
+        self.is_period_open && self.proof_schedule.has_deferred_proofs()
     }
 
     /// Returns whether the session can keep another proof until it is confirmed.
@@ -224,6 +242,7 @@ impl Session {
             priority_round: demoted_round
                 .unwrap_or(pending.deadline_round.saturating_add(postponed_rounds)),
             certifiable_until,
+            is_streamed: !pending.is_certified(),
         }
     }
 
@@ -377,13 +396,18 @@ impl Session {
             }
         }
         self.prune_admission_queues();
+        self.proof_schedule.clear_period();
         (self.poller, self.subscription, self.is_period_open) = Default::default();
     }
 
     fn poll_status(&mut self, context: Context) -> Duration {
         let is_period_needed = self.backlog.keys().next().copied() > self.get_open_period();
-        let claim_times =
-            [self.oldest_receipt_at, self.get_oldest_wait_time(), self.stream_paused_at];
+        let claim_times = [
+            self.oldest_receipt_at,
+            self.get_oldest_wait_time(),
+            self.stream_paused_at,
+            self.get_heartbeat_poll_time(),
+        ];
         let oldest_claim_at = claim_times.into_iter().flatten().min();
         let needed_since = is_period_needed.then_some(Duration::ZERO).or(oldest_claim_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.sender.route, needed_since);
@@ -478,10 +502,20 @@ impl Session {
         }
     }
 
-    fn report_confirmed(&mut self, obligation: Obligation, pending: &mut Pending, stage: Stage) {
+    fn report_confirmed(
+        &mut self,
+        now: Duration,
+        obligation: Obligation,
+        pending: &mut Pending,
+        stage: Stage,
+    ) {
         let was_confirmed = std::mem::replace(&mut pending.is_confirmed, true);
         self.set_stage(pending, stage);
         if !was_confirmed {
+            if matches!(obligation, Obligation::Proof { period, .. } if Some(period) == self.get_open_period())
+            {
+                self.proof_schedule.record_confirmation(now);
+            }
             self.report_event(SessionEvent::Confirmed { obligation });
         }
     }

@@ -31,6 +31,8 @@ const TERMS_CHECKS_PER_POLL: u32 = 2;
 pub(super) struct StatusPoller {
     /// The checkpoint of the newest status received.
     position: Option<CheckpointPosition>,
+    /// When the first query since then was sent.
+    unanswered_since: Option<Duration>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
     /// The running check has been through the whole committee once.
@@ -103,6 +105,11 @@ impl StatusPoller {
         let time = view.clock.get_certified_time(learned_at);
         let (first, last) = self.terms_times.unwrap_or((time, time));
         self.terms_times = Some((first.min(time), last.max(time)));
+    }
+
+    /// Returns since when queries have found no newer status.
+    pub fn unanswered_since(&self) -> Option<Duration> {
+        self.unanswered_since
     }
 
     fn get_terms_time(&self, view: &NetworkView) -> Duration {
@@ -213,6 +220,7 @@ impl StatusPoller {
     fn start_query(&mut self, context: Context, route: &Route) -> Targets {
         let Context { now, view } = context;
         let interval = view.timing.poll_interval;
+        self.unanswered_since.get_or_insert(now);
         if self.query_count == 0 {
             self.check_started_at = now;
         }
@@ -276,7 +284,7 @@ impl StatusPoller {
         self.awaited.retain(|&other| other != validator);
         let is_newest = answer > self.position;
         if is_newest {
-            self.position = answer;
+            (self.position, self.unanswered_since) = (answer, None);
         }
         let input_time = view.get_input_time(now);
         let is_stale =

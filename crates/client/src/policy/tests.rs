@@ -4,11 +4,13 @@ mod adversary;
 mod bounded_work;
 mod chain_model;
 mod confirmation;
+mod heartbeats;
 mod sampling;
 mod scenario;
 mod scripted;
 mod sending;
 mod simulation;
+mod spreading;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -32,6 +32,8 @@ pub(crate) struct Driver {
     state: Mutex<(Session, Tick)>,
     /// The session is included in `Shared::round_bound_request_count`.
     needs_round_bound: AtomicBool,
+    /// The session is being closed, and sends no further heartbeat but its last.
+    pub(super) is_closed: AtomicBool,
     /// Wakes the threads that wait for `Session::has_room`.
     has_room: Condvar,
     /// The proofs of a scheduler that wait for others to share their signature.
@@ -51,6 +53,7 @@ impl Driver {
     pub(super) fn new(client: Client, config: SessionConfig) -> Arc<Self> {
         client.shared.session_count.fetch_add(1, Relaxed);
         let mut session = Session::new(client.create_route(), config.prove_automatically);
+        session.set_spreading(config.spread_proofs);
         if config.evidence.as_scheduler().is_some() {
             session.admit_all_proofs();
         }
@@ -59,6 +62,7 @@ impl Driver {
             config,
             state: Mutex::new((session, Tick::MAX)),
             needs_round_bound: AtomicBool::new(false),
+            is_closed: AtomicBool::new(false),
             has_room: Condvar::new(),
             unsigned_proofs: Mutex::default(),
             acceptor: Mutex::default(),

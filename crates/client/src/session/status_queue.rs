@@ -117,6 +117,9 @@ impl Shared {
             });
             if let Some((checkpoint, Some(status))) = status {
                 driver.review_offers(checkpoint, status);
+                if status.is_heartbeat_required {
+                    driver.start_heartbeats();
+                }
             }
         }
     }

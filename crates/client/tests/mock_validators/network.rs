@@ -29,6 +29,7 @@ pub struct Request {
     pub validator: ValidatorIndex,
     pub uri: hyper::Uri,
     pub headers: hyper::HeaderMap,
+    pub body: Bytes,
     pub submissions: Vec<Submission>,
 }
 
@@ -303,6 +304,7 @@ impl Network {
             validator,
             uri: head.uri,
             headers: head.headers.clone(),
+            body: body.clone(),
             submissions,
         };
         self.requests.lock().push(request.clone());

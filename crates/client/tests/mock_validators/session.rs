@@ -12,7 +12,7 @@ use proofledger_types::*;
 
 use crate::network::*;
 
-const PROVIDER_COUNT: u32 = 50;
+pub const PROVIDER_COUNT: u32 = 50;
 
 pub fn list_obligations(index: u32) -> [Obligation; 2] {
     [
@@ -47,6 +47,14 @@ pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatu
 
 pub fn answer_query(request: &Request, round: Round, counted: &BTreeSet<Obligation>) -> Response {
     let statuses: Vec<_> = (0..PROVIDER_COUNT).map(|index| build_status(index, counted)).collect();
+    answer_with_statuses(request, round, &statuses)
+}
+
+pub fn answer_with_statuses(
+    request: &Request,
+    round: Round,
+    statuses: &[ProviderStatus],
+) -> Response {
     let tree = MerkleTree::new(statuses.iter().map(hash_leaf).collect());
     let checkpoint = Checkpoint {
         index: CheckpointIndex(round.0 + 1),

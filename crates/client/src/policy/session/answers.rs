@@ -35,13 +35,16 @@ impl Session {
 
     pub fn handle_not_built(&mut self, context: Context, job: &Job, outcome: BuildOutcome) {
         self.finish_build(job);
+        if outcome == BuildOutcome::Failed {
+            self.proof_schedule.record_failure();
+        }
         if self.get_deadline_round(context, job).is_none() {
             return;
         }
         let obligation = job.statement.obligation;
         self.update_pending(obligation, |session, pending| match outcome {
             _ if pending.is_counted => {
-                session.report_confirmed(obligation, pending, Stage::Finished)
+                session.report_confirmed(context.now, obligation, pending, Stage::Finished)
             }
             BuildOutcome::Declined => session.set_stage(pending, Stage::Finished),
             BuildOutcome::Failed => session.schedule_rebuild(context, pending),
@@ -139,7 +142,7 @@ impl Session {
                     let stage = Stage::Confirmed(Some(promise), context.now);
                     pending.lacks_receipt = false;
                     if pending.is_certified() || pending.is_counted {
-                        return session.report_confirmed(obligation, pending, stage);
+                        return session.report_confirmed(context.now, obligation, pending, stage);
                     }
                     session.set_stage(pending, stage);
                     session.poller.request_terms(context, pending.learned_at);
@@ -178,9 +181,14 @@ impl Session {
                 self.report_event(event);
             }
             None if pending.is_counted => {
-                self.report_confirmed(obligation, pending, Stage::Finished)
+                self.report_confirmed(context.now, obligation, pending, Stage::Finished)
             }
-            None => self.report_confirmed(obligation, pending, Stage::Confirmed(None, context.now)),
+            None => self.report_confirmed(
+                context.now,
+                obligation,
+                pending,
+                Stage::Confirmed(None, context.now),
+            ),
         }
     }
 }

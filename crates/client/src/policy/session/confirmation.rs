@@ -116,6 +116,7 @@ impl Session {
             proved_count: status.proved.0.iter().map(|byte| byte.count_ones()).sum(),
             open_challenge_count: status.open_challenges.len() as u32,
             pending_count: 0,
+            proof_start_round: None,
             status_age: Duration::ZERO,
         };
         let unseeded = status.open_challenges.iter().filter(|terms| !terms.is_seeded());
@@ -132,6 +133,8 @@ impl Session {
             owed_digest: status.owed_digest,
             proved: status.proved.clone(),
             is_postponed,
+            provider: status.provider,
+            is_heartbeat_required: status.is_heartbeat_required,
         });
     }
 
@@ -251,7 +254,7 @@ impl Session {
                 if is_stopped {
                     self.set_stage(pending, Stage::Idle(context.now));
                 } else if matches!(stage, Stage::Confirmed(..)) && !pending.is_confirmed {
-                    self.report_confirmed(obligation, pending, stage);
+                    self.report_confirmed(context.now, obligation, pending, stage);
                 }
             }
             (_, Stage::Finished | Stage::AwaitingTerms) => return false,
@@ -274,7 +277,7 @@ impl Session {
     ) -> bool {
         pending.is_counted = true;
         if !pending.lacks_receipt || pending.failure_count > 0 {
-            self.report_confirmed(obligation, pending, Stage::Finished);
+            self.report_confirmed(context.now, obligation, pending, Stage::Finished);
             return false;
         }
         if !pending.is_active() {

@@ -36,10 +36,32 @@ impl Session {
         }
         if !std::mem::replace(&mut self.is_period_open, true) {
             let owed_slots = self.owed_slots.clone();
-            if self.prove_automatically && !owed_slots.is_empty() {
-                self.backlog.insert(period, self.owed_slot_ids.iter().copied().collect());
+            if self.prove_automatically {
+                let rounds = (certified.period_opened_round, deadline_round);
+                let (view, provider) = (context.view, certified.provider);
+                self.proof_schedule.open_period(view, provider, rounds, owed_slots.len());
             }
             self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
+        }
+        self.request_automatic_proofs(context)
+    }
+
+    /// Requests all proofs of the open period once the chain may have reached their round. Returns when
+    /// to call again.
+    fn request_automatic_proofs(&mut self, Context { now, view }: Context) -> Duration {
+        let (Some(certified), Some(round)) =
+            (&self.certified, self.proof_schedule.get_awaited_round())
+        else {
+            return Duration::MAX;
+        };
+        let start_at = self.sender.rounds.get_time_before(&view.timing, round, 0);
+        if now < start_at && round > certified.progress.certified_round {
+            return start_at;
+        }
+        let SessionProgress { period, owed_count, proved_count, .. } = certified.progress;
+        self.proof_schedule.record_start(now, owed_count.saturating_sub(proved_count) as usize);
+        if owed_count > 0 {
+            self.backlog.insert(period, self.owed_slot_ids.iter().copied().collect());
         }
         Duration::MAX
     }
@@ -75,6 +97,9 @@ impl Session {
             != (checkpoint.period, checkpoint.period_seed, status.owed_digest)
         {
             self.is_period_open = false;
+            if checkpoint.period != previous.progress.period + 1 {
+                self.proof_schedule.clear_period();
+            }
             lost.extend(self.pending.keys().filter_map(|&obligation| match obligation {
                 Obligation::Proof { slot, period } if period >= checkpoint.period => {
                     Some((slot, period))

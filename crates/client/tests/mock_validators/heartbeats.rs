@@ -1,0 +1,63 @@
+//! A gateway whose even providers are in the heartbeat sample.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use proofledger_types::api::*;
+use proofledger_types::*;
+
+use crate::network::*;
+use crate::session::*;
+
+#[tokio::test]
+async fn gateway_authenticates_its_sampled_providers_everywhere_and_announces_a_stop() {
+    let counted = BTreeSet::from_iter((0..PROVIDER_COUNT).flat_map(list_obligations));
+    let statuses = Vec::from_iter((0..PROVIDER_COUNT).map(|index| ProviderStatus {
+        is_heartbeat_required: index % 2 == 0,
+        ..build_status(index, &counted)
+    }));
+    // For each validator and provider, whether the last authenticated heartbeat was that of a stop.
+    let heartbeats = Arc::new(Mutex::new(BTreeMap::new()));
+    let (recorded, shown, started_at) =
+        (heartbeats.clone(), Mutex::new(Vec::new()), Instant::now());
+    let parameters = Parameters { min_round_interval_ms: 20, ..Parameters::default() };
+    let network = Network::start_with_parameters(parameters, None, move |request| {
+        let round = Round(started_at.elapsed().as_millis() as u64 / 20);
+        match request.uri.path() {
+            HEARTBEAT_PATH => {}
+            "/v1/challenges/stream" => return Response::IdleStream,
+            _ => return answer_with_statuses(request, round, &statuses),
+        }
+        let (validator, mut shown) = (request.validator, shown.lock());
+        for header in request.headers.get_all(CREDENTIAL_HEADER) {
+            shown.push((validator, Credential::from_header(header.as_bytes()).unwrap().account));
+        }
+        let HeartbeatRequest { providers, is_stopping } = decode(&request.body).unwrap();
+        let (known, unauthenticated_providers): (Vec<_>, _) = (providers.into_iter())
+            .partition(|&provider| shown.contains(&(validator, Account::Provider(provider))));
+        recorded
+            .lock()
+            .extend(known.iter().map(|provider| ((validator.0, provider.0), is_stopping)));
+        encode_response(&HeartbeatResponse { unauthenticated_providers })
+    })
+    .await;
+    let client = network.create_client(Default::default());
+    let sessions =
+        Vec::from_iter((0..PROVIDER_COUNT).map(|index| start_idle_session(&client, index)));
+    let build_expected = |stopped_index| {
+        let keys = (0..4).flat_map(|validator| {
+            (0..PROVIDER_COUNT).step_by(2).map(move |index| (validator, index))
+        });
+        BTreeMap::from_iter(keys.map(|key| (key, Some(key.1) == stopped_index)))
+    };
+    wait_until(async || *heartbeats.lock() == build_expected(None)).await;
+
+    // The last heartbeat has a timeout, which a busy machine can exceed.
+    wait_until(async || sessions[2].close().await && *heartbeats.lock() == build_expected(Some(2)))
+        .await;
+    let request_count = network.list_requests(HEARTBEAT_PATH).len();
+    wait_until(async || network.list_requests(HEARTBEAT_PATH).len() > request_count + 8).await;
+    assert_eq!(*heartbeats.lock(), build_expected(Some(2)));
+}
