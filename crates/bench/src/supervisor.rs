@@ -24,7 +24,7 @@ const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug)]
 pub enum Progress {
     /// The state of the network, once a second.
-    Status { elapsed: Duration, round: Round, ledger: LedgerStatus },
+    Status { elapsed: Duration, round: Round, ledger: Box<LedgerStatus> },
     /// A fault or a new phase of the run.
     Event(String),
 }
@@ -42,7 +42,7 @@ impl fmt::Display for Progress {
                     challenge_count,
                     slash_count,
                     ..
-                } = ledger;
+                } = &**ledger;
                 write!(
                     formatter,
                     "{:4} s: round {round}, period {period} (deadline {deadline_round}), {proved_count} of \
@@ -230,7 +230,7 @@ impl<'a> Supervisor<'a> {
         {
             self.next_status_at = Instant::now() + STATUS_INTERVAL;
             let (elapsed, round) = (self.started_at.elapsed(), self.monitor.get_round());
-            (self.report_progress)(Progress::Status { elapsed, round, ledger });
+            (self.report_progress)(Progress::Status { elapsed, round, ledger: ledger.into() });
         }
         Ok(())
     }

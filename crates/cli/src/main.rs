@@ -19,7 +19,7 @@ mod network;
 mod parameters;
 mod provider;
 mod query;
-mod recover;
+mod restart;
 mod rows;
 mod slashes;
 mod table;
@@ -63,7 +63,8 @@ enum Command {
     /// Run a validator until SIGINT or SIGTERM
     #[command(after_help = "Example:\n  proofledger node --config node.toml")]
     Node(proofledger_node::NodeArguments),
-    Recover(recover::RecoverArguments),
+    Migrate(restart::MigrateArguments),
+    Recover(restart::RecoverArguments),
     #[command(subcommand)]
     Provider(provider::ProviderCommand),
     Market(market::MarketArguments),
@@ -89,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Unmask(arguments) => arguments.run(),
         Command::Init(arguments) => arguments.run(),
         Command::Node(arguments) => arguments.run(),
+        Command::Migrate(arguments) => arguments.run(),
         Command::Recover(arguments) => arguments.run(),
         Command::Provider(command) => command.run(),
         Command::Market(arguments) => run_async(arguments.run()),

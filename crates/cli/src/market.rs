@@ -3,6 +3,7 @@
 mod apply;
 mod assigned;
 mod batch;
+mod grace;
 mod journal;
 mod plan;
 mod preconditions;
@@ -93,6 +94,8 @@ enum MarketCommand {
     CancelUpgrade,
     /// Make `compact` the scheme of new slots, on a network that was founded with another one
     AdoptCompact(scheme::AdoptCompact),
+    /// Let deadlines pass again after `migrate` or `recover`, once the providers are ready
+    EndGrace,
 }
 
 impl MarketArguments {
@@ -112,6 +115,7 @@ impl MarketArguments {
                 self.change_schedule(options.to_operation()).await
             }
             MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
+            MarketCommand::EndGrace => self.end_grace().await,
             MarketCommand::CancelUpgrade => {
                 self.change_schedule(MarketOperation::CancelUpgrade).await
             }

@@ -112,6 +112,11 @@ pub fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> R
 }
 
 pub fn describe_deadline(status: &NodeStatus) -> String {
+    if let Some(round) = status.ledger.grace_end_round {
+        return format!(
+            "the end of a whole window after the grace, which lasts until round {round}"
+        );
+    }
     let round = match (status.ledger.deadline_round, status.ledger.postponed_rounds) {
         (round, 0) => round.to_string(),
         (round, postponed_rounds) => format!("{round} (postponed by {postponed_rounds})"),

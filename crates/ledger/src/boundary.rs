@@ -31,6 +31,9 @@ impl Ledger {
             first_checkpoint: self.state.checkpoint_index + 1,
             ..self.epoch.descriptor().clone()
         };
+        if let Some(restart) = self.state.version5.restart {
+            descriptor.incarnation = Some(restart.incarnation);
+        }
         if let Some(adoption) = self.get_adoption(self.state.open_period.period) {
             let parameters = adoption.apply_to(&descriptor.parameters);
             descriptor.set_parameters(parameters, self.state.market.count_slots());
@@ -74,7 +77,10 @@ impl Ledger {
         record
     }
 
-    fn build_extension(&self, timing: Option<CheckpointTiming>) -> Option<CheckpointExtension> {
+    pub(crate) fn build_extension(
+        &self,
+        timing: Option<CheckpointTiming>,
+    ) -> Option<CheckpointExtension> {
         let config = self.epoch.config();
         (!config.predates_upgrades || self.is_closed()).then(|| CheckpointExtension {
             epoch: self.epoch.index(),
@@ -121,18 +127,16 @@ impl Ledger {
     /// Converts the state from the `previous` rules to those of the current epoch.
     fn migrate_state(&mut self, previous: &ProtocolConfig) {
         self.state.upgrades.start_epoch(previous, self.epoch.config());
-        if !previous.uses_streams {
+        self.state.version5.restart = None;
+        if !previous.uses_streams && self.epoch.config().uses_streams {
             self.start_streams();
         }
         self.start_heartbeat_samples();
         self.postpone_unannounced_period();
     }
 
-    /// Initializes the state that protocol version 3 adds, if the epoch has that or a later version.
+    /// Initializes the state that protocol version 3 adds.
     pub(crate) fn start_streams(&mut self) {
-        if !self.epoch.config().uses_streams {
-            return;
-        }
         let (round, state) = (self.state.commit.leader_round, &mut self.state);
         // The last checkpoint of the previous epoch precedes its next regular checkpoint round.
         let closed_round = round.min(state.next_checkpoint_round - 1);

@@ -285,6 +285,7 @@ impl Ledger {
             state.market.get_customer(request.customer).ok_or(Rejection::UnknownSigner)?;
         let rounds_left =
             request.expiry_round.checked_sub(leader_round).ok_or(Rejection::TooLate)?;
+        require(!self.is_in_grace(leader_round), Rejection::InGrace)?;
         let lifetime_rounds = self.epoch.parameters().challenge_lifetime_rounds;
         require(rounds_left <= lifetime_rounds, Rejection::ExpiryTooFar)?;
         let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;

@@ -10,7 +10,11 @@ use crate::market::SlotOwners;
 impl Ledger {
     /// Returns how many slots `provider` covers with its collateral, its pending deposit and
     /// `extra_amount`, less its debt, and the slots that it owes.
-    fn get_coverage(&self, provider: ProviderId, extra_amount: Amount) -> (u64, &[SlotId]) {
+    pub(crate) fn get_coverage(
+        &self,
+        provider: ProviderId,
+        extra_amount: Amount,
+    ) -> (u64, &[SlotId]) {
         let account = self.accounts.get_account(provider).expect("the provider is registered");
         let collateral = account.collateral + self.state.market.get_pending_deposit(provider);
         let debt = self.state.slasher.get_debt(provider);

@@ -59,11 +59,16 @@ impl Ledger {
 
     /// Keeps the deadline of an unannounced period a whole proof window after the last commit.
     pub(crate) fn postpone_unannounced_period(&mut self) {
-        let config = self.epoch.config();
-        if config.postpones_deadlines && !self.state.open_period.is_announced() {
-            let window_end = self.state.commit.leader_round + config.min_proof_window_rounds;
-            self.state.postponed_rounds += window_end.saturating_sub(self.get_period_deadline());
+        if self.epoch.config().postpones_deadlines && !self.state.open_period.is_announced() {
+            self.restore_proof_window();
         }
+    }
+
+    /// Moves the open period's deadline to at least a whole proof window after the last commit.
+    pub(crate) fn restore_proof_window(&mut self) {
+        let window_rounds = self.epoch.config().min_proof_window_rounds;
+        let window_end = self.state.commit.leader_round + window_rounds;
+        self.state.postponed_rounds += window_end.saturating_sub(self.get_period_deadline());
     }
 
     /// A postponed deadline is a checkpoint round in addition to the regular ones, but only once.

@@ -7,7 +7,8 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
     Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Round, Stake, ValidatorIndex,
+    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Restart, Round, Stake,
+    ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -182,6 +183,25 @@ impl Executor {
         Ok(output)
     }
 
+    /// Closes the epoch after the last commit, without passing a deadline, and converts the state to
+    /// the latest protocol version. Returns the closing record and its snapshot.
+    ///
+    /// In the first `grace_rounds` of the next epoch no window starts and no challenge is filed.
+    pub fn close_for_restart(
+        &mut self,
+        restart: Restart,
+        grace_rounds: u64,
+        consensus_state: &[u8],
+    ) -> (CheckpointRecord, Vec<u8>) {
+        assert!(!self.ledger.read().is_closed(), "epoch {} has closed", self.epoch.index());
+        let mut record =
+            self.build_record(|ledger| ledger.close_for_restart(restart, grace_rounds));
+        let bytes = encode_snapshot(&self.ledger.read(), &self.log, consensus_state);
+        record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
+        self.log.append_digest(record.checkpoint.compute_digest());
+        (record, bytes)
+    }
+
     /// Replaces the state with the snapshot of `checkpoint`, which `epoch` has certified.
     /// Returns the consensus state and the provider statuses. An error leaves the state unchanged.
     pub fn install_snapshot(
@@ -295,7 +315,7 @@ impl Executor {
         let mut is_snapshot_due = false;
         let is_checkpoint_due = |ledger: &Ledger| ledger.is_checkpoint_due() && !ledger.is_closed();
         while is_checkpoint_due(&self.ledger.read()) {
-            let mut record = self.build_record();
+            let mut record = self.build_record(Ledger::close_checkpoint_or_epoch);
             is_snapshot_due |= record.checkpoint.index.is_multiple_of(snapshot_interval);
             // Consensus state exists only between commits, so the commit's last checkpoint has it.
             let ledger = self.ledger.read();
@@ -320,10 +340,13 @@ impl Executor {
         }
     }
 
-    /// Closes the next checkpoint round and computes the roots of its record.
-    fn build_record(&mut self) -> CheckpointRecord {
+    /// Computes the roots of the record that `close_checkpoint` returns.
+    fn build_record(
+        &mut self,
+        close_checkpoint: impl FnOnce(&mut Ledger) -> CheckpointRecord,
+    ) -> CheckpointRecord {
         let mut ledger = self.ledger.write();
-        let mut record = ledger.close_checkpoint_or_epoch();
+        let mut record = close_checkpoint(&mut ledger);
         let changed_providers = ledger.accounts.take_changed();
         let ledger = RwLockWriteGuard::downgrade(ledger);
         self.status_view = Arc::new(self.status_view.build_successor(&ledger, &changed_providers));

@@ -37,6 +37,7 @@ impl Ledger {
                 Deposit { .. } => {
                     require(self.epoch.config().has_deposit_references, Rejection::InactiveKind)
                 }
+                EndGrace => require(self.epoch.config().has_grace, Rejection::InactiveKind),
                 ScheduleUpgrade { .. } | CancelUpgrade => {
                     require(self.accepts_upgrades(), Rejection::NotReady)
                 }

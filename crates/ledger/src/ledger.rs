@@ -107,7 +107,9 @@ impl Ledger {
             version5: Version5State::default(),
         };
         let mut ledger = Self::from_state(epoch, state);
-        ledger.start_streams();
+        if ledger.epoch.config().uses_streams {
+            ledger.start_streams();
+        }
         ledger.enforce_collateral();
         ledger.start_heartbeat_samples();
         ledger
@@ -172,7 +174,7 @@ impl Ledger {
         }
         self.apply_overload(commit, round_count, &evidence);
 
-        let clock = self.get_challenge_clock();
+        let (clock, is_in_grace) = (self.get_challenge_clock(), self.is_in_grace(leader_round));
         let (config, state) = (self.epoch.config(), &mut self.state);
         state.challenges.finish_batch(&config.parameters, leader_round);
         let covering_index = state.checkpoint_index + 1;
@@ -184,10 +186,13 @@ impl Ledger {
             covering_index,
         );
         let is_recent = certified_index + config.recent_checkpoint_count >= covering_index;
-        if is_recent || !config.postpones_deadlines {
-            state.challenges.announce_batches(config, &mut self.accounts, &clock, certified_index);
+        if !is_in_grace {
+            if is_recent || !config.postpones_deadlines {
+                let accounts = &mut self.accounts;
+                state.challenges.announce_batches(config, accounts, &clock, certified_index);
+            }
+            state.open_period.record_announcement(certified_index, leader_round);
         }
-        state.open_period.record_announcement(certified_index, leader_round);
         state.slasher.slash_misses(&mut self.accounts, certified_index, &self.epoch, time_ms);
         self.advance_next_seed();
         seeded
@@ -200,7 +205,7 @@ impl Ledger {
         }
     }
 
-    fn apply_item(&mut self, item: &Item) {
+    pub(crate) fn apply_item(&mut self, item: &Item) {
         match *item {
             Item::Proof(slot, placement) => {
                 if self.state.open_period.proved.insert(slot.to_usize()) {
@@ -222,6 +227,7 @@ impl Ledger {
                 let deposits = &mut self.state.version5.deposits;
                 market.apply_operation(config, &mut self.accounts, deposits, operation);
                 self.update_schedule(operation);
+                self.update_grace(operation);
             }
             Err(reason) if reason.uses_sequence() && config.records_rejections => {
                 market.record_operation(config, operation, Some(reason));
@@ -278,11 +284,21 @@ impl Ledger {
             self.state.postponed_rounds += round - deadline_round;
             self.open_next_period(closed, &missing.slots);
         }
+        self.start_record(round, closed_period, closed_challenge_start, missing)
+    }
 
+    /// Returns the record of the checkpoint that has just closed, without its roots and digests.
+    pub(crate) fn start_record(
+        &mut self,
+        round: Round,
+        closed_period: Option<ClosedPeriod>,
+        closed_challenge_start: ChallengeId,
+        missing: MissingSet,
+    ) -> CheckpointRecord {
         let state = &mut self.state;
         let checkpoint = Checkpoint {
             chain_id: self.epoch.chain_id(),
-            index,
+            index: state.checkpoint_index,
             round,
             commit_index: state.commit.index,
             commit_digest: state.commit.digest,

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::mem::take;
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -47,6 +48,9 @@ pub struct Market {
     /// Snapshot format 4 appends it too.
     #[borsh(skip)]
     pub deposit_references: DepositReferences,
+    /// The sequence numbers that each recovery has skipped. Snapshot format 5 appends it.
+    #[borsh(skip)]
+    pub skipped_sequences: Vec<Range<u64>>,
     #[borsh(skip)]
     pub offers: OfferTable,
 }
@@ -124,14 +128,31 @@ impl Market {
         })
     }
 
-    fn get_first_retained_sequence(&self) -> u64 {
-        self.next_sequence - self.recent_operations.len() as u64
+    /// Returns the index in `recent_operations` of the operation that has used `sequence`.
+    fn find_recent_index(&self, sequence: u64) -> Option<usize> {
+        let later_ranges = self.skipped_sequences.iter().filter(|range| sequence < range.end);
+        let mut distance = self.next_sequence.checked_sub(sequence)?;
+        for range in later_ranges {
+            if range.contains(&sequence) {
+                return None;
+            }
+            distance -= range.end - range.start;
+        }
+        self.recent_operations.len().checked_sub(distance.try_into().ok()?)
+    }
+
+    /// Makes every unused sequence number below `sequence` unusable.
+    pub fn skip_to_sequence(&mut self, sequence: u64) {
+        if sequence > self.next_sequence {
+            self.skipped_sequences.push(self.next_sequence..sequence);
+            self.next_sequence = sequence;
+        }
     }
 
     /// Returns the result of `operation`, if it has recently used `sequence`.
     pub fn find_result(&self, sequence: u64, operation: &MarketOperation) -> Option<ItemResult> {
-        let offset = sequence.checked_sub(self.get_first_retained_sequence())?;
-        self.recent_operations.get(offset as usize).filter(|&recent| recent == operation)?;
+        let index = self.find_recent_index(sequence)?;
+        self.recent_operations.get(index).filter(|&recent| recent == operation)?;
         let rejection = self.recent_rejections.get(&sequence);
         Some(rejection.map_or(ItemResult::Applied, |&reason| ItemResult::Rejected { reason }))
     }
@@ -144,7 +165,10 @@ impl Market {
         rejection: Option<Rejection>,
     ) {
         if self.recent_operations.len() == config.retained_operation_count {
-            self.recent_rejections.remove(&self.get_first_retained_sequence());
+            let oldest = self.recent_rejections.keys().next();
+            if oldest.is_some_and(|&sequence| self.find_recent_index(sequence) == Some(0)) {
+                self.recent_rejections.pop_first();
+            }
             self.recent_operations.pop_front();
         }
         self.recent_rejections.extend(rejection.map(|reason| (self.next_sequence, reason)));
@@ -213,6 +237,7 @@ impl Market {
             MarketOperation::ReleaseSlot { slot } => check_slot(slot),
             MarketOperation::ScheduleUpgrade { .. }
             | MarketOperation::CancelUpgrade
+            | MarketOperation::EndGrace
             | MarketOperation::AdoptCompactScheme(_) => Ok(()),
         }
     }
@@ -258,6 +283,7 @@ impl Market {
             MarketOperation::ReleaseSlot { slot } => self.schedule_owner(accounts, slot, None),
             MarketOperation::ScheduleUpgrade { .. }
             | MarketOperation::CancelUpgrade
+            | MarketOperation::EndGrace
             | MarketOperation::AdoptCompactScheme(_) => {}
         }
         self.record_operation(config, operation, None);
@@ -284,6 +310,22 @@ impl Market {
                     let entry = (slot, self.get_content(slot));
                     self.offers.insert_offer(accounts, entry, provider, OfferOrigin::Market);
                 }
+            }
+        }
+    }
+
+    /// Turns the assignments and moves that version 1 has scheduled into offers, as far as the limits
+    /// allow. A moved slot stays with its owner, unless the move may have replaced its release.
+    pub fn offer_pending_assignments(&mut self, config: &ProtocolConfig, accounts: &mut Accounts) {
+        self.restore_releases(config, accounts, &[]);
+        let assignments = self.pending_owners.extract_if(.., |_, owner| owner.is_some());
+        for (slot, provider) in Vec::from_iter(assignments) {
+            let provider = provider.expect("the releases stay");
+            if accounts.get_owner(slot) != Some(provider)
+                && self.offers.has_capacity(&config.limits, slot, provider)
+            {
+                let entry = (slot, self.get_content(slot));
+                self.offers.insert_offer(accounts, entry, provider, OfferOrigin::Market);
             }
         }
     }

@@ -209,6 +209,11 @@ pub fn is_well_formed(payload: &[u8], config: &ProtocolConfig) -> bool {
     item_count.is_some_and(|count| count <= config.limits.block_items)
 }
 
+/// Returns the concatenated signed submissions in `bytes`, up to the first malformed one.
+pub fn decode_inline_submissions(bytes: &[u8]) -> Vec<OrderedSubmission> {
+    iter_inline_submissions(bytes).map_while(|entry| Some(entry?.0)).collect()
+}
+
 /// Consumes a body from `unread`, and returns it with its encoding.
 fn read_body<'a>(unread: &mut &'a [u8]) -> Option<(SubmissionBody, &'a [u8])> {
     let encoded = *unread;
@@ -231,7 +236,7 @@ fn iter_inline_submissions(
 }
 
 /// Returns an item, with the statement that its evidence must prove, unless it cannot count.
-fn build_item(
+pub fn build_item(
     ledger: &Ledger,
     body: &SubmissionBody,
     item_index: usize,

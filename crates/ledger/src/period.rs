@@ -47,6 +47,11 @@ impl PeriodState {
         }
     }
 
+    /// Lets the next certificate announce the period again.
+    pub fn revoke_announcement(&mut self) {
+        self.announcement_round = None;
+    }
+
     pub fn is_announced(&self) -> bool {
         self.announcement_round.is_some()
     }

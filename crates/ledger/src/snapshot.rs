@@ -57,9 +57,10 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
                 .then_some((provider, collateral))
         })
         .collect();
-    let has_extension = ledger.accepts_upgrades();
-    let format_version = (ledger.epoch.config().version as usize)
-        .clamp(1 + usize::from(has_extension), HEADERS.len());
+    let is_restart = ledger.state.version5.restart.is_some();
+    let has_extension = ledger.accepts_upgrades() || is_restart;
+    let min_version = if is_restart { HEADERS.len() } else { 1 + usize::from(has_extension) };
+    let format_version = (ledger.epoch.config().version as usize).clamp(min_version, HEADERS.len());
     let header = HEADERS[format_version - 1];
     // A buffer that doubles would copy the snapshot, and touch twice its size in new memory.
     let mut bytes = Vec::with_capacity(estimate_bytes(ledger) + consensus_state.len());
@@ -79,7 +80,8 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
         bytes.extend(encode(&Version4Extension::new(&ledger.state)));
     }
     if format_version >= 5 {
-        ledger.state.version5.serialize(&mut bytes).expect("a Vec accepts every write");
+        let extension = (&ledger.state.version5, &market.skipped_sequences);
+        extension.serialize(&mut bytes).expect("a Vec accepts every write");
     }
     bytes
 }
@@ -134,7 +136,7 @@ pub fn decode_snapshot(
         extension.restore_state(&mut state);
     }
     match format_version >= 5 {
-        true => state.version5 = decode(unread)?,
+        true => (state.version5, state.market.skipped_sequences) = decode(unread)?,
         false => decode::<()>(unread)?,
     }
     state.market.registry = registry;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CompactAdoption, RecoveryPoint, encode};
+use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, encode};
 
 use crate::challenges::ChallengeTimes;
 use crate::credited_deposits::CreditedDeposits;
@@ -117,4 +117,8 @@ pub struct Version5State {
     pub deposits: CreditedDeposits,
     pub period_extension: PeriodExtension,
     pub heartbeat_samples: Arc<HeartbeatSamples>,
+    /// Present from the checkpoint that closes an epoch for a restart until the next epoch starts.
+    pub restart: Option<Restart>,
+    /// No commit with a lower leader round starts a window or files a challenge.
+    pub grace_end_round: Round,
 }

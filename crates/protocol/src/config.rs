@@ -45,6 +45,8 @@ pub struct ProtocolConfig {
 
     /// After `recover`, validators agree on a cutoff, and refuse the blocks that it abandons.
     pub has_recovery_cutoffs: bool,
+    /// A restart can start with a grace, and the operation `end_grace` exists.
+    pub has_grace: bool,
     /// Checkpoints, fragments and receipts state an `EpochIdentity`, and blocks and reveals sign it.
     pub has_epoch_identity: bool,
     /// A payload's header has fields for the reveal, the supported version and the pause request.
@@ -194,6 +196,7 @@ impl ProtocolConfig {
                 0
             },
             has_recovery_cutoffs: version == 4,
+            has_grace: version >= 5,
             has_epoch_identity: version >= 5,
             has_header_fields: version >= 5,
             backfills_customers: version >= 4,

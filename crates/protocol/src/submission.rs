@@ -18,7 +18,8 @@ pub struct SlotProof {
 }
 
 /// A change to the registry. New identifiers are explicit, and must be the next unused ones.
-/// `deposit` is `add_collateral` with a `reference` that the ledger credits once.
+/// `deposit` is `add_collateral` with a `reference` that the ledger credits once. `end_grace` ends the
+/// grace after a restart, if there is one.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum MarketOperation {
@@ -32,6 +33,7 @@ pub enum MarketOperation {
     CancelUpgrade,
     AdoptCompactScheme(CompactAdoption),
     Deposit { provider: ProviderId, amount: Amount, reference: Digest },
+    EndGrace,
 }
 
 impl MarketOperation {

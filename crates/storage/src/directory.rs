@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_directory::{LockedDirectory, create_directory, resolve_display_path};
-use proofledger_types::{Digest, EpochIndex, ProtocolVersion, ValidatorId};
+use proofledger_types::{Digest, EpochIndex, ValidatorId};
 
 use crate::StorageError;
 use crate::abandoned::{PENDING_DIRECTORY, is_kept_directory, move_abandoned_data};
@@ -17,29 +17,31 @@ use crate::import::remove_plan;
 use crate::pacing::Pacing;
 use crate::page_cache::sync_and_evict;
 use crate::record_file::{RecordFile, RecordWriter};
+use crate::replacement::{STAGING_DIRECTORY, finish_replacement};
 
-/// The highest format version that this release reads. The releases of protocol versions 1 and 2
-/// read only format version 1, so a directory keeps that while its validator can return to them.
-const MAX_FORMAT_VERSION: u32 = 5;
+/// The format version of every directory that this release runs on. `migrate` and `recover` read the
+/// earlier ones.
+const FORMAT_VERSION: u32 = 5;
 pub const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";
 pub const CUTOFFS_EXTENSION: &str = "cutoffs";
 pub const HANDOVER_EXTENSION: &str = "handover";
+pub const RESTART_EXTENSION: &str = "restart";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SYNCED_END_EXTENSION: &str = "synced";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
 /// The subdirectories in which `recover` checks its source, and shortens the log.
-const STAGING_DIRECTORIES: [&str; 2] = ["source.staging", "shortened.staging"];
+const STAGING_DIRECTORIES: [&str; 3] = ["source.staging", "shortened.staging", STAGING_DIRECTORY];
 /// The names of an accepted copy while the old files are removed, and then while its own are moved.
 const ACCEPTED_DIRECTORY: &str = "import.accepted";
 const MOVING_DIRECTORY: &str = "import.moving";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
-fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
+pub fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     access_path(directory, || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect())
 }
 
@@ -82,10 +84,10 @@ impl Identity {
     fn read_file(directory: &Path) -> Result<Self> {
         let file = RecordFile::open(directory.join(IDENTITY_FILE), 0)?;
         let (actual, offset) = file.read_record(0)?;
-        if !(1..=MAX_FORMAT_VERSION).contains(&actual) {
+        if !(1..=FORMAT_VERSION).contains(&actual) {
             return Err(StorageError::UnsupportedVersion {
                 path: resolve_display_path(directory),
-                expected: MAX_FORMAT_VERSION,
+                expected: FORMAT_VERSION,
                 actual,
             });
         }
@@ -107,9 +109,14 @@ struct StagingGuard {
     /// It keeps the subdirectory's path valid.
     parent: Arc<LockedDirectory>,
     name: &'static str,
+    is_kept: bool,
 }
 
 impl StagingGuard {
+    fn new(parent: &Arc<LockedDirectory>, name: &'static str) -> Self {
+        Self { parent: parent.clone(), name, is_kept: false }
+    }
+
     fn get_path(&self) -> PathBuf {
         self.parent.path().join(self.name)
     }
@@ -117,7 +124,9 @@ impl StagingGuard {
 
 impl Drop for StagingGuard {
     fn drop(&mut self) {
-        let _ = fs::remove_dir_all(self.get_path());
+        if !self.is_kept {
+            let _ = fs::remove_dir_all(self.get_path());
+        }
     }
 }
 
@@ -135,25 +144,82 @@ impl Directory {
         access_path(path, || create_directory(path))?;
         let mut directory = Self::lock(path)?;
         directory.finish_replacement()?;
+        finish_replacement(&directory)?;
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
             let checksum_seed = rand::random();
             directory.initialize_identity(&Identity {
-                format_version: 1,
+                format_version: FORMAT_VERSION,
                 chain_id,
                 validator,
                 checksum_seed,
             })?;
         }
-        directory.checksum_seed = directory.read_identity(chain_id, validator)?.checksum_seed;
+        let identity = directory.read_identity(chain_id, validator)?;
+        if identity.format_version < FORMAT_VERSION {
+            return Err(StorageError::EarlierRelease(resolve_display_path(directory.path())));
+        }
+        directory.checksum_seed = identity.checksum_seed;
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
             access_path(&path, || fs::remove_file(&path))?;
         }
-        drop(STAGING_DIRECTORIES.map(|name| StagingGuard { parent: directory.lock.clone(), name }));
+        drop(STAGING_DIRECTORIES.map(|name| StagingGuard::new(&directory.lock, name)));
         move_abandoned_data(&directory)?;
         directory.sync_entries()?;
         directory.discard_cached_pages()?;
         Ok((directory, is_new))
+    }
+
+    /// Locks a directory of any format version, and returns it with its validator unless it is empty.
+    pub fn open_unchanged(path: &Path, chain_id: Digest) -> Result<(Self, Option<ValidatorId>)> {
+        let mut directory = Self::lock(path)?;
+        directory.finish_replacement()?;
+        finish_replacement(&directory)?;
+        if directory.contains_file(PENDING_DIRECTORY)? {
+            return Err(StorageError::AbandonedSource(resolve_display_path(directory.path())));
+        }
+        if !directory.contains_file(IDENTITY_FILE)? {
+            return directory.check_emptiness().map(|()| (directory, None));
+        }
+        let identity = directory.read_identity(chain_id, Self::read_owner(directory.path())?)?;
+        directory.checksum_seed = identity.checksum_seed;
+        directory.discard_cached_pages()?;
+        Ok((directory, Some(identity.validator)))
+    }
+
+    /// Returns an empty temporary subdirectory with the latest format version and a new checksum seed.
+    pub fn create_staging_directory(
+        &self,
+        chain_id: Digest,
+        validator: ValidatorId,
+    ) -> Result<Self> {
+        if self.contains_file(IDENTITY_FILE)? {
+            self.read_identity(chain_id, validator)?;
+        }
+        drop(StagingGuard::new(&self.lock, STAGING_DIRECTORY));
+        let (format_version, checksum_seed) = (FORMAT_VERSION, rand::random());
+        let identity = Identity { format_version, chain_id, validator, checksum_seed };
+        Self::create_staging(&self.lock, STAGING_DIRECTORY, &identity)
+    }
+
+    /// Replaces the identity with that of `staged`, which from then on outlasts a failure.
+    pub fn adopt_identity(&self, mut staged: Self) -> Result<()> {
+        let identity = Identity::read_file(staged.path())?;
+        self.verify_location()?;
+        if let Some(guard) = &mut staged.staging_guard {
+            guard.is_kept = true;
+        }
+        self.write_identity(&identity)
+    }
+
+    /// Returns whether the directory at `path` exists and has this one's identity.
+    pub fn has_identity_of(&self, path: &Path) -> Result<bool> {
+        let read_file = |directory: &Path| {
+            let path = directory.join(IDENTITY_FILE);
+            access_path(&path, || path.try_exists()?.then(|| fs::read(&path)).transpose())
+        };
+        let other = read_file(path)?;
+        Ok(other.is_some() && other == read_file(self.path())?)
     }
 
     fn lock(location: &Path) -> Result<Self> {
@@ -218,7 +284,7 @@ impl Directory {
         name: &'static str,
         identity: &Identity,
     ) -> Result<Self> {
-        let guard = StagingGuard { parent: parent.clone(), name };
+        let guard = StagingGuard::new(parent, name);
         let mut directory = Self::open(&guard.get_path(), identity.chain_id, identity.validator)?.0;
         directory.write_identity(identity)?;
         (directory.checksum_seed, directory.staging_guard) = (identity.checksum_seed, Some(guard));
@@ -307,28 +373,22 @@ impl Directory {
         self.sync_entries()
     }
 
-    /// Makes the releases that lack `protocol_version` refuse the directory by its format version,
-    /// instead of reporting data that they cannot decode as corrupt.
-    pub fn require_protocol_version(&self, protocol_version: ProtocolVersion) -> Result<()> {
-        let identity = Identity::read_file(self.path())?;
-        let format_version = protocol_version.min(MAX_FORMAT_VERSION);
-        match identity.format_version < format_version {
-            true => self.write_identity(&Identity { format_version, ..identity }),
-            false => Ok(()),
-        }
+    /// Returns the paths of the history and its checksums, if they exist.
+    pub fn list_history_paths(&self) -> Result<Vec<PathBuf>> {
+        let mut paths = self.list_paths(CHECKSUM_EXTENSION)?;
+        paths.extend(self.contains_file(HISTORY_FILE)?.then(|| self.path().join(HISTORY_FILE)));
+        Ok(paths)
     }
 
     pub fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = Vec::from_iter(
-            self.contains_file(HISTORY_FILE)?.then(|| self.path().join(HISTORY_FILE)),
-        );
+        let mut paths = self.list_history_paths()?;
         for extension in [
             SEGMENT_EXTENSION,
             SYNCED_END_EXTENSION,
             SNAPSHOT_EXTENSION,
             HANDOVER_EXTENSION,
             CUTOFFS_EXTENSION,
-            CHECKSUM_EXTENSION,
+            RESTART_EXTENSION,
         ] {
             paths.extend(self.list_paths(extension)?);
         }
@@ -427,10 +487,15 @@ impl Directory {
     }
 
     fn initialize_identity(&self, identity: &Identity) -> Result<()> {
+        self.check_emptiness().and_then(|()| self.write_identity(identity))
+    }
+
+    /// Fails if a directory without an identity file holds data.
+    fn check_emptiness(&self) -> Result<()> {
         if self.contains_file(HISTORY_FILE)? || !self.list_files(SEGMENT_EXTENSION)?.is_empty() {
             return Err(report_corruption(self.path(), "it holds data but no identity file"));
         }
-        self.write_identity(identity)
+        Ok(())
     }
 
     fn write_identity(&self, identity: &Identity) -> Result<()> {

@@ -58,6 +58,8 @@ pub enum StorageError {
     DamagedSource { path: PathBuf, cause: String },
     #[error("{} holds a history that an earlier recovery abandoned; use another survivor", .0.display())]
     AbandonedSource(PathBuf),
+    #[error("{} exists, but the replaced files need that name; move it away", .0.display())]
+    KeptFilesExist(PathBuf),
     #[error("the data directory {} is in use by another process", .0.display())]
     InUse(PathBuf),
     #[error("{} already holds a validator's data, so it cannot be initialized", .0.display())]
@@ -70,6 +72,13 @@ pub enum StorageError {
         path.display()
     )]
     UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
+    #[error(
+        "{} was written by an earlier release, and is unchanged. Stop every validator, and run \
+         `proofledger migrate` as docs/upgrading.md describes. If the others have migrated without \
+         this one, keep the directory under another name, and start the node on an empty one",
+        .0.display()
+    )]
+    EarlierRelease(PathBuf),
     #[error("{} belongs to chain {actual}, but genesis describes chain {expected}", path.display())]
     WrongChain { path: PathBuf, expected: Digest, actual: Digest },
     #[error("{} belongs to validator {actual}, but this is validator {expected}", path.display())]

@@ -5,10 +5,8 @@ use proofledger_types::Handover;
 use crate::directory::{Directory, HANDOVER_EXTENSION};
 use crate::error::Result;
 use crate::record_file::RecordWriter;
-use crate::storage::update_format_version;
 
 pub fn save_handover(directory: &Directory, handover: &Handover) -> Result<()> {
-    update_format_version(directory, &handover.next_epoch)?;
     let number = handover.next_epoch.index.0.into();
     directory.create_file(&directory.get_file_path(number, HANDOVER_EXTENSION), |path| {
         let mut writer = RecordWriter::open(path, directory.get_file_seed(number), 0)?;

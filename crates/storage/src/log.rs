@@ -77,17 +77,25 @@ pub struct Log {
 
 impl Log {
     pub fn open(directory: Arc<Directory>, max_bytes: u64) -> Result<Self> {
-        let catalog = Mutex::new(recovery::read_catalog(&directory)?);
+        let (catalog, torn_segment) = recovery::read_catalog(&directory)?;
+        if let Some(number) = torn_segment {
+            directory.remove_file(number, SEGMENT_EXTENSION)?;
+        }
+        Ok(Self::from_catalog(directory, catalog, max_bytes))
+    }
+
+    /// Opens a log that is only read.
+    pub fn open_unchanged(directory: Arc<Directory>) -> Result<Self> {
+        let catalog = recovery::read_catalog(&directory)?.0;
+        Ok(Self::from_catalog(directory, catalog, u64::MAX))
+    }
+
+    fn from_catalog(directory: Arc<Directory>, catalog: Catalog, max_bytes: u64) -> Self {
+        let catalog = Mutex::new(catalog);
         let segment_bytes = (max_bytes / 8).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let spare_count = (max_bytes / segment_bytes / 8).clamp(1, MAX_SPARE_COUNT);
-        Ok(Self {
-            directory,
-            max_bytes,
-            segment_bytes,
-            spare_count,
-            catalog,
-            pruning_lock: RwLock::new(()),
-        })
+        let pruning_lock = RwLock::new(());
+        Self { directory, max_bytes, segment_bytes, spare_count, catalog, pruning_lock }
     }
 
     pub fn get_signing_floor(&self) -> Option<Round> {

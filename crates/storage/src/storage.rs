@@ -9,12 +9,12 @@ use parking_lot::Mutex;
 use proofledger_consensus::{BlockEnvelope, Cutoff};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
-    CommitIndex, CustomerId, EpochDescriptor, EpochIndex, Fragment, FragmentRef, Handover, Round,
-    ValidatorId, ValidatorIndex,
+    CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
+    ValidatorIndex,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment,
-    RecoveryPlan, Snapshot, Store, StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart,
+    PrefixFragment, RecoveryPlan, Snapshot, Store, StoreError, StoreResult,
 };
 
 use crate::cutoffs::{read_cutoffs, save_cutoffs};
@@ -24,6 +24,7 @@ use crate::handovers::{read_handovers, save_handover};
 use crate::heartbeat_weight::{read_heartbeat_weight, save_heartbeat_weight};
 use crate::import::{read_plan, remove_plan, write_plan};
 use crate::log::{Appender, Log};
+use crate::pending_restart::read_pending_restart;
 use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
 use crate::{History, HistoryError, StorageError};
@@ -44,22 +45,12 @@ pub struct Storage {
     pub(crate) directory: Arc<Directory>,
 }
 
-/// A directory of protocol version 2 keeps its format version, because the release of that version
-/// reads only format version 1. It cannot continue what this release has evaluated in version 1.
-pub(crate) fn update_format_version(directory: &Directory, epoch: &EpochDescriptor) -> Result<()> {
-    match epoch.protocol_version {
-        2 => Ok(()),
-        version => directory.require_protocol_version(version.max(3)),
-    }
-}
-
 impl Storage {
     /// Prepares `directory` for a new network, whose validator has signed nothing.
     pub fn initialize(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<()> {
         let (locked, true) = Directory::open(directory, chain.id(), validator)? else {
             return Err(StorageError::AlreadyInitialized(directory.to_owned()));
         };
-        update_format_version(&locked, chain.genesis_epoch().descriptor())?;
         let log = Log::open(Arc::new(locked), 0)?;
         let mut appender =
             Appender::open(Arc::new(log), chain.genesis_epoch().parameters().gc_depth)?;
@@ -85,16 +76,10 @@ impl Storage {
     ) -> Result<(Arc<Self>, LogWriter)> {
         let directory = Arc::new(directory);
         let handovers = read_handovers(&directory)?;
-        let genesis_epoch = chain.genesis_epoch().descriptor().clone();
         let gc_depths = handovers.iter().map(|handover| handover.next_epoch.parameters.gc_depth);
         let gc_depth = gc_depths.fold(chain.genesis_epoch().parameters().gc_depth, u64::max);
         let snapshots = Snapshots::open(directory.clone())?;
         let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);
-        let last_epoch = handovers.last().map_or(&genesis_epoch, |handover| &handover.next_epoch);
-        // A lost disk starts in the version of genesis, which the network may have left.
-        if log.get_signing_floor().is_some() || last_epoch.protocol_version > 1 {
-            update_format_version(&directory, last_epoch)?;
-        }
         let appender = Some(Appender::open(log.clone(), gc_depth)?);
 
         let history_path = directory.path().join(HISTORY_FILE);
@@ -112,7 +97,7 @@ impl Storage {
             (gc_depth.into(), Mutex::new(certificates.collect()));
         let storage =
             Arc::new(Self { gc_depth, history, closing_certificates, log, snapshots, directory });
-        Ok((storage.clone(), LogWriter { storage, genesis_epoch, appender }))
+        Ok((storage.clone(), LogWriter { storage, appender }))
     }
 
     /// Returns whether `directory` has been initialized or opened.
@@ -211,7 +196,6 @@ impl Storage {
 /// The only writer of the block log.
 pub struct LogWriter {
     storage: Arc<Storage>,
-    genesis_epoch: EpochDescriptor,
     /// `None` after an error. A later sync could succeed although the kernel has dropped the data.
     appender: Option<Appender>,
 }
@@ -237,9 +221,6 @@ impl LogWriter {
                 }
                 LogCommand::SetPromiseFloor(floor) => appender.set_promise_floor(floor)?,
                 LogCommand::SetSigningFloor(floor) => {
-                    if floor.is_some() && self.storage.closing_certificates.lock().is_empty() {
-                        update_format_version(&self.storage.directory, &self.genesis_epoch)?;
-                    }
                     appender.set_signing_floor(floor)?;
                     if read_plan(&self.storage.directory)?.is_some() {
                         appender.sync_records()?;
@@ -307,6 +288,10 @@ impl Store for Storage {
 
     fn read_heartbeat_weight(&self) -> StoreResult<u32> {
         Ok(read_heartbeat_weight(&self.directory)?)
+    }
+
+    fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {
+        Ok(read_pending_restart(&self.directory)?)
     }
 
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {

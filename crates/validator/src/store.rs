@@ -33,6 +33,15 @@ pub struct Snapshot {
     pub bytes: Vec<u8>,
 }
 
+/// A restart manifest without its certificate, as `migrate apply` or `recover apply` stores it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PendingRestart {
+    /// It closes the epoch of the directory's last handover.
+    pub record: CheckpointRecord,
+    /// The converted state, which the record's checkpoint authenticates.
+    pub snapshot_bytes: Vec<u8>,
+}
+
 /// A fragment that a witness has received from its author.
 #[derive(Clone, Debug)]
 pub struct LoggedFragment {
@@ -167,6 +176,11 @@ pub trait Store {
 
     /// Returns the weight of the sampled providers whose heartbeats the validator expects, at first 0.
     fn read_heartbeat_weight(&self) -> StoreResult<u32>;
+
+    /// Returns the last manifest that has been applied to the directory. It stays after its handover.
+    fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {
+        Ok(None)
+    }
 
     /// Returns the saved handovers, in the order of their epochs.
     fn read_handovers(&self) -> StoreResult<Vec<Handover>>;

@@ -128,6 +128,7 @@ fn describe_operation(operation: &MarketOperation) -> String {
         MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
         ReleaseSlot { slot } => format!("Released slot {slot}"),
         ScheduleUpgrade { protocol_version, .. } => format!("Scheduled version {protocol_version}"),
+        EndGrace => "Ended the grace".into(),
         CancelUpgrade => "Cancelled the upgrade".into(),
         AdoptCompactScheme(_) => "Scheduled the compact scheme".into(),
     }

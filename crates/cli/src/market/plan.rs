@@ -147,6 +147,7 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
         MarketOperation::ReleaseSlot { slot } => check_identifier("slot", slot.0, *slot_count),
         MarketOperation::ScheduleUpgrade { .. }
         | MarketOperation::CancelUpgrade
+        | MarketOperation::EndGrace
         | MarketOperation::AdoptCompactScheme(_) => Ok(()),
     }?;
     *market_sequence += 1;

@@ -94,6 +94,13 @@ impl ChallengeQueue {
         self.mark_statuses_changed(accounts, self.closed_end, self.get_next_id());
     }
 
+    /// Lets the next certificate announce each unclosed challenge again, with a whole window.
+    pub fn revoke_announcements(&mut self) {
+        for batch in self.batches.range_mut(self.count_closed_batches()..) {
+            (batch.deadline_round, batch.remaining_rounds) = (None, None);
+        }
+    }
+
     /// Closes, at the checkpoint of `round`, the oldest challenges whose deadlines are at most
     /// `closed_round`. Returns the misses.
     pub fn close_batches(

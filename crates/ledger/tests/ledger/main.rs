@@ -19,6 +19,7 @@ mod postponement;
 mod provider_limit;
 mod randomized;
 mod releases;
+mod restarts;
 mod scale;
 mod seed_schedule;
 mod seeds;

@@ -15,7 +15,7 @@ impl History {
         current.get_or_insert(checkpoint);
     }
 
-    pub(crate) fn read_checkpoint(
+    pub fn read_checkpoint(
         &self,
         index: CheckpointIndex,
     ) -> Result<Option<(Checkpoint, Option<Certificate>)>> {
@@ -25,6 +25,14 @@ impl History {
         Ok(header.map(|header| (header.checkpoint, certificate)))
     }
 
+    /// Returns the newest stored certificates, of which a log that is behind may reach only some.
+    pub fn list_last_certificates(&self) -> Result<Vec<Certificate>> {
+        const MAX_COUNT: usize = 1024;
+        let transaction = self.begin_read()?.transaction;
+        let table = CERTIFICATES.open(&transaction)?;
+        table.iter_rows(..)?.rev().take(MAX_COUNT).map(|row| Ok(row?.1)).collect()
+    }
+
     /// Returns 0 if no certificate is stored.
     pub(crate) fn find_last_certificate_index(&self) -> Result<CheckpointIndex> {
         let transaction = self.begin_read()?.transaction;
@@ -32,7 +40,7 @@ impl History {
         Ok(last_row.transpose()?.map_or(CheckpointIndex(0), |(index, _)| index))
     }
 
-    pub(crate) fn read_record(&self, index: CheckpointIndex) -> Result<Option<CheckpointRecord>> {
+    pub fn read_record(&self, index: CheckpointIndex) -> Result<Option<CheckpointRecord>> {
         let view = self.begin_read()?;
         let Some(header) = HEADERS.open(&view.transaction)?.find_value(index)? else {
             return Ok(None);
@@ -53,7 +61,7 @@ impl History {
     }
 
     /// Returns the gaps among the records from 1 through the snapshot checkpoint.
-    pub(crate) fn read_gaps(&self) -> Result<Vec<HistoryGap>> {
+    pub fn read_gaps(&self) -> Result<Vec<HistoryGap>> {
         let view = self.begin_read()?;
         let Some(snapshot) = self.bounds.lock().snapshot_checkpoint.clone() else {
             return Ok(Vec::new());

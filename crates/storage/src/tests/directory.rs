@@ -6,16 +6,13 @@ use std::path::Path;
 
 use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{
-    Chain, CommitIndex, EpochDescriptor, Genesis, Handover, Round, ValidatorId,
-};
-use proofledger_validator::{ArchiveCommand, LogCommand, RecoveryPlan, Store};
+use proofledger_types::{CommitIndex, Round, ValidatorId};
+use proofledger_validator::{ArchiveCommand, RecoveryPlan, Store};
 use rustix::fs::{Advice, fadvise};
 
 use super::fixtures::*;
 use crate::directory::Directory;
-use crate::handovers::save_handover;
-use crate::record_file::{RecordFile, RecordWriter};
+use crate::record_file::RecordWriter;
 use crate::{Storage, StorageError};
 
 #[test]
@@ -100,48 +97,6 @@ fn another_chain_validator_or_version_is_refused() {
         directory.open_storage(),
         Err(StorageError::UnsupportedVersion { actual: 6, .. })
     ));
-}
-
-#[test]
-fn the_format_version_rises_only_when_an_earlier_release_cannot_read_the_data() {
-    let read_version = |directory: &DataDirectory| {
-        let file = RecordFile::open(directory.path().join("identity"), 0).unwrap();
-        file.read_record::<u32>(0).unwrap().0
-    };
-    for (protocol_version, expected) in [(1, 3), (2, 1), (3, 3), (4, 4), (5, 5)] {
-        let chain =
-            Chain::new(Genesis { version: protocol_version, ..CHAIN.genesis().clone() }).unwrap();
-        let directory = DataDirectory::new();
-        Storage::initialize(directory.path(), &chain, OWNER).unwrap();
-        assert_eq!(read_version(&directory), expected);
-        drop(Storage::open(directory.path(), &chain, OWNER, 0).unwrap());
-        assert_eq!(read_version(&directory), expected);
-
-        let (locked, _) = Directory::open(directory.path(), chain.id(), OWNER).unwrap();
-        let mut next_epoch = chain.genesis_epoch().descriptor().clone();
-        next_epoch.protocol_version += 1;
-        let certified = build_snapshot_at(Round(1), 1).certified.clone();
-        save_handover(&locked, &Handover { certified, next_epoch }).unwrap();
-        assert_eq!(read_version(&directory), (protocol_version + 1).clamp(3, 5));
-    }
-}
-
-#[test]
-fn replaced_disk_keeps_format_version_1_unless_it_signs_in_protocol_version_1() {
-    let chain = Chain::new(Genesis { version: 1, ..CHAIN.genesis().clone() }).unwrap();
-    let next_epoch =
-        EpochDescriptor { protocol_version: 2, ..chain.genesis_epoch().descriptor().clone() };
-    let certified = build_snapshot_at(Round(1), 1).certified.clone();
-    let handover = LogCommand::SaveHandover(Handover { certified, next_epoch }.into());
-    for (handover, expected) in [(Some(handover), 1), (None, 3)] {
-        let directory = DataDirectory::new();
-        let (_, mut writer) = Storage::open(directory.path(), &chain, OWNER, 0).unwrap();
-        writer
-            .execute(handover.into_iter().chain([LogCommand::SetSigningFloor(Some(Round(9)))]))
-            .unwrap();
-        let file = RecordFile::open(directory.path().join("identity"), 0).unwrap();
-        assert_eq!(file.read_record::<u32>(0).unwrap().0, expected);
-    }
 }
 
 #[test]

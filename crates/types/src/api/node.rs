@@ -155,6 +155,11 @@ pub struct LedgerStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub saturated_rounds: u64,
+    /// Present during the grace that follows a restart. Until this round no deadline passes and no
+    /// challenge is filed. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grace_end_round: Option<Round>,
     pub owed_count: u32,
     pub proved_count: u32,
     /// Registered providers, including those that take effect in the next period.

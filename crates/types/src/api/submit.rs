@@ -88,6 +88,8 @@ pub enum Rejection {
     DuplicateDeposit,
     #[error("an earlier deposit has this reference, but another provider or amount")]
     ConflictingDeposit,
+    #[error("no challenge is filed during the grace that follows a restart")]
+    InGrace,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -108,6 +110,7 @@ impl Rejection {
                 | UnknownChallenge
                 | ExpiryTooFar
                 | FutureSequence
+                | InGrace
                 | Unknown
         )
     }

@@ -1,7 +1,8 @@
-//! From each earlier release to this binary, and on to the latest protocol version and the `compact` scheme.
+//! From each earlier release to the latest protocol version by `migrate`, and on to the `compact` scheme.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::path::PathBuf;
 
 use proofledger_types::{LATEST_PROTOCOL_VERSION, Period};
 use rustix::process::Signal;
@@ -21,20 +22,51 @@ impl StoredNetwork {
         self.directory.spawn_program(binary, &arguments, |_| {})
     }
 
-    fn start_version(&self, version: u32) {
-        let directory = &self.directory;
-        let support =
-            format!("version {version} is not scheduled, and stake 400 of 400 supports it");
-        wait_until(|| directory.run_command("status").contains(&support));
-        let schedule = format!("market schedule-upgrade --protocol-version {version}");
-        if version == 2 {
-            directory.run_command(&format!("{schedule} --first-period 9000"));
-            let mut command = directory.build_command("market move --slot 0 --provider 0");
-            let warning = String::from_utf8(command.output().unwrap().stderr).unwrap();
-            assert_contains(&warning, "becomes an offer");
+    fn read_data_files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        let directories =
+            (0..4).map(|index| self.directory.get_path(&format!("validator-{index}/data")));
+        let entries = directories.flat_map(|directory| fs::read_dir(directory).unwrap());
+        let paths = entries.map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// Runs the steps of docs/upgrading.md. The validators must be stopped.
+    fn migrate(&self) {
+        let (directory, files) = (&self.directory, self.read_data_files());
+        for index in 0..4 {
+            let config = format!("--config validator-{index}/node.toml");
+            directory.assert_error(&format!("node {config}"), "proofledger migrate");
+            directory.run_command(&format!("migrate export {config} --output {index}.export"));
         }
-        directory.run_command(&format!("{schedule} --first-period 0"));
-        (0..4).for_each(|validator| _ = wait_for_version(directory, validator, version));
+        let report = directory.run_command(
+            "migrate prepare --config validator-0/node.toml --output bundle 1.export 2.export 3.export",
+        );
+        assert_contains(&report, &format!("migration from protocol version {} to", self.version));
+        assert!(self.read_data_files() == files, "a data directory has changed before `apply`");
+        for index in 0..4 {
+            let command = format!("migrate apply bundle --config validator-{index}/node.toml");
+            directory.assert_output(&command, "Installed the manifest");
+            directory.assert_output(&command, "has this manifest already");
+        }
+        for (path, bytes) in files {
+            let kept_path = path.with_file_name("before-restart-1").join(path.file_name().unwrap());
+            assert!(fs::read(&kept_path).unwrap() == bytes, "{} has changed", kept_path.display());
+        }
+    }
+
+    /// Checks that nothing closes for longer than a period, although no daemon runs.
+    fn assert_grace_holds_deadlines(&self, period: Period) {
+        for validator in 0..4 {
+            assert_eq!(
+                wait_for_version(&self.directory, validator, LATEST_PROTOCOL_VERSION),
+                period
+            );
+        }
+        let closed_count = self.query_ledger(0, "closed_challenge_count");
+        self.wait_for_ledger("commit_round", self.query_ledger(0, "commit_round") + 170);
+        assert_eq!(self.query_ledger(0, "period"), u64::from(period));
+        assert_eq!(self.query_ledger(0, "closed_challenge_count"), closed_count);
+        self.directory.assert_output("status", "after the grace");
     }
 
     /// Has provider 0 accept the offer that the earlier release stored.
@@ -59,12 +91,10 @@ impl StoredNetwork {
         assert_eq!(directory.query_json(&slot)["proof_scheme"], "compact");
     }
 
-    fn upgrade_under_load(&self) {
+    fn continue_under_load(&self) {
         let directory = &self.directory;
         let is_merkle = self.version < 3;
         let last_period = run_under_load(directory, &CHALLENGED_SLOTS, || {
-            (self.version + 1..=LATEST_PROTOCOL_VERSION)
-                .for_each(|version| self.start_version(version));
             if is_merkle {
                 directory.run_command("market adopt-compact");
             }
@@ -104,25 +134,24 @@ impl StoredNetwork {
     }
 }
 
-fn upgrade_stored_network(version: u32) {
+fn migrate_stored_network(version: u32) {
     let network = StoredNetwork::extract(version);
-    for validator in 0..4 {
-        let _process = network.start_validator(BINARY, validator);
-        let proved_count = network.query_ledger(validator, "proved_count");
-        assert_eq!(proved_count, 5, "the proofs of provider 2 must be uncommitted");
-    }
-    let _daemon = network.start_daemon(BINARY, 0);
+    network.migrate();
     let _validators = network.start_validators(BINARY);
+    network.assert_grace_holds_deadlines(2);
+    assert_eq!(network.query_ledger(0, "proved_count"), 7, "the receipted proofs must count");
+    network.assert_old_history_is_intact();
+    let _daemon = network.start_daemon(BINARY, 0);
+    network.directory.run_command("market end-grace");
     // Before period 3, this daemon would send the receipted proofs again.
     network.wait_for_ledger("period", 3);
     let _late_daemon = network.start_daemon(BINARY, 2);
-    network.assert_old_history_is_intact();
-    network.upgrade_under_load();
+    network.continue_under_load();
     assert_eq!(network.directory.query_json("provider status --provider 3")["collateral"], 777);
 }
 
-/// Runs the stored network with the binary that wrote it, and replaces the validators first.
-fn upgrade_running_network(version: u32) {
+/// Runs the stored network under load with the binary that wrote it, and kills it after a receipt.
+fn migrate_running_network(version: u32) {
     let variable = format!("PROOFLEDGER_V{version}_BINARY");
     let old_binary = &std::env::var(&variable).expect(&variable);
     let network = StoredNetwork::extract(version);
@@ -131,115 +160,82 @@ fn upgrade_running_network(version: u32) {
     let old_validators = network.start_validators(old_binary);
     network.wait_for_ledger("commit_round", 3 * 160 + 20);
 
-    let old_daemons = [old_daemon, network.start_daemon(old_binary, 2)];
     let has_receipt = || {
         let files = fs::read_dir(directory.get_path("state-2/receipts-v1")).unwrap();
         let mut logs = files.map(|file| fs::read_to_string(file.unwrap().path()).unwrap());
         logs.any(|log| log.contains(r#""period":3"#))
     };
+    let start_customer = |slot| {
+        let arguments =
+            format!("challenge --customer 0 --key customer.key --no-wait --slot {slot}");
+        directory.spawn_program(old_binary, &arguments, |_| {})
+    };
+    let mut old_clients = Vec::new();
+    let challenge_count = network.query_ledger(0, "challenge_count");
+    wait_until(|| {
+        old_clients.extend([0, 2, 9].map(start_customer));
+        network.query_ledger(0, "challenge_count") > challenge_count + 10
+    });
+    old_clients.push(network.start_daemon(old_binary, 2));
     // A commit follows a receipt within three rounds, so this polls without a pause.
     while !has_receipt() {
         assert_eq!(network.query_ledger(0, "period"), 3);
     }
     old_validators.iter().for_each(|validator| validator.send_signal(Signal::KILL));
-    drop(old_validators);
+    drop((old_validators, old_daemon, old_clients));
 
+    network.migrate();
+    let mut locked_out =
+        directory.spawn_program(old_binary, "node --config validator-0/node.toml", |_| {});
+    locked_out.wait_for_output("format version 5");
     let _validators = network.start_validators(BINARY);
-    let [answered, proved] =
-        if version == 1 { ["is not missing"; 2] } else { ["was answered", "was proved"] };
-    run_under_load(directory, &CHALLENGED_SLOTS, || {
-        for (command, expected) in [
-            ("challenge --customer 0 --key customer.key --slot 7", answered),
-            ("market add-collateral --provider 0 --amount 1", "Added 1"),
-            ("explain --slot 3 --period 3 --wait", "is missing"),
-            ("provider status --provider 0", "collateral"),
-            ("explain --slot 6 --period 4 --wait", proved),
-        ] {
-            directory.spawn_program(old_binary, command, |_| {}).wait_for_output(expected);
-        }
-    });
-    drop(old_daemons);
+    network.assert_grace_holds_deadlines(3);
+    assert!(network.query_ledger(0, "proved_count") > 0, "the receipted proof must count");
     let _daemons = [0, 2].map(|provider| network.start_daemon(BINARY, provider));
-    network.upgrade_under_load();
+    directory.run_command("market end-grace");
+    network.continue_under_load();
 }
 
 #[test]
 fn stored_network_of_version_1_reaches_the_latest_version() {
-    upgrade_stored_network(1);
+    migrate_stored_network(1);
 }
 
 #[test]
 fn stored_network_of_version_2_reaches_the_latest_version() {
-    upgrade_stored_network(2);
+    migrate_stored_network(2);
 }
 
 #[test]
 fn stored_network_of_version_3_reaches_the_latest_version() {
-    upgrade_stored_network(3);
+    migrate_stored_network(3);
+}
+
+#[test]
+fn stored_network_of_version_4_reaches_the_latest_version() {
+    migrate_stored_network(4);
 }
 
 #[test]
 #[ignore = "needs PROOFLEDGER_V1_BINARY, the absolute path of `proofledger` built from b134e3c"]
-fn running_network_of_version_1_keeps_its_old_clients() {
-    upgrade_running_network(1);
+fn running_network_of_version_1_continues_after_a_migration() {
+    migrate_running_network(1);
 }
 
 #[test]
 #[ignore = "needs PROOFLEDGER_V2_BINARY, the absolute path of `proofledger` built from 3e8063d"]
-fn running_network_of_version_2_keeps_its_old_clients() {
-    upgrade_running_network(2);
+fn running_network_of_version_2_continues_after_a_migration() {
+    migrate_running_network(2);
 }
 
 #[test]
 #[ignore = "needs PROOFLEDGER_V3_BINARY, the absolute path of `proofledger` built from 52d8e0b"]
-fn running_network_of_version_3_keeps_its_old_clients() {
-    upgrade_running_network(3);
-}
-
-/// The validators change their binary one at a time, and one of them returns to the old one once.
-#[test]
-#[ignore = "needs PROOFLEDGER_V3_BINARY, the absolute path of `proofledger` built from 52d8e0b"]
-fn third_release_shares_a_network_and_its_directories_until_version_4() {
-    let old_binary = &std::env::var("PROOFLEDGER_V3_BINARY").expect("PROOFLEDGER_V3_BINARY");
-    let network = StoredNetwork::extract(3);
-    let _daemon = network.start_daemon(BINARY, 0);
-    let mut validators = network.start_validators(old_binary).map(Some);
-    network.wait_for_ledger("period", 3);
-    let _late_daemon = network.start_daemon(BINARY, 2);
-    run_under_load(&network.directory, &CHALLENGED_SLOTS, || {
-        for (index, binary) in
-            [0, 1, 0, 2, 0, 3].into_iter().zip([BINARY, BINARY, old_binary, BINARY, BINARY, BINARY])
-        {
-            validators[index] = None;
-            validators[index] = Some(network.start_validator(binary, index));
-            network.wait_for_ledger("commit_round", network.query_ledger(3, "commit_round") + 100);
-        }
-    });
-    network.upgrade_under_load();
-    validators[0] = None;
-    let arguments = "node --config validator-0/node.toml";
-    network.directory.spawn_program(old_binary, arguments, |_| {}).wait_for_output("version 4");
+fn running_network_of_version_3_continues_after_a_migration() {
+    migrate_running_network(3);
 }
 
 #[test]
-#[ignore = "needs PROOFLEDGER_V2_BINARY, the absolute path of `proofledger` built from 3e8063d"]
-fn second_release_connects_and_reopens_a_directory_only_in_version_2() {
-    let old_binary = &std::env::var("PROOFLEDGER_V2_BINARY").expect("PROOFLEDGER_V2_BINARY");
-    for version in [1, 2] {
-        let network = StoredNetwork::extract(version);
-        let _old_validators = [0, 1, 2].map(|index| network.start_validator(old_binary, index));
-        let mut upgraded = network.start_validator(BINARY, 3);
-        if version == 1 {
-            upgraded.wait_for_output("connects to no earlier release");
-            drop(upgraded);
-            let arguments = "node --config validator-3/node.toml";
-            let mut restored = network.directory.spawn_program(old_binary, arguments, |_| {});
-            restored.wait_for_output("format version 3");
-        } else {
-            network.wait_for_ledger("period", 3);
-            drop(upgraded);
-            let _restored = network.start_validator(old_binary, 3);
-            network.wait_for_ledger("period", 4);
-        }
-    }
+#[ignore = "needs PROOFLEDGER_V4_BINARY, the absolute path of `proofledger` built from ad9a83b"]
+fn running_network_of_version_4_continues_after_a_migration() {
+    migrate_running_network(4);
 }

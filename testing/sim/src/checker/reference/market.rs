@@ -56,7 +56,9 @@ impl ReferenceLedger {
                 let request = ScheduledUpgrade { protocol_version, first_period };
                 return self.apply_schedule(Some(request));
             }
-            MarketOperation::AdoptCompactScheme(_) | MarketOperation::Deposit { .. } => {
+            MarketOperation::AdoptCompactScheme(_)
+            | MarketOperation::Deposit { .. }
+            | MarketOperation::EndGrace => {
                 unreachable!("no simulated client sends it")
             }
             MarketOperation::CancelUpgrade => return self.apply_schedule(None),

@@ -1,0 +1,179 @@
+//! Runs the steps of a restart for the validators that configuration files name.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use proofledger_migrate::commands::{
+    BundleSources, OpenBundle, ValidatorFiles, export_directory, prepare_bundle,
+};
+use proofledger_migrate::{Confirmation, Network, RestartRequest};
+use proofledger_node::NodeConfig;
+use proofledger_types::{Certificate, Digest, RestartKind, ValidatorKeys, files};
+
+use super::Choices;
+use super::report::{
+    get_command_name, print_base, print_export, print_installation, print_prepared,
+};
+
+/// The inputs that `prepare` is given.
+pub struct SourceOptions {
+    pub from: Option<PathBuf>,
+    pub exports: Vec<PathBuf>,
+    pub certificates: Vec<Certificate>,
+}
+
+fn load_network(config: &NodeConfig) -> Result<Network> {
+    let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
+    let registry =
+        files::read_registry(&config.registry_file, &chain).context("cannot use registry_file")?;
+    Ok(Network { chain: chain.into(), registry: registry.into() })
+}
+
+fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFiles> {
+    let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
+    let (epoch, keys) = (network.chain.genesis_epoch(), ValidatorKeys::from_seed(&seed));
+    let index = epoch.find_validator(&keys.signing_key.public_key()).with_context(|| {
+        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
+        format!("the key in {key_file} belongs to no validator in {genesis_file}")
+    })?;
+    let extension = format!("{:.16}.restart", network.chain.id().to_string());
+    Ok(ValidatorFiles {
+        id: epoch.get_member(index).id,
+        data_directory: config.data_directory.clone(),
+        record_file: config.key_file.with_added_extension(extension),
+    })
+}
+
+impl Choices {
+    fn to_request(&self, kind: RestartKind) -> RestartRequest {
+        RestartRequest {
+            kind,
+            requires_upgrade: kind == RestartKind::Migration,
+            incarnation_id: Digest(rand::random()),
+            generation: self.generation,
+            grace_rounds: self.grace_rounds,
+            selected_operations: self.select_operation.clone(),
+        }
+    }
+}
+
+pub fn run_export(kind: RestartKind, config_file: &Path, output_file: &Path) -> Result<()> {
+    let config = NodeConfig::read_file(config_file)?;
+    let summary = export_directory(&load_network(&config)?, &config.data_directory, output_file)?;
+    print_export(&summary.with_context(|| {
+        format!("{} holds no data, so there is nothing to export", config.data_directory.display())
+    })?)?;
+    print_diagnostic!(
+        "Next: send {} to the operator who runs `proofledger {} prepare`, and keep the node stopped.",
+        output_file.display(),
+        get_command_name(kind)
+    );
+    Ok(())
+}
+
+pub fn run_prepare(
+    kind: RestartKind,
+    config_file: &Path,
+    SourceOptions { from, exports, certificates }: SourceOptions,
+    choices: &Choices,
+    output_file: &Path,
+) -> Result<()> {
+    let config = NodeConfig::read_file(config_file)?;
+    let sources = BundleSources {
+        data_directory: from.as_ref().unwrap_or(&config.data_directory),
+        export_files: &exports,
+        certificates: &certificates,
+    };
+    let request = choices.to_request(kind);
+    print_prepared(&prepare_bundle(&load_network(&config)?, &sources, request, output_file)?)?;
+    print_diagnostic!(
+        "Next: send {0} to every operator, who runs `proofledger {1} apply {0}`.",
+        output_file.display(),
+        get_command_name(kind)
+    );
+    Ok(())
+}
+
+pub fn run_apply(
+    kind: RestartKind,
+    config_file: &Path,
+    bundle_file: &Path,
+    confirmation: &Confirmation,
+) -> Result<()> {
+    let config = NodeConfig::read_file(config_file)?;
+    let network = load_network(&config)?;
+    let validator = load_validator(&config, &network)?;
+    let bundle = OpenBundle::new(&network, &validator, kind, bundle_file)?;
+    print_base(&bundle.summarize_base(), bundle.manifest_digest())?;
+    print_installation(kind, &validator, &bundle.apply(confirmation)?)?;
+    print_diagnostic!("Next: proofledger node --config {}", config_file.display());
+    Ok(())
+}
+
+/// Exports, prepares and applies for the validators of `config_files`. No directory changes unless
+/// every one of them accepts the bundle.
+pub fn run_all(
+    kind: RestartKind,
+    config_files: &[PathBuf],
+    choices: Choices,
+    confirmation: &Confirmation,
+) -> Result<()> {
+    let configs = config_files.iter().map(|path| NodeConfig::read_file(path));
+    let configs = configs.collect::<Result<Vec<_>>>()?;
+    let network = load_network(&configs[0])?;
+    let validators = configs.iter().map(|config| load_validator(config, &network));
+    let validators = validators.collect::<Result<Vec<_>>>()?;
+    let committee = network.chain.genesis_epoch().committee();
+    let indexes = validators.iter().filter_map(|validator| {
+        network.chain.genesis_epoch().find_member(|member| member.id == validator.id)
+    });
+    let stake = proofledger_types::StakeTally::from_validators(committee, indexes).stake();
+    ensure!(
+        committee.is_quorum(stake),
+        "these validators have stake {stake} of {}, but a restart needs more than 2/3. If the others \
+         run elsewhere, use `proofledger {} export`, `prepare` and `apply`",
+        committee.total_stake(),
+        get_command_name(kind)
+    );
+
+    let scratch_directory = tempfile::tempdir()?;
+    let (mut export_files, mut exported, mut known_generation) = (Vec::new(), Vec::new(), 0);
+    for (index, validator) in validators.iter().enumerate() {
+        let path = scratch_directory.path().join(format!("{index}.export"));
+        known_generation = validator.read_generation()?.max(known_generation);
+        if let Some(summary) = export_directory(&network, &validator.data_directory, &path)? {
+            known_generation = summary.generation.max(known_generation);
+            export_files.push(path);
+            exported.push((summary, &validator.data_directory));
+        }
+    }
+    let newest =
+        exported.iter().max_by_key(|(summary, _)| (summary.certified_index, summary.commit_index));
+    let sources = BundleSources {
+        data_directory: newest.context("every data directory is empty")?.1,
+        export_files: &export_files,
+        certificates: &confirmation.certificates,
+    };
+    let generation = choices.generation.or(Some(known_generation.saturating_add(1)));
+    let request = RestartRequest { generation, ..choices.to_request(kind) };
+    let bundle_file = scratch_directory.path().join("bundle");
+    print_prepared(&prepare_bundle(&network, &sources, request, &bundle_file)?)?;
+
+    let open_bundle = |validator| OpenBundle::new(&network, validator, kind, &bundle_file);
+    let describe_refusal =
+        |validator: &ValidatorFiles| format!("validator {} refuses", validator.id);
+    for validator in &validators {
+        let result = open_bundle(validator)?.check_validator(confirmation);
+        result.with_context(|| describe_refusal(validator))?;
+    }
+    for validator in &validators {
+        let applied = open_bundle(validator)?.apply(confirmation);
+        print_installation(
+            kind,
+            validator,
+            &applied.with_context(|| describe_refusal(validator))?,
+        )?;
+    }
+    print_diagnostic!("Next: start each validator with `proofledger node`.");
+    Ok(())
+}

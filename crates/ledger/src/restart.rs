@@ -1,0 +1,99 @@
+//! The checkpoint with which `migrate` or `recover` closes an epoch between two deadlines.
+
+use proofledger_types::{
+    Amount, CheckpointExtension, CheckpointRecord, CheckpointTiming, LATEST_PROTOCOL_VERSION,
+    MissingSet, ProviderId, Restart, RestartKind,
+};
+
+use crate::Ledger;
+use crate::seed_chain::NextSeed;
+
+/// A recovery raises the market's next sequence number to its generation times this.
+const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
+
+/// A provider whose collateral does not cover all the slots that it owes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shortfall {
+    pub provider: ProviderId,
+    /// The next opening of a period releases at least this many slots.
+    pub uncovered_slot_count: u64,
+}
+
+impl Ledger {
+    /// Converts the state for the latest protocol version, and returns the closing record without its
+    /// roots and digests. [`Self::start_epoch`] completes the conversion, as after any other close.
+    ///
+    /// The open period and the open challenges keep their seeds and their counted evidence. Voiding
+    /// them would let a cheater escape, and the formats would certify a false verdict for them.
+    pub(crate) fn close_for_restart(
+        &mut self,
+        restart: Restart,
+        grace_rounds: u64,
+    ) -> CheckpointRecord {
+        let (epoch, round) = (self.epoch.clone(), self.state.commit.leader_round);
+        let config = epoch.config();
+        if !config.requires_acceptance {
+            self.state.market.offer_pending_assignments(config, &mut self.accounts);
+        }
+        if !config.uses_streams {
+            self.start_streams();
+        }
+        if restart.kind == RestartKind::Recovery {
+            // An abandoned operation could name a provider or slot whose identifier is assigned again.
+            let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;
+            self.state.market.skip_to_sequence(sequence);
+        }
+        self.reopen_windows();
+        self.extend_grace(grace_rounds);
+
+        let state = &mut self.state;
+        state.checkpoint_index += 1;
+        state.closure.checkpoint_round = round;
+        state.slasher.close_epoch(state.checkpoint_index, epoch.parameters().slash_amount);
+        state.upgrades.next_version = Some(config.version.max(LATEST_PROTOCOL_VERSION));
+        state.version5.restart = Some(restart);
+        let timing = CheckpointTiming {
+            closed_round: state.closure.closed_round,
+            saturated_rounds: state.overload.saturated_rounds,
+            period_opened_round: state.closure.period_opened_round,
+            closed_period_deadline: None,
+        };
+        let closed_end = state.challenges.closed_end();
+        let mut record = self.start_record(round, None, closed_end, MissingSet::default());
+        record.checkpoint.extension =
+            self.build_extension(Some(timing)).map(|extension| CheckpointExtension {
+                identity: Some(epoch.epoch_identity()),
+                restart: Some(restart),
+                recovery_points: Vec::new(),
+                ..extension
+            });
+        record
+    }
+
+    /// Gives each open obligation a whole window from its next announcement.
+    fn reopen_windows(&mut self) {
+        self.state.open_period.revoke_announcement();
+        self.restore_proof_window();
+        self.reset_period_extension();
+        self.state.challenges.revoke_announcements();
+        // Version 3 may have published the next period's seed, and so may an abandoned history.
+        self.state.seed_schedule.next_period = NextSeed::Unscheduled;
+        // Statuses show the announcements of challenges.
+        for provider in (0..self.state.market.count_providers()).map(ProviderId) {
+            self.accounts.edit_account(provider);
+        }
+    }
+
+    /// Lists the providers that lack collateral, which only protocol version 1 lets them keep owing.
+    pub fn list_shortfalls(&self) -> Vec<Shortfall> {
+        let find_shortfall = |provider| {
+            let (covered_count, owed_slots) = self.get_coverage(provider, Amount(0));
+            let uncovered_slot_count = (owed_slots.len() as u64).saturating_sub(covered_count);
+            (uncovered_slot_count > 0).then_some(Shortfall { provider, uncovered_slot_count })
+        };
+        (0..self.state.market.count_providers())
+            .map(ProviderId)
+            .filter_map(find_shortfall)
+            .collect()
+    }
+}

@@ -1,0 +1,199 @@
+//! The inputs of a restart, and their collection from the validators' exports.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
+use proofledger_types::{
+    CertifiedCheckpoint, CommitIndex, Digest, Fragment, Handover, Incarnation,
+    LATEST_PROTOCOL_VERSION, OrderedSubmission, Restart, RestartKind, ValidatorId, encode,
+};
+
+use crate::error::Result;
+use crate::replayer::FragmentPool;
+use crate::{Base, Export, Network, ReplayedLog, RestartError};
+
+/// The default grace of a restart that changes the protocol version. Every daemon needs a new release.
+const UPGRADE_GRACE_PERIODS: u64 = 24;
+
+/// Everything from which a validator derives the manifest. Nothing in it is trusted.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Bundle {
+    pub chain_id: Digest,
+    pub restart: Restart,
+    pub grace_rounds: u64,
+    pub selected_operations: Vec<Digest>,
+    pub handovers: Vec<Handover>,
+    /// A certified snapshot, unless the replay starts at genesis.
+    pub snapshot: Option<(CertifiedCheckpoint, Vec<u8>)>,
+    /// The commits from the snapshot through that of `certified`, which authenticates them.
+    pub commits: Vec<Arc<Commit>>,
+    pub certified: Option<CertifiedCheckpoint>,
+    /// The commit rule decides the later commits from these.
+    pub blocks: Vec<BlockEnvelope>,
+    pub fragments: Vec<Arc<Fragment>>,
+    /// The submissions that are applied after the last commit.
+    pub submissions: Vec<OrderedSubmission>,
+}
+
+/// The choices of the operator who prepares a bundle.
+#[derive(Clone)]
+pub struct RestartRequest {
+    pub kind: RestartKind,
+    /// Fail if the base has the latest protocol version already.
+    pub requires_upgrade: bool,
+    /// It must be random.
+    pub incarnation_id: Digest,
+    /// The default is the next after all that the directory and the exports know.
+    pub generation: Option<u32>,
+    /// The default is 24 periods if the protocol version changes, and otherwise one response window,
+    /// in which clients reconnect.
+    pub grace_rounds: Option<u64>,
+    pub selected_operations: Vec<Digest>,
+}
+
+/// Merges exports one at a time, because most of their contents are the same.
+pub struct BundleBuilder {
+    network: Network,
+    log: ReplayedLog,
+    handovers: Vec<Handover>,
+    blocks: BTreeMap<BlockRef, BlockEnvelope>,
+    fragments: FragmentPool,
+    submissions: Vec<OrderedSubmission>,
+    submission_digests: BTreeSet<Digest>,
+    /// The newest certified checkpoint of each export.
+    certified: Vec<(ValidatorId, CertifiedCheckpoint)>,
+    /// The last commit that each exporting validator claims.
+    claimed_commits: BTreeMap<ValidatorId, CommitIndex>,
+    known_generation: u32,
+}
+
+impl BundleBuilder {
+    /// Starts with the snapshot, the commits and the export of `log`.
+    pub fn new(network: Network, mut log: ReplayedLog) -> Result<Self> {
+        let export = log.export.clone();
+        let mut builder = Self {
+            network,
+            handovers: export.handovers.clone(),
+            blocks: BTreeMap::new(),
+            fragments: std::mem::take(&mut log.fragments),
+            submissions: Vec::new(),
+            submission_digests: BTreeSet::new(),
+            certified: Vec::new(),
+            claimed_commits: BTreeMap::new(),
+            known_generation: log.generation,
+            log,
+        };
+        builder.add_export(export).map(|()| builder)
+    }
+
+    /// Adds the contents of `export`. Invalid blocks and submissions are ignored.
+    pub fn add_export(&mut self, export: Export) -> Result<()> {
+        self.network.check_chain_id(export.chain_id)?;
+        let chain = self.network.build_chain(&export.handovers)?;
+        let epoch = chain.latest_epoch();
+        if let Some(certified) = &export.certified {
+            certified.verify(&chain)?;
+            self.certified.push((export.validator, certified.clone()));
+        }
+        self.known_generation = self.known_generation.max(epoch.epoch_identity().generation);
+        self.claimed_commits.insert(export.validator, export.commit_index);
+        for submission in export.list_submissions(epoch.config()) {
+            if self.submission_digests.insert(Digest::hash_bytes(&encode(&submission))) {
+                self.submissions.push(submission);
+            }
+        }
+        for envelope in export.blocks {
+            let (block, cutoffs) = (&envelope.block, &self.log.cutoffs);
+            let known = self.blocks.get(&block.reference());
+            let has_digests = |envelope: &BlockEnvelope| {
+                let digests = envelope.parent_digests.as_ref();
+                digests.is_some_and(|digests| envelope.block.has_parent_digests(digests))
+            };
+            if !known.is_some_and(has_digests)
+                && !cutoffs
+                    .iter()
+                    .any(|cutoff| cutoff.abandons_block(epoch.index(), block.header()))
+            {
+                self.blocks.insert(block.reference(), envelope);
+            }
+        }
+        let fragments = export.fragments.into_iter().map(|fragment| (fragment.digest(), fragment));
+        self.fragments.extend(fragments);
+        let hash_epoch = |handover: &Handover| handover.next_epoch.compute_digest();
+        let known_count = self.handovers.len();
+        let prefix = export.handovers.iter().take(known_count).map(hash_epoch);
+        if prefix.eq(self.handovers.iter().map(hash_epoch)) {
+            self.handovers.extend(export.handovers.into_iter().skip(known_count));
+        }
+        Ok(())
+    }
+
+    /// Returns the last commit that each exporting validator claims to hold.
+    pub fn claimed_commits(&self) -> &BTreeMap<ValidatorId, CommitIndex> {
+        &self.claimed_commits
+    }
+
+    /// Returns the bundle, without the inputs that have no effect, and its base.
+    pub fn finish(self, request: RestartRequest) -> Result<(Bundle, Base)> {
+        let known = self.known_generation;
+        let generation = request.generation.unwrap_or(known.saturating_add(1));
+        if generation <= known {
+            return Err(RestartError::UsedGeneration { actual: generation, known });
+        }
+        let is_replayed = |certified: &&CertifiedCheckpoint| {
+            let checkpoint = &certified.checkpoint;
+            self.log.replayer.checkpoints.get(&checkpoint.index) == Some(checkpoint)
+        };
+        let certified = (self.certified.iter().map(|(_, certified)| certified))
+            .filter(is_replayed)
+            .max_by_key(|certified| certified.checkpoint.index);
+        let last_index = certified.map(|certified| certified.checkpoint.commit_index);
+        let mut commits = self.log.commits;
+        commits.retain(|commit| Some(commit.index) <= last_index);
+        let incarnation = Incarnation { generation, incarnation_id: request.incarnation_id };
+        let mut bundle = Bundle {
+            chain_id: self.network.chain.id(),
+            restart: Restart { kind: request.kind, incarnation },
+            grace_rounds: 0,
+            selected_operations: request.selected_operations,
+            handovers: self.handovers,
+            snapshot: self.log.snapshot.map(|snapshot| (snapshot.certified, snapshot.bytes)),
+            commits,
+            certified: certified.cloned(),
+            blocks: self.blocks.into_values().collect(),
+            fragments: self.fragments.into_values().collect(),
+            submissions: self.submissions,
+        };
+        let mut base = Base::new(&self.network, &bundle)?;
+        for (validator, CertifiedCheckpoint { checkpoint, .. }) in self.certified {
+            let (index, last_index) = (checkpoint.index, base.get_checkpoint_index());
+            let replayed = base.replayer.checkpoints.get(&index);
+            if replayed.is_some_and(|replayed| *replayed != checkpoint)
+                || base.replayer.chain.check_history(&checkpoint).is_err()
+                || self.log.cutoffs.iter().any(|cutoff| cutoff.abandons_checkpoint(&checkpoint))
+            {
+                return Err(RestartError::ConflictingExport { validator, index });
+            }
+            if index > last_index && validator != self.log.export.validator {
+                return Err(RestartError::NewerExport { validator, index, base: last_index });
+            }
+        }
+
+        let config = base.epoch().config();
+        if request.requires_upgrade && config.version >= LATEST_PROTOCOL_VERSION {
+            return Err(RestartError::AlreadyMigrated(config.version));
+        }
+        let default_rounds = match config.version {
+            LATEST_PROTOCOL_VERSION.. => config.parameters.response_window_rounds,
+            _ => config.parameters.period_rounds.saturating_mul(UPGRADE_GRACE_PERIODS),
+        };
+        bundle.grace_rounds = request.grace_rounds.unwrap_or(default_rounds);
+        base.grace_rounds = bundle.grace_rounds;
+        let ordering_commits = &base.replayer.ordering_commits;
+        bundle.fragments.retain(|fragment| ordering_commits.contains_key(&fragment.digest()));
+        bundle.submissions = base.applied.relevant.clone();
+        Ok((bundle, base))
+    }
+}
