@@ -10,7 +10,7 @@ use borsh::BorshSerialize;
 use prometheus_client::registry::Registry;
 use proofledger_storage::History;
 use proofledger_types::Checkpoint;
-use proofledger_types::api::{NodePhase, NodeStatus};
+use proofledger_types::api::{NodePhase, NodeStatus, RecoveryWait};
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -115,6 +115,9 @@ impl ApiState {
         let stall = stall.map(|stall| format!("is stalled: {}", stall.cause));
         let cause = stall.as_deref().or(match status.phase {
             NodePhase::Ready => None,
+            _ if matches!(status.recovery_wait, Some(RecoveryWait::RestartVotes { .. })) => {
+                Some("is restarting the chain")
+            }
             NodePhase::Starting => {
                 Some("is asking its peers whether its data directory is current")
             }

@@ -373,6 +373,7 @@ mod tests {
                 round: Round(0),
                 has_equivocated: false,
                 queue_delay: None,
+                restart_vote: None,
             }));
             let stakes = Vec::from_iter(stakes.iter().copied().map(Stake));
             let mut genesis =

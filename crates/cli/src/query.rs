@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use proofledger_client::Client;
-use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus};
+use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus, RecoveryWait};
 use proofledger_types::{
     CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, QueueDelay, SlotId, ValidatorEntry,
 };
@@ -178,7 +178,29 @@ async fn print_status(options: QueryOptions) -> Result<()> {
             ("market", market),
             ("market sequence", ledger.market_sequence.to_string()),
         ],
-    )
+    )?;
+    if let Some(RecoveryWait::RestartVotes { .. }) = consensus.recovery_wait {
+        let client = options.network.create_client()?.with_validator(status.validator);
+        print_restart_votes(&client).await?;
+    }
+    Ok(())
+}
+
+async fn print_restart_votes(client: &Client) -> Result<()> {
+    print_line!("\nvalidator  stake       generation  manifest          name")?;
+    let entries = &client.chain().genesis().validators;
+    for (peer, ValidatorEntry { name, stake, .. }) in
+        client.get_validators().await?.iter().zip(entries)
+    {
+        let (generation, manifest) = match peer.restart_vote {
+            Some(vote) => (vote.generation.to_string(), vote.checkpoint_digest.to_string()),
+            None if peer.is_connected => ("-".into(), "not applied".into()),
+            None => ("-".into(), "disconnected".into()),
+        };
+        let (validator, name) = (peer.validator, name.escape_debug());
+        print_line!("{validator:<9}  {stake:<10}  {generation:<10}  {manifest:<16.16}  {name}")?;
+    }
+    Ok(())
 }
 
 async fn print_validators(options: QueryOptions) -> Result<()> {

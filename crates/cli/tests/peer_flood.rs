@@ -12,7 +12,7 @@ use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CommitIndex, EpochIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
+    CommitIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
 };
 use proofledger_validator::*;
 use tempfile::TempDir;
@@ -190,5 +190,5 @@ fn measure_floods() {
 }
 
 fn encode_frame(message: PeerMessage) -> Frame {
-    Frame::from_value(&message.into_envelope(EpochIndex(0)))
+    Frame::from_value(&message.into_envelope(Default::default()))
 }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use proofledger_api::{ApiConfig, TlsConfig};
+use proofledger_types::CheckpointIndex;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,10 @@ pub struct NodeConfig {
     pub receipt_target_ms: u32,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
+    /// The first and the last index of each range of checkpoints whose verdicts no validator holds,
+    /// in ascending order. The node becomes ready without them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub lost_history_ranges: Vec<[CheckpointIndex; 2]>,
     /// Threads for the client API and admission. The default is a quarter of the cores.
     pub api_thread_count: NonZeroUsize,
     /// Threads for the client signatures in commits. The default is the number of cores.
@@ -56,6 +61,7 @@ impl Default for NodeConfig {
             leader_timeout_ms: NonZeroU64::new(250).expect("250 is not zero"),
             receipt_target_ms: 270,
             snapshot_threshold_commits: 200,
+            lost_history_ranges: Vec::new(),
             api_thread_count: NonZeroUsize::MIN,
             verifier_thread_count: NonZeroUsize::MIN,
             log_format: LogFormat::Text,
@@ -96,6 +102,16 @@ impl NodeConfig {
             let is_blank = file.to_string_lossy().trim().is_empty();
             ensure!(!is_blank, "{}: {key} is empty, expected a path", path.display());
             *file = path.with_file_name(&file);
+        }
+        let mut min_index = CheckpointIndex(1);
+        for &[first, last] in &config.lost_history_ranges {
+            ensure!(
+                min_index <= first && first <= last && last < CheckpointIndex::MAX,
+                "{}: lost_history_ranges has [{first}, {last}], expected ascending and disjoint \
+                 ranges [first, last] of checkpoints from 1",
+                path.display()
+            );
+            min_index = last + 1;
         }
         config.api.validate().map_err(anyhow::Error::msg).with_context(describe_failure)?;
         Ok(config)

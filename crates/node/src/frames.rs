@@ -38,7 +38,7 @@ fn only_messages_with_the_same_fragment_and_offset_share_a_frame() {
     let mut cache = FrameCache::default();
     for (round, offset) in [(1, 0), (2, 0), (1, 28), (1, 0), (2, 0)] {
         let fragment = Fragment::new(FragmentBody { round: Round(round), ..Default::default() });
-        let (epoch, fragment) = (fragment.epoch.index(), fragment.into());
+        let (epoch, fragment) = (Default::default(), fragment.into());
         let envelope =
             PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }).into_envelope(epoch);
         let (actual, expected) = (cache.encode_frame(&envelope), encode_frame(&envelope));

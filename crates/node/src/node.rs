@@ -1,6 +1,8 @@
 //! Assembles a node and runs it.
 
 use std::mem::take;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -58,8 +60,10 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let (storage, log_writer) =
         Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
-    let (sequencer, evaluator) =
+    let (mut sequencer, evaluator) =
         restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
+    let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
+    sequencer.set_lost_history_ranges(lost_ranges.collect());
     let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
     let mut transport = bind_transport(config, &identity, own_index)?;
@@ -131,10 +135,17 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
     let result = runtime.block_on(serve_api(config, api, supervisor));
-    if let Err(error) = &result
-        && let Some(FatalError::AbandonedHistory { .. }) = error.downcast_ref()
-    {
-        storage.mark_abandoned()?;
+    match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        Some(FatalError::AbandonedHistory { .. }) => storage.mark_abandoned(&[])?,
+        Some(error @ FatalError::MissedRestart { handovers, .. }) => {
+            storage.mark_abandoned(handovers)?;
+            // A controlling process must send the first line again, so it also starts the next process.
+            if !control_stdin {
+                warn!("{error}");
+                return Err(restart_process()).context("cannot restart the process");
+            }
+        }
+        _ => {}
     }
     // After a fork in the history, the next start must continue from the snapshot that revealed it.
     let deadline = Instant::now() + EXIT_SYNC_TIMEOUT;
@@ -146,6 +157,13 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
         warn!(timeout = ?EXIT_SYNC_TIMEOUT, "exiting before the history has been synced");
     }
     Ok(())
+}
+
+/// Replaces this process with a new one that has the same arguments, which ends every thread and
+/// releases the data directory. It returns only on failure.
+fn restart_process() -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }
 
 pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {

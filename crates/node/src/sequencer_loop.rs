@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Transport, TransportEvent};
 use proofledger_types::{Epoch, Round, ValidatorIndex};
 use proofledger_validator::{
-    Effect, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
+    Effect, EpochTag, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
 
 use crate::Extension;
@@ -153,7 +153,7 @@ impl<E: Extension> SequencerLoop<E> {
                 Effect::Serve { peer, request } => {
                     self.serving_bytes[peer.to_usize()] +=
                         estimate_answer_bytes(self.epoch.limits(), &request);
-                    self.workers.server.send((peer, request, self.epoch.index()))?;
+                    self.workers.server.send((peer, request, EpochTag::new(&self.epoch)))?;
                 }
                 Effect::Resolve(ticket, outcome) => {
                     // The client may have stopped waiting.

@@ -11,10 +11,10 @@ use proofledger_api::Feeds;
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::api::NodePhase;
-use proofledger_types::{EpochIndex, Limits, ValidatorIndex};
+use proofledger_types::{Limits, ValidatorIndex};
 use proofledger_validator::{
-    ArchiveCommand, CatchUpRequest, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    LogCommand, PromiseCheck, SignatureCheck, serve_request,
+    ArchiveCommand, CatchUpRequest, EpochTag, Evaluator, EvaluatorEffect, EvaluatorInput,
+    EvaluatorReport, LogCommand, PromiseCheck, SignatureCheck, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
 use tracing::trace;
@@ -39,7 +39,7 @@ pub(crate) struct Workers {
     pub promise_checker: Sender<PromiseCheck>,
     pub archive: Arc<ArchiveQueue>,
     pub history: Arc<History>,
-    pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
+    pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochTag)>,
 }
 
 pub(crate) struct ServedRequest {
@@ -182,7 +182,7 @@ impl WorkerContext {
 
     fn run_server(
         &self,
-        requests: &Receiver<(ValidatorIndex, CatchUpRequest, EpochIndex)>,
+        requests: &Receiver<(ValidatorIndex, CatchUpRequest, EpochTag)>,
     ) -> anyhow::Result<()> {
         let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         for (peer, request, epoch) in requests {

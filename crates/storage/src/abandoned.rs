@@ -1,18 +1,23 @@
-//! Moves the data of a history that `recover` abandoned into a subdirectory.
+//! Moves the data of a history that a restart has abandoned into a subdirectory.
 
 use std::fs::{self, File};
 use std::path::Path;
 
 use proofledger_directory::resolve_display_path;
+use proofledger_types::Handover;
 use tracing::warn;
 
 use crate::Storage;
 use crate::directory::{Directory, IDENTITY_FILE};
 use crate::error::{Result, access_path};
+use crate::handovers::save_handover;
 use crate::import::remove_plan;
+use crate::record_file::{RecordFile, RecordWriter};
 
 /// The subdirectory while it awaits the files, so that an interrupted move resumes.
 pub const PENDING_DIRECTORY: &str = "abandoned.pending";
+/// The handovers with which the directory continues after the move.
+const HANDOVERS_FILE: &str = "abandoned.successors";
 /// Its name afterwards is this prefix and a number.
 const KEPT_PREFIX: &str = "abandoned-";
 
@@ -22,8 +27,14 @@ pub fn is_kept_directory(path: &Path) -> bool {
 }
 
 impl Storage {
-    /// Makes the next start move all data to `abandoned-N/`, and continue as with a lost disk.
-    pub fn mark_abandoned(&self) -> Result<()> {
+    /// Makes the next start move all data to `abandoned-N/`, and continue as with a lost disk that
+    /// knows `handovers`. Without them, old messages could lead it into the abandoned history again.
+    pub fn mark_abandoned(&self, handovers: &[Handover]) -> Result<()> {
+        self.directory.create_file(&self.directory.path().join(HANDOVERS_FILE), |path| {
+            let mut writer = RecordWriter::open(path, 0, 0)?;
+            writer.append_record(&handovers)?;
+            writer.sync_records()
+        })?;
         let path = self.directory.path().join(PENDING_DIRECTORY);
         access_path(&path, || fs::create_dir_all(&path))?;
         self.directory.sync_entries()
@@ -32,9 +43,22 @@ impl Storage {
 
 /// Does nothing unless [`Storage::mark_abandoned`] has marked `directory`.
 pub fn move_abandoned_data(directory: &Directory) -> Result<()> {
-    if !directory.contains_file(PENDING_DIRECTORY)? {
-        return Ok(());
+    if directory.contains_file(PENDING_DIRECTORY)? {
+        move_data_files(directory)?;
     }
+    if directory.contains_file(HANDOVERS_FILE)? {
+        let path = directory.path().join(HANDOVERS_FILE);
+        // Data is left if the process ended before it had marked the directory.
+        if directory.list_data_paths()?.is_empty() {
+            let handovers: Vec<Handover> = RecordFile::open(path.clone(), 0)?.read_record(0)?.0;
+            handovers.iter().try_for_each(|handover| save_handover(directory, handover))?;
+        }
+        access_path(&path, || fs::remove_file(&path))?;
+    }
+    Ok(())
+}
+
+fn move_data_files(directory: &Directory) -> Result<()> {
     let pending_path = directory.path().join(PENDING_DIRECTORY);
     remove_plan(directory)?;
     for path in directory.list_data_paths()? {

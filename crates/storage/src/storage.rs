@@ -378,6 +378,11 @@ impl Store for Storage {
     }
 
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {
+        if self.snapshots.get_latest_checkpoint().is_none()
+            && let Some(restart) = read_pending_restart(&self.directory)?
+        {
+            return Ok(self.history.read_gaps_through(restart.record.checkpoint)?);
+        }
         Ok(self.history.read_gaps()?)
     }
 }

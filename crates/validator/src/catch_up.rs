@@ -11,14 +11,15 @@ mod snapshot;
 mod snapshot_pins;
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    Chain, Checkpoint, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits, Stake,
-    StakeTally, ValidatorIndex,
+    Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits,
+    Stake, StakeTally, ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -157,8 +158,8 @@ impl CatchUp {
         self.round_trips.get_recent(now)
     }
 
-    pub fn count_missing_records(&self) -> u64 {
-        self.backfill.count_missing_records()
+    pub fn count_missing_records(&self, lost_ranges: &[RangeInclusive<CheckpointIndex>]) -> u64 {
+        self.backfill.count_missing_records() - self.backfill.count_unfetched_records(lost_ranges)
     }
 
     /// Returns whether [`Self::take_commit`] or [`Self::plan_requests`] is due before the next tick.
@@ -190,7 +191,7 @@ impl CatchUp {
         self.backfill.handle_synced();
     }
 
-    /// Forgets the claims, commits and snapshot that peers have sent, which a new cutoff may abandon.
+    /// Forgets the claims, commits and snapshot that peers have sent, which a restart may abandon.
     pub fn forget_network_state(&mut self) {
         self.claims.fill(PeerClaims::default());
         self.network = PeerClaims::default();
@@ -296,12 +297,14 @@ impl CatchUp {
         self.backfill.take_commands()
     }
 
-    /// Returns the requests to send. `is_behind` says that honest blocks are far above the DAG.
+    /// Returns the requests to send. `is_behind` says that honest blocks are far above the DAG,
+    /// and `needs_snapshot` that no commit can be applied.
     pub fn plan_requests(
         &mut self,
         now: Duration,
         indexes: LocalIndexes,
         is_behind: bool,
+        needs_snapshot: bool,
     ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
         let LocalIndexes { committed: commit_index, complete } = indexes;
         self.has_new_response = false;
@@ -327,7 +330,8 @@ impl CatchUp {
 
         // Commits or fragments that do not arrive have been pruned, so a stall also calls for a snapshot.
         let skipped_commits = self.network.snapshot_commit_index.saturating_sub(complete);
-        let prefers_snapshot = skipped_commits >= self.snapshot_threshold_commits.max(1)
+        let prefers_snapshot = needs_snapshot
+            || skipped_commits >= self.snapshot_threshold_commits.max(1)
             || self.snapshot.is_smaller_than_replay(skipped_commits);
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
@@ -337,7 +341,7 @@ impl CatchUp {
             self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
         );
         self.needs_commits_too &= prefers_snapshot;
-        if !prefers_snapshot || is_stalled || self.needs_commits_too {
+        if !needs_snapshot && (!prefers_snapshot || is_stalled || self.needs_commits_too) {
             blobs.extend(self.commits.plan_blobs(link));
         }
         self.backfill.needs_customers = self.chain.latest_epoch().config().backfills_customers;

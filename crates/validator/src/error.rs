@@ -1,7 +1,9 @@
 //! The errors that stop a validator.
 
 use proofledger_ledger::{Divergence, SnapshotError};
-use proofledger_types::{CommitIndex, DecodeError, EpochIndex, ProtocolVersion, ValidatorId};
+use proofledger_types::{
+    CommitIndex, DecodeError, EpochIndex, Handover, ProtocolVersion, ValidatorId,
+};
 
 use crate::StoreError;
 
@@ -29,6 +31,15 @@ pub enum FatalError {
          {start_ms} ms; the next start moves it to a subdirectory, and catches up"
     )]
     AbandonedHistory { start_ms: u64 },
+    #[error(
+        "the chain has restarted in generation {generation} from a manifest that this data directory \
+         has not applied; the next start moves its data to a subdirectory, and catches up"
+    )]
+    MissedRestart {
+        generation: u32,
+        /// Those from genesis through that manifest. They are all that the node may keep.
+        handovers: Vec<Handover>,
+    },
     #[error("the stored handover to epoch {0} is missing or invalid")]
     MissingHandover(EpochIndex),
     #[error(

@@ -16,8 +16,8 @@ use proofledger_types::{
 use crate::sequence_state::SequenceState;
 use crate::streams::PayloadOrder;
 use crate::{
-    ArchiveCommand, CheckedLists, CheckedPromises, DeadlineClock, FatalError, PromiseCheck,
-    SignatureCheck, Snapshot,
+    ArchiveCommand, CheckedLists, CheckedPromises, DeadlineClock, FatalError, PendingRestart,
+    PromiseCheck, SignatureCheck, Snapshot,
 };
 
 /// A vote with the position of the block that carried it.
@@ -54,6 +54,8 @@ pub enum EvaluatorInput {
     Votes(Vec<BlockVote>),
     /// An authenticated snapshot that is ahead of every earlier input.
     Snapshot(Arc<Snapshot>),
+    /// The manifest that the directory has applied. It is the first input.
+    Restart(Arc<PendingRestart>),
     /// The verified handover of the epoch that the earlier inputs have closed.
     StartEpoch(Arc<Handover>),
     /// It needs no order with the other inputs, so a host should run it on another thread.
@@ -189,6 +191,11 @@ impl Evaluator {
             .map(|oldest| oldest.round)
     }
 
+    /// Returns the last own checkpoint, unless its certificate has been ordered.
+    pub(crate) fn get_last_checkpoint(&self) -> Option<&Checkpoint> {
+        self.unsettled.back().map(|entry| &entry.checkpoint)
+    }
+
     /// Returns whether the last commit closed the epoch.
     pub fn is_closed(&self) -> bool {
         self.ledger().read().get_next_epoch().is_some()
@@ -213,6 +220,9 @@ impl Evaluator {
                 self.evaluate_commit(&commit, &fragments, &source)?
             }
             EvaluatorInput::Snapshot(snapshot) => self.install_snapshot(&snapshot)?,
+            EvaluatorInput::Restart(restart) => {
+                self.install_restart(Arc::unwrap_or_clone(restart))?
+            }
             EvaluatorInput::StartEpoch(handover) => self.start_epoch(&handover)?,
             EvaluatorInput::CheckPromise(check) => {
                 self.send_report(EvaluatorReport::PromisesChecked(check.run()));
@@ -352,14 +362,34 @@ impl Evaluator {
         Ok(())
     }
 
-    fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), FatalError> {
-        let Snapshot { certified, bytes } = snapshot;
-        let checkpoint = &certified.checkpoint;
+    /// Replaces the state with that of `checkpoint`, and returns its statuses.
+    fn install_state(
+        &mut self,
+        checkpoint: &Checkpoint,
+        bytes: &[u8],
+    ) -> Result<Arc<StatusView>, FatalError> {
         self.set_epoch(checkpoint.get_epoch())?;
         let (consensus_state, statuses) =
             self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
         self.sequence = SequenceState::decode(&self.epoch, &consensus_state)?;
         self.unsettled.clear();
+        Ok(statuses)
+    }
+
+    /// Continues as if the last commit had closed the epoch with the checkpoint of `restart`.
+    fn install_restart(&mut self, restart: PendingRestart) -> Result<(), FatalError> {
+        let PendingRestart { record, snapshot_bytes } = restart;
+        let statuses = self.install_state(&record.checkpoint, &snapshot_bytes)?;
+        self.vote_for_checkpoint(&record.checkpoint, record.checkpoint.commit_round);
+        self.retain_state(statuses, Some(snapshot_bytes));
+        self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddRecord(record.into())));
+        Ok(())
+    }
+
+    fn install_snapshot(&mut self, snapshot: &Snapshot) -> Result<(), FatalError> {
+        let Snapshot { certified, bytes } = snapshot;
+        let checkpoint = &certified.checkpoint;
+        let statuses = self.install_state(checkpoint, bytes)?;
         // The certificate of the next checkpoint settles this one, so it needs no vote.
         self.certifier.discard_through(checkpoint.index);
         let view = CertifiedView { certified: certified.clone(), statuses };

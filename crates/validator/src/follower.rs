@@ -9,10 +9,12 @@ mod catch_up;
 mod epoch_core;
 mod evaluation;
 mod peers;
+mod restart;
 mod starvation;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,6 +37,7 @@ use crate::{
     FollowerConfig, LogCommand, PeerMessage, Store,
 };
 use epoch_core::EpochCore;
+use restart::RestartVotes;
 use starvation::StarvationDetector;
 
 /// The interval of the checks that no input triggers.
@@ -63,6 +66,8 @@ pub(crate) struct Follower {
     certified_index: CheckpointIndex,
     /// The last checkpoint that was certified while the node was ready, or that a sync follows.
     archived_index: CheckpointIndex,
+    /// The checkpoints whose records no validator holds. They do not count as missing.
+    lost_history_ranges: Vec<RangeInclusive<CheckpointIndex>>,
     /// The commit whose evaluation ends the catch-up. It is set once the node is not behind.
     catch_up_target: Option<CommitIndex>,
     next_tick_at: Duration,
@@ -95,9 +100,10 @@ impl Follower {
         let mut core = EpochCore::new(&config, epoch.clone(), state, blocks, now)?;
         core.order = evaluator.payload_order().clone();
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
-        if let Some(snapshot) = store.read_snapshot_checkpoint()? {
+        core.restart_votes = RestartVotes::new(evaluator.get_last_checkpoint());
+        if let Some(checkpoint) = &replay.start_checkpoint {
             for gap in store.read_history_gaps()? {
-                core.catch_up.add_history_gap(gap, &snapshot.checkpoint);
+                core.catch_up.add_history_gap(gap, checkpoint);
             }
         }
         Ok(Self {
@@ -110,6 +116,7 @@ impl Follower {
             snapshot_sync_number: 0,
             certified_index: evaluator.certified_index(),
             archived_index: evaluator.certified_index(),
+            lost_history_ranges: Vec::new(),
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
             starvation: StarvationDetector::default(),
@@ -191,7 +198,7 @@ impl Follower {
 
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
         [
-            self.core.consensus.get_next_timeout(now),
+            self.core.consensus.get_next_timeout(now).filter(|_| self.is_live()),
             self.core.budgets.get_next_timeout(),
             self.core.assembler.next_timeout(),
             self.log.get_sync_time(self.core.epoch.limits()),
@@ -283,7 +290,9 @@ impl Follower {
 
     /// See [`Consensus::advance`]. [`Self::log_through_next_block`] must follow.
     pub fn advance_consensus(&mut self, now: Duration) {
-        self.core.consensus.advance(now);
+        if self.is_live() {
+            self.core.consensus.advance(now);
+        }
     }
 
     pub fn record_advance_end(&mut self, now: Duration) {

@@ -5,22 +5,37 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Cutoff, Message};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, EpochIndex, Fragment,
+    ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, Epoch, EpochIndex, Fragment,
     FragmentRef, Handover, Round, Signature, ValidatorIndex, Vote,
 };
 
 use crate::{CommitSummary, PrefixFragment, ReplicationMessage};
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
-pub const PEER_PROTOCOL_VERSION: u32 = 3;
+pub const PEER_PROTOCOL_VERSION: u32 = 5;
 /// The largest encoded [`PeerEnvelope`].
 pub const MAX_PEER_MESSAGE_BYTES: usize = 9 << 20;
+
+/// Identifies an epoch among validators. A restart can reuse the index of an abandoned one.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct EpochTag {
+    pub generation: u32,
+    pub index: EpochIndex,
+}
+
+impl EpochTag {
+    pub fn new(epoch: &Epoch) -> Self {
+        Self { generation: epoch.epoch_identity().generation, index: epoch.index() }
+    }
+}
 
 /// A message as it is sent.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PeerEnvelope {
     /// The epoch of the sender's DAG.
-    pub epoch: EpochIndex,
+    pub epoch: EpochTag,
     pub message: PeerMessage,
 }
 
@@ -35,12 +50,26 @@ pub enum PeerMessage {
     Replication(ReplicationMessage),
     /// The sender's vote for the last checkpoint of the epoch. It has synced the closing commit.
     ClosingVote(Vote),
-    /// Asks for the handover that closes this epoch.
-    HandoverRequest(EpochIndex),
-    Handover(Arc<Handover>),
+    HandoverRequest(HandoverRequest),
+    /// Consecutive handovers.
+    Handovers(Vec<Handover>),
     Stream(StreamMessage),
+    /// The sender's vote for the manifest that it has applied.
+    RestartVote {
+        generation: u32,
+        vote: Vote,
+    },
     /// Sent only during and after a planned recovery, from protocol version 4 on.
     Cutoffs(Box<CutoffReport>),
+}
+
+/// Asks for the next handover, or for those that replace abandoned ones.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HandoverRequest {
+    /// The last known epoch of each known generation, in descending order.
+    pub last_epochs: Vec<EpochTag>,
+    /// The answer must reach this generation.
+    pub min_generation: u32,
 }
 
 /// The messages that move fragments, from protocol version 3 on.
@@ -82,7 +111,7 @@ pub enum SendClass {
 }
 
 impl PeerMessage {
-    pub fn into_envelope(self, epoch: EpochIndex) -> PeerEnvelope {
+    pub fn into_envelope(self, epoch: EpochTag) -> PeerEnvelope {
         PeerEnvelope { epoch, message: self }
     }
 
@@ -94,18 +123,6 @@ impl PeerMessage {
             Self::CatchUpResponse(_) => SendClass::Response,
             _ => SendClass::Urgent,
         }
-    }
-
-    /// Returns whether the message means nothing to a validator in another epoch.
-    pub(crate) fn is_bound_to_epoch(&self) -> bool {
-        !matches!(
-            self,
-            Self::CatchUpRequest(_)
-                | Self::CatchUpResponse(_)
-                | Self::HandoverRequest(_)
-                | Self::Handover(_)
-                | Self::Cutoffs(_)
-        )
     }
 }
 

@@ -9,6 +9,7 @@ mod status;
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -128,7 +129,9 @@ impl<Ticket> Sequencer<Ticket> {
                     proposer.handle_evaluated(&evaluated);
                 }
             }
-            EvaluatorReport::Handover(handover) => self.handle_handover(now, None, handover),
+            EvaluatorReport::Handover(handover) => {
+                self.handle_handovers(now, None, from_ref(&handover))
+            }
             report => {
                 self.follower.record_certificate(&report);
                 if let Some(proposer) = &mut self.proposer {
@@ -148,7 +151,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
         self.follower.handle_log_synced(now);
-        if let Some(proposer) = &mut self.proposer {
+        if let Some(proposer) = self.proposer.as_mut().filter(|_| self.follower.is_live()) {
             proposer.handle_log_synced(&mut self.follower, now);
         }
     }
@@ -172,7 +175,8 @@ impl<Ticket> Sequencer<Ticket> {
             Ok(is_tick) => is_tick,
             Err(error) => return self.follower.stop_process(error),
         };
-        let has_recovered = self.proposer.as_mut().is_some_and(|proposer| {
+        let proposer = self.proposer.as_mut().filter(|_| self.follower.is_live());
+        let has_recovered = proposer.is_some_and(|proposer| {
             proposer.advance(&mut self.follower, now, unix_time_ms, self.phase)
         });
         self.follower.start_due_sync(now);
@@ -196,7 +200,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.advance_boundary(now, closing_vote)?;
         self.replace_stale_proposer(now);
         let is_tick = self.follower.start_tick(now);
-        if is_tick || self.follower.has_catch_up_work() {
+        if (is_tick || self.follower.has_catch_up_work()) && !self.follower.has_applied_manifest() {
             self.advance_catch_up(now)?;
         }
         // The commits of both consensus and catch-up may lack fragments.
@@ -218,7 +222,8 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns when to call [`Self::advance`] if no input comes first.
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
-        let timeout = self.proposer.as_ref().and_then(|proposer| proposer.get_next_timeout(now));
+        let proposer = self.proposer.as_ref().filter(|_| self.follower.is_live());
+        let timeout = proposer.and_then(|proposer| proposer.get_next_timeout(now));
         timeout.into_iter().fold(self.follower.get_next_timeout(now), Duration::min)
     }
 
@@ -294,14 +299,14 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    /// `source` is the peer that has sent `handover`, if any.
-    pub(crate) fn handle_handover(
+    /// `source` is the peer that has sent `handovers`, if any.
+    pub(crate) fn handle_handovers(
         &mut self,
         now: Duration,
         source: Option<ValidatorIndex>,
-        handover: Arc<Handover>,
+        handovers: &[Handover],
     ) {
-        if self.follower.handle_handover(now, source, handover) && self.follower.is_stopping() {
+        if self.follower.handle_handovers(now, source, handovers) && self.follower.is_stopping() {
             self.update_phase(now);
             if let Some(proposer) = &mut self.proposer {
                 proposer.release_clients();

@@ -1,12 +1,13 @@
 //! Rebuilds a validator from its disk: the latest snapshot, later commits, then recent blocks.
 
+use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
 use proofledger_types::{
-    BlsSecretKey, Chain, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion, PublicKey,
-    Registry, ValidatorId, ValidatorIndex, ValidatorKeys, decode,
+    BlsSecretKey, Chain, Checkpoint, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion,
+    PublicKey, Registry, ValidatorId, ValidatorIndex, ValidatorKeys, decode,
 };
 
 use crate::evaluator::get_earliest_close;
@@ -92,6 +93,8 @@ impl FollowerConfig {
 #[derive(Default)]
 pub(crate) struct Replay {
     outbox: VoteOutbox,
+    /// That of the snapshot or the applied manifest from which the replay has started.
+    pub start_checkpoint: Option<Checkpoint>,
     /// The summaries of the commits that were logged but not evaluated.
     pub new_summaries: Vec<CommitSummary>,
     /// A closing snapshot can become durable before its handover does.
@@ -141,7 +144,7 @@ fn restore_node<Ticket>(
     follower.queue_replay(now, replay, &proposer);
     let mut sequencer = Sequencer::new(follower, proposer);
     if let Some(handover) = handover {
-        sequencer.handle_handover(now, None, handover);
+        sequencer.handle_handovers(now, None, from_ref(&handover));
     }
     Ok((sequencer, evaluator))
 }
@@ -183,8 +186,12 @@ fn replay_log(
 
     if let Some(certified) = store.read_snapshot_checkpoint()? {
         let bytes = store.read_snapshot_bytes(certified.checkpoint.index, 0, usize::MAX)?;
+        replay.start_checkpoint = Some(certified.checkpoint.clone());
         let snapshot = Snapshot { certified, bytes: bytes.unwrap_or_default() };
         evaluate_input(&mut evaluator, EvaluatorInput::Snapshot(Arc::new(snapshot)))?;
+    } else if let Some(restart) = store.read_pending_restart()? {
+        replay.start_checkpoint = Some(restart.record.checkpoint.clone());
+        evaluate_input(&mut evaluator, EvaluatorInput::Restart(Arc::new(restart)))?;
     }
     let mut previous_digest = evaluator.commit_state().digest();
     for index in CommitIndex::iter(evaluator.commit_state().index() + 1..CommitIndex::MAX) {

@@ -252,6 +252,7 @@ pub trait Store {
     /// Returns the customer of each of the closed `challenges`, or `None` if one is not stored.
     fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>>;
 
-    /// Returns the gaps among the records from 1 through the latest snapshot's checkpoint.
+    /// Returns the gaps among the records from 1 through the checkpoint of the latest snapshot, or
+    /// without one of the applied manifest.
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>>;
 }

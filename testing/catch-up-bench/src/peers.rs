@@ -10,8 +10,8 @@ use proofledger_storage::Storage;
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::{Chain, CommitIndex, decode};
 use proofledger_validator::{
-    CatchUpResponse, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerEnvelope, PeerMessage,
-    serve_request,
+    CatchUpResponse, EpochTag, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerEnvelope,
+    PeerMessage, serve_request,
 };
 
 use crate::scenario::derive_keys;
@@ -56,7 +56,7 @@ impl Peers {
                 TransportEvent::Disconnected(_) | TransportEvent::Read { .. } => {}
             })?;
             for (peer, reply) in replies {
-                let reply = reply?.into_envelope(self.chain.latest_epoch().index());
+                let reply = reply?.into_envelope(EpochTag::new(self.chain.latest_epoch()));
                 transport.send_frame(peer, Frame::from_value(&reply), self.delay);
             }
         }

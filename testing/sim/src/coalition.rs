@@ -17,7 +17,7 @@ use proofledger_types::{
     Chain, Epoch, EpochIndex, ProviderId, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys,
     Vote,
 };
-use proofledger_validator::{PeerEnvelope, PeerMessage};
+use proofledger_validator::{EpochTag, PeerEnvelope, PeerMessage};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -305,7 +305,12 @@ impl Coalition {
         message: PeerMessage,
         copy_count: usize,
     ) {
-        self.send_envelopes(from, to, message.into_envelope(self.dag.epoch.index()), copy_count);
+        self.send_envelopes(
+            from,
+            to,
+            message.into_envelope(EpochTag::new(&self.dag.epoch)),
+            copy_count,
+        );
     }
 
     fn send_envelopes(

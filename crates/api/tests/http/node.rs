@@ -71,6 +71,7 @@ impl Sequencing for TestSequencer {
             round,
             has_equivocated: false,
             queue_delay: None,
+            restart_vote: None,
         }]
     }
 

@@ -62,10 +62,13 @@ impl History {
 
     /// Returns the gaps among the records from 1 through the snapshot checkpoint.
     pub fn read_gaps(&self) -> Result<Vec<HistoryGap>> {
+        let snapshot = self.bounds.lock().snapshot_checkpoint.clone();
+        snapshot.map_or(Ok(Vec::new()), |snapshot| self.read_gaps_through(snapshot))
+    }
+
+    /// Like [`Self::read_gaps`], for a `snapshot` checkpoint that need not be certified yet.
+    pub(crate) fn read_gaps_through(&self, snapshot: Checkpoint) -> Result<Vec<HistoryGap>> {
         let view = self.begin_read()?;
-        let Some(snapshot) = self.bounds.lock().snapshot_checkpoint.clone() else {
-            return Ok(Vec::new());
-        };
         let headers = HEADERS.open(&view.transaction)?;
         let (mut gaps, mut first_index) = (Vec::new(), CheckpointIndex(1));
         for run in RUNS.open(&view.transaction)?.iter_rows(..=snapshot.index)? {

@@ -159,7 +159,7 @@ fn every_file_is_read_from_the_disk_after_a_restart() {
 #[test]
 fn source_that_awaits_the_move_of_its_abandoned_data_is_refused() {
     let (directory, source) = (DataDirectory::new(), DataDirectory::new());
-    source.open_storage().unwrap().0.mark_abandoned().unwrap();
+    source.open_storage().unwrap().0.mark_abandoned(&[]).unwrap();
     let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
     let outcome = own.stage_source(source.path(), &CHAIN);
     assert!(matches!(outcome, Err(StorageError::AbandonedSource(_))));
@@ -209,7 +209,7 @@ fn used_bytes_include_the_data_of_an_abandoned_history() {
     let storage = directory.open_storage().unwrap().0;
     let snapshot = build_snapshot_at(Round(1), 8 << 20);
     storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
-    storage.mark_abandoned().unwrap();
+    storage.mark_abandoned(&[]).unwrap();
     drop(storage);
     let storage = directory.open_storage().unwrap().0;
     assert!(storage.measure_used_bytes().unwrap() > 8 << 20);

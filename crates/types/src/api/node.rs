@@ -46,6 +46,19 @@ pub struct PeerStatus {
     /// The load in its newest block, if that is recent and of protocol version 3. Only in JSON.
     #[borsh(skip)]
     pub queue_delay: Option<QueueDelay>,
+    /// The restart manifest that it has voted for, until the next epoch starts. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restart_vote: Option<RestartVoteInfo>,
+}
+
+/// The restart manifest that a validator has applied.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct RestartVoteInfo {
+    pub generation: u32,
+    /// The digest of its closing checkpoint.
+    pub checkpoint_digest: Digest,
 }
 
 /// The progress of ordering.
@@ -124,6 +137,11 @@ pub enum RecoveryWait {
          and every operator must run `proofledger recover --discard-unevaluated`"
     )]
     Fragments { commit_index: CommitIndex },
+    #[error(
+        "waiting for more than 2/3 of stake to apply the restart manifest of generation \
+         {generation}; {voted_stake} of {total_stake} has voted for it"
+    )]
+    RestartVotes { generation: u32, voted_stake: Stake, total_stake: Stake },
 }
 
 /// The evaluated state.

@@ -118,8 +118,11 @@ impl Admission {
             }
         }
         drop(ledger);
-        let receipt = (!obligations.is_empty())
-            .then(|| Receipt::sign(&self.epoch, self.own_index, &self.signing_key, obligations));
+        let receipt = (!obligations.is_empty()).then(|| {
+            // A receipt names its epoch, and `self.epoch` is only the one in which the process started.
+            let epoch = self.ledger.read().epoch().clone();
+            Receipt::sign(&epoch, self.own_index, &self.signing_key, obligations)
+        });
         SubmitResponse { results, receipt }
     }
 }

@@ -10,6 +10,7 @@
 //! No hash chain leads below a range that no peer holds. A [`Probe`] finds a trusted digest there.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::RangeInclusive;
 
 use proofledger_types::{
     Certificate, Chain, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, Committee,
@@ -126,6 +127,17 @@ impl Backfill {
             .chain(pending)
             .chain(self.unsynced_groups.iter().map(|group| group.record_count))
             .sum()
+    }
+
+    /// Returns how many records of `ranges`, which must be disjoint, are still to be fetched.
+    pub fn count_unfetched_records(&self, ranges: &[RangeInclusive<CheckpointIndex>]) -> u64 {
+        let overlaps = self.gaps.iter().flat_map(|gap| {
+            ranges.iter().map(|range| {
+                (gap.last_index.min(*range.end()) + 1)
+                    .saturating_sub(gap.first_index.max(*range.start()))
+            })
+        });
+        overlaps.sum()
     }
 
     pub fn take_commands(&mut self) -> Vec<ArchiveCommand> {

@@ -109,6 +109,9 @@ impl SnapshotFetch {
             .snapshot
             .filter(|_| certified.checkpoint.commit_index > commit_index)?;
         (Some(certified.checkpoint.commit_index) >= self.min_commit_index).then_some(())?;
+        // Only the latest generation is served, and it begins with the snapshot of its manifest.
+        let incarnation = chain.latest_epoch().epoch_identity().get_incarnation();
+        (certified.checkpoint.get_incarnation() == incarnation).then_some(())?;
         chain
             .find_certifying_epoch(certified.checkpoint.index)
             .verify_checkpoint(&certified)

@@ -11,7 +11,11 @@ use tracing::{debug, error, info};
 
 use super::Follower;
 use super::epoch_core::EpochCore;
-use crate::{BlockVote, Effect, EvaluatorInput, FatalError, LogCommand, PeerMessage};
+use super::restart::{MAX_HANDOVER_COUNT, select_handovers};
+use crate::{
+    BlockVote, Effect, EpochTag, EvaluatorInput, FatalError, HandoverRequest, LogCommand,
+    PeerMessage,
+};
 
 /// The interval at which a closing vote or a request for a handover is repeated.
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,7 +25,7 @@ const STOP_DELAY: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, Default)]
 struct Peer {
     /// The highest epoch of a message on the current connection.
-    epoch: EpochIndex,
+    epoch: EpochTag,
     next_request_at: Duration,
 }
 
@@ -76,15 +80,17 @@ impl Follower {
         &mut self,
         now: Duration,
         peer: ValidatorIndex,
-        epoch: EpochIndex,
+        epoch: EpochTag,
     ) -> bool {
+        let is_unknown = epoch > EpochTag::new(self.config.chain.latest_epoch())
+            && epoch.generation >= self.get_min_generation();
+        let is_own = epoch == self.get_epoch_tag() && self.is_live();
         let state = &mut self.core.boundary.peers[peer.to_usize()];
-        let has_entered = state.epoch < epoch && epoch == self.core.epoch.index();
+        let has_entered = state.epoch < epoch && is_own;
         state.epoch = state.epoch.max(epoch);
-        let known_epoch = self.config.chain.latest_epoch().index();
-        if epoch > known_epoch && now >= state.next_request_at {
+        if is_unknown && now >= state.next_request_at {
             state.next_request_at = now + REPEAT_INTERVAL;
-            self.send_message(peer, PeerMessage::HandoverRequest(known_epoch));
+            self.send_message(peer, PeerMessage::HandoverRequest(self.build_handover_request()));
         }
         has_entered
     }
@@ -94,37 +100,46 @@ impl Follower {
         self.config.chain.iter_handovers().nth(epoch.to_usize()).cloned().map(Arc::new)
     }
 
-    pub fn answer_handover_request(&mut self, peer: ValidatorIndex, epoch: EpochIndex) {
-        if let Some(handover) = self.find_handover(epoch) {
-            self.send_message(peer, PeerMessage::Handover(handover));
+    pub fn answer_handover_request(&mut self, peer: ValidatorIndex, request: &HandoverRequest) {
+        if let Some(handovers) = select_handovers(&self.config.chain, request) {
+            self.send_message(peer, PeerMessage::Handovers(handovers));
         }
     }
 
-    /// Verifies and stores a handover, and returns whether it is new. `source` is the peer that has
-    /// sent it, if any.
-    pub fn handle_handover(
+    /// Verifies and stores consecutive handovers, and returns whether one is new. `source` is the
+    /// peer that has sent them, if any.
+    pub fn handle_handovers(
         &mut self,
         now: Duration,
         source: Option<ValidatorIndex>,
-        handover: Arc<Handover>,
+        handovers: &[Handover],
     ) -> bool {
-        let chain = self.config.chain.clone();
-        if handover.next_epoch.index <= chain.latest_epoch().index() {
-            return false;
-        }
-        let epoch = match chain.add_handover(&handover) {
-            Ok(epoch) => epoch,
+        let (chain, handovers) =
+            (self.config.chain.clone(), &handovers[..handovers.len().min(MAX_HANDOVER_COUNT)]);
+        let unknown = match chain.verify_handovers(handovers) {
+            Ok(epochs) if epochs.is_empty() => return false,
+            Ok(epochs) => &handovers[handovers.len() - epochs.len()..],
             Err(error) => {
                 debug!(?source, %error, "ignoring an invalid handover");
                 return false;
             }
         };
-        if let Err(error) = self.config.find_own_index(epoch) {
+        if !self.check_restarts(unknown).map_err(|error| self.stop_process(error)).unwrap_or(false)
+        {
+            return false;
+        }
+        chain.add_handovers(unknown).expect("only this follower changes the chain");
+        if let Err(error) = self.config.find_own_index(chain.latest_epoch()) {
             error!("{error}; the node stops in {} s", STOP_DELAY.as_secs());
             self.core.boundary.stop_at.get_or_insert(now + STOP_DELAY);
             self.core.boundary.next_broadcast_at = now;
         }
-        self.effects.push_back(Effect::Log(LogCommand::SaveHandover(handover)));
+        if unknown.iter().any(|handover| handover.get_restart().is_some()) {
+            self.core.catch_up.forget_network_state();
+        }
+        for handover in unknown {
+            self.append_to_log(LogCommand::SaveHandover(Arc::new(handover.clone())), 0);
+        }
         self.core.boundary.sync_number = self.start_sync(now);
         if let Some(source) = source {
             self.core.boundary.peers[source.to_usize()].next_request_at = now;
@@ -165,7 +180,7 @@ impl Follower {
             // No peer asks a validator that stays in the old epoch for the handover.
             if is_broadcast_due && let Some(handover) = self.find_handover(self.core.epoch.index())
             {
-                self.broadcast_message(PeerMessage::Handover(handover));
+                self.broadcast_message(PeerMessage::Handovers(vec![(*handover).clone()]));
             }
             if now >= stop_at {
                 self.config.find_own_index(self.config.chain.latest_epoch())?;
@@ -176,8 +191,7 @@ impl Follower {
             && let Some((own_index, vote)) = self.core.own_index.zip(own_vote)
         {
             // A validator that is recovering, or far below the old DAG's head, signs no block.
-            self.broadcast_message(PeerMessage::ClosingVote(vote));
-            self.handle_closing_vote(own_index, vote);
+            self.send_closing_vote(own_index, vote);
         }
         Ok(())
     }

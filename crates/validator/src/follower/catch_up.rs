@@ -1,11 +1,12 @@
 //! Applies what catch-up fetched, fetches missing fragments, and answers the same requests of peers.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Commit, Consensus};
-use proofledger_types::{Checkpoint, CommitIndex, EpochIndex, ValidatorIndex};
+use proofledger_types::{Checkpoint, CheckpointIndex, CommitIndex, EpochIndex, ValidatorIndex};
 use tracing::info;
 
 use super::epoch_core::EpochCore;
@@ -48,7 +49,11 @@ impl Follower {
     }
 
     pub fn count_missing_records(&self) -> u64 {
-        self.core.catch_up.count_missing_records()
+        self.core.catch_up.count_missing_records(&self.lost_history_ranges)
+    }
+
+    pub fn set_lost_history_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {
+        self.lost_history_ranges = ranges;
     }
 
     /// Returns whether catch-up has work before the next tick.
@@ -101,7 +106,10 @@ impl Follower {
     pub fn send_catch_up_requests(&mut self, now: Duration) {
         let (indexes, is_behind) =
             (self.get_local_indexes(), self.is_dag_behind() || self.is_superseded());
-        for (peer, request) in self.core.catch_up.plan_requests(now, indexes, is_behind) {
+        let needs_snapshot = !self.is_live();
+        for (peer, request) in
+            self.core.catch_up.plan_requests(now, indexes, is_behind, needs_snapshot)
+        {
             self.send_message(peer, PeerMessage::CatchUpRequest(request));
         }
     }
@@ -149,6 +157,7 @@ impl Follower {
                 return self.apply_snapshot(now, snapshot, state).map(Some);
             }
         } else if self.evaluation.byte_count() < limits.get_fetch_window_bytes()
+            && self.is_live()
             && !self.core.consensus.is_at_commit_limit()
             && let Some((commit, ignored_blocks)) = self.core.catch_up.take_commit(committed)
         {

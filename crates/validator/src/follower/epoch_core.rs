@@ -8,6 +8,7 @@ use proofledger_types::{Epoch, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
+use super::restart::RestartVotes;
 use crate::catch_up::CatchUp;
 use crate::peer_budget::PeerBudgets;
 use crate::streams::{Assembler, PayloadOrder, RecentPayloads};
@@ -25,6 +26,7 @@ pub(super) struct EpochCore {
     pub recent_payloads: RecentPayloads,
     pub catch_up: CatchUp,
     pub boundary: Boundary,
+    pub restart_votes: RestartVotes,
     pub is_connected: Vec<bool>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
     pub new_votes: Vec<BlockVote>,
@@ -56,6 +58,7 @@ impl EpochCore {
             recent_payloads: RecentPayloads::default(),
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             boundary: Boundary::new(committee.size()),
+            restart_votes: RestartVotes::default(),
             is_connected: committee.iter_validators().map(|peer| Some(peer) == own_index).collect(),
             new_votes,
             epoch,

@@ -7,7 +7,7 @@ use proofledger_types::{Round, Stake, ValidatorIndex};
 
 use super::Follower;
 use crate::peer_budget::{PeerBudgets, cost};
-use crate::{Effect, PeerMessage};
+use crate::{Effect, EpochTag, PeerMessage};
 
 impl Follower {
     pub fn budgets(&self) -> &PeerBudgets {
@@ -53,12 +53,16 @@ impl Follower {
         included.map(|validator| committee.get_stake(validator)).sum()
     }
 
+    pub fn get_epoch_tag(&self) -> EpochTag {
+        EpochTag::new(&self.core.epoch)
+    }
+
     pub fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
         match message {
             PeerMessage::Consensus(Message::FetchResponse(_))
             | PeerMessage::RecoveryAnswer(_)
             | PeerMessage::Cutoffs(_)
-            | PeerMessage::Handover(_) => {
+            | PeerMessage::Handovers(_) => {
                 self.charge_answer(to, cost::count_bytes(&message));
             }
             // Catch-up chooses its peers and paces itself, so their chunks are prepaid.
@@ -68,12 +72,12 @@ impl Follower {
             }
             _ => {}
         }
-        let envelope = message.into_envelope(self.core.epoch.index());
+        let envelope = message.into_envelope(self.get_epoch_tag());
         self.effects.push_back(Effect::Send { to, envelope });
     }
 
     pub fn broadcast_message(&mut self, message: PeerMessage) {
-        self.effects.push_back(Effect::Broadcast(message.into_envelope(self.core.epoch.index())));
+        self.effects.push_back(Effect::Broadcast(message.into_envelope(self.get_epoch_tag())));
     }
 
     pub(super) fn charge_answer(&mut self, peer: ValidatorIndex, byte_count: usize) {

@@ -66,7 +66,8 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
     let field_cost = 2 * byte_count as Cost;
     let work = match message {
         PeerMessage::Consensus(Message::Block(_)) => SIGNATURE_COST,
-        PeerMessage::ClosingVote(_) | PeerMessage::Handover(_) => PAIRING_COST + field_cost,
+        PeerMessage::ClosingVote(_) | PeerMessage::RestartVote { .. } => PAIRING_COST + field_cost,
+        PeerMessage::Handovers(handovers) => handovers.len() as Cost * PAIRING_COST + field_cost,
         PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             let mut is_verified = build_repetition_filter();

@@ -32,7 +32,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
-        if let Some(proposer) = &mut self.proposer {
+        if let Some(proposer) = self.proposer.as_mut().filter(|_| self.follower.is_live()) {
             proposer.send_initial_messages(&mut self.follower, peer);
         }
         self.follower.send_initial_messages(now, peer);
@@ -128,16 +128,23 @@ impl<Ticket> Sequencer<Ticket> {
         let Self { follower, proposer, .. } = self;
         proposer.iter_mut().for_each(|proposer| proposer.record_contact(from));
         match message {
-            _ if epoch != follower.epoch().index() && message.is_bound_to_epoch() => {}
+            _ if follower.is_foreign_message(epoch, &message) => {}
             PeerMessage::ClosingVote(vote) => follower.handle_closing_vote(from, vote),
-            PeerMessage::HandoverRequest(epoch) => follower.answer_handover_request(from, epoch),
-            PeerMessage::Handover(handover) => {
-                let (consensus, checkpoint) =
-                    (follower.consensus(), &handover.certified.checkpoint);
-                if (proposer.as_mut())
-                    .is_none_or(|proposer| proposer.accept_checkpoint(consensus, from, checkpoint))
-                {
-                    self.handle_handover(now, Some(from), handover);
+            PeerMessage::RestartVote { generation, vote } => {
+                follower.handle_restart_vote(from, generation, vote)
+            }
+            PeerMessage::HandoverRequest(request) => {
+                follower.answer_handover_request(from, &request)
+            }
+            PeerMessage::Handovers(handovers) => {
+                let mut checkpoints =
+                    handovers.iter().map(|handover| &handover.certified.checkpoint);
+                if proposer.as_mut().is_none_or(|proposer| {
+                    checkpoints.all(|checkpoint| {
+                        proposer.accept_checkpoint(follower.consensus(), from, checkpoint)
+                    })
+                }) {
+                    self.handle_handovers(now, Some(from), &handovers);
                 }
             }
             PeerMessage::Consensus(_) if follower.is_backlog_full() => {}

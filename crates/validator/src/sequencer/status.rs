@@ -1,10 +1,11 @@
 //! Whether the node is ready, and what it reports about itself.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofledger_consensus::Consensus;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
-use proofledger_types::{QueueDelay, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, QueueDelay, ValidatorIndex};
 use tracing::info;
 
 use super::Sequencer;
@@ -33,7 +34,9 @@ impl<Ticket> Sequencer<Ticket> {
             stall_delay: self.stall_delay,
             heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
             period_deadline_round: follower.deadline_clock().period_deadline,
-            recovery_wait: proposer.and_then(Proposer::get_recovery_wait),
+            recovery_wait: follower
+                .get_restart_wait()
+                .or(proposer.and_then(Proposer::get_recovery_wait)),
         }
     }
 
@@ -42,6 +45,12 @@ impl<Ticket> Sequencer<Ticket> {
         if let Some(proposer) = &mut self.proposer {
             proposer.set_api_saturated(is_saturated);
         }
+    }
+
+    /// Leaves the records of `ranges`, which must be disjoint, out of `backfill_checkpoint_count`.
+    /// They are still fetched if a peer holds them.
+    pub fn set_lost_history_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {
+        self.follower.set_lost_history_ranges(ranges);
     }
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.
@@ -68,6 +77,7 @@ impl<Ticket> Sequencer<Ticket> {
             round: self.consensus().get_accepted_round(validator),
             has_equivocated: self.consensus().has_equivocated(validator),
             queue_delay: self.find_queue_delay(validator),
+            restart_vote: self.follower.get_restart_vote(validator),
         };
         self.epoch().committee().iter_validators().map(get_status).collect()
     }
@@ -106,7 +116,10 @@ impl<Ticket> Sequencer<Ticket> {
             proposer.get_phase(now)
         });
         let phase = match proposer_phase.unwrap_or(NodePhase::Ready) {
-            _ if is_catching_up || self.follower.is_stopping() => NodePhase::CatchingUp,
+            _ if self.follower.has_applied_manifest() => NodePhase::Starting,
+            _ if is_catching_up || self.follower.is_stopping() || !self.follower.is_live() => {
+                NodePhase::CatchingUp
+            }
             NodePhase::Ready if !self.follower.has_connected_quorum() => NodePhase::Isolated,
             phase => phase,
         };

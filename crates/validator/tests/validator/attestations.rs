@@ -62,7 +62,7 @@ fn order_attested_challenge(key: SecretSeed) -> Vec<(usize, bool)> {
     let header = StreamHeader { fragments: vec![fragment.reference()], ..Default::default() };
     let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
     for to in 0..AUTHOR {
-        let (epoch, message) = (EpochIndex(0), message.clone());
+        let (epoch, message) = (Default::default(), message.clone());
         cluster.packets.push(durable_cluster::Packet { epoch, from: AUTHOR, to, message });
     }
     let listing = cluster.sign_block(AUTHOR, round, 0, &parents, &encode(&header));

@@ -188,7 +188,7 @@ impl<'a> Cluster<'a> {
                 validator.sequencer.handle_message(
                     self.now,
                     from,
-                    message.into_envelope(EpochIndex(0)),
+                    message.into_envelope(EpochTag::default()),
                 );
             }
         }

@@ -57,7 +57,7 @@ fn history_of_conflicting_blocks_does_not_stall_an_honest_quorum() {
             for (from, envelope) in queries.iter().filter_map(|query| blocks.get(&query.digest?)) {
                 let message =
                     PeerMessage::Consensus(Message::FetchResponse(vec![envelope.clone()]));
-                responses.push(Packet { epoch: EpochIndex(0), from: *from, to: 0, message });
+                responses.push(Packet { epoch: Default::default(), from: *from, to: 0, message });
             }
         }
         cluster.packets.extend(responses);

@@ -19,7 +19,7 @@ const STEP_DURATION: Duration = Duration::from_millis(10);
 pub struct Packet {
     pub from: usize,
     pub to: usize,
-    pub epoch: EpochIndex,
+    pub epoch: EpochTag,
     pub message: PeerMessage,
 }
 
@@ -70,6 +70,16 @@ pub fn to_validator(index: usize) -> ValidatorIndex {
 
 pub fn to_id(index: usize) -> ValidatorId {
     ValidatorId(index as u16)
+}
+
+/// Copies the files of a data directory, without its subdirectories.
+pub fn copy_directory(directory: &std::path::Path) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    let entries = directory.read_dir().unwrap().map(Result::unwrap);
+    for entry in entries.filter(|entry| entry.path().is_file()) {
+        std::fs::copy(entry.path(), copy.path().join(entry.file_name())).unwrap();
+    }
+    copy
 }
 
 impl Cluster {
@@ -207,11 +217,7 @@ impl Cluster {
 
     /// Returns a copy of the data directory of a stopped validator.
     pub fn take_backup(&self, index: usize) -> TempDir {
-        let backup = TempDir::new().unwrap();
-        for entry in self.get_directory(index).read_dir().unwrap().map(Result::unwrap) {
-            std::fs::copy(entry.path(), backup.path().join(entry.file_name())).unwrap();
-        }
-        backup
+        copy_directory(self.get_directory(index))
     }
 
     pub fn restore_backup(&mut self, index: usize, backup: TempDir) {
@@ -253,7 +259,10 @@ impl Cluster {
         let mut send_message = |to, PeerEnvelope { epoch, message }| {
             self.packets.push(Packet { from, to, epoch, message })
         };
-        if matches!(validator.error, Some(FatalError::AbandonedHistory { .. })) {
+        if matches!(
+            validator.error,
+            Some(FatalError::AbandonedHistory { .. } | FatalError::MissedRestart { .. })
+        ) {
             return;
         }
         validator.sequencer.advance(now, now.as_millis() as u64 + validator.clock_offset_ms);
@@ -275,7 +284,12 @@ impl Cluster {
                 Effect::StartEpoch(_) => {}
                 Effect::Stop(error @ FatalError::AbandonedHistory { .. }) => {
                     validator.error = Some(error);
-                    return validator.storage.mark_abandoned().unwrap();
+                    return validator.storage.mark_abandoned(&[]).unwrap();
+                }
+                Effect::Stop(FatalError::MissedRestart { generation, handovers }) => {
+                    validator.storage.mark_abandoned(&handovers).unwrap();
+                    validator.error = Some(FatalError::MissedRestart { generation, handovers });
+                    return;
                 }
                 Effect::Stop(error) => validator.error = Some(error),
                 Effect::Serve { peer, request } => {
@@ -284,7 +298,7 @@ impl Cluster {
                             .unwrap();
                     send_message(
                         peer.to_usize(),
-                        response.into_envelope(validator.sequencer.epoch().index()),
+                        response.into_envelope(EpochTag::new(validator.sequencer.epoch())),
                     );
                 }
                 Effect::Log(command) => {
@@ -377,7 +391,7 @@ impl Cluster {
     pub fn send_block(&mut self, envelope: &BlockEnvelope, recipients: std::ops::Range<usize>) {
         let from = envelope.block.author().to_usize();
         let message = PeerMessage::Consensus(Message::Block(envelope.clone()));
-        let epoch = EpochIndex(0);
+        let epoch = EpochTag::default();
         self.packets.extend(recipients.map(|to| Packet {
             from,
             to,

@@ -48,8 +48,8 @@ impl Cluster {
     pub fn schedule_upgrade(&mut self) {
         let protocol_version = self.get_epoch(0).config().version + 1;
         let operation = MarketOperation::ScheduleUpgrade { protocol_version, first_period: 0 };
-        let body =
-            SubmissionBody::Market { sequence: self.get_epoch(0).index().0.into(), operation };
+        let sequence = self.get_ledger_status(0).market_sequence;
+        let body = SubmissionBody::Market { sequence, operation };
         let submission = body.sign(&self.chain, &SEED.derive_market_seed().to_signing_key());
         assert_eq!(self.submit_and_wait(0, submission).results, [ItemResult::Applied]);
     }
@@ -262,7 +262,7 @@ fn validator_without_the_next_version_relays_the_handover_and_then_stops() {
     cluster.run_until(|cluster| {
         let is_muted = cluster.is_closed(3);
         cluster.packets.retain(|Packet { from, message, .. }| {
-            *from != 3 || !is_muted || matches!(message, PeerMessage::Handover(_))
+            *from != 3 || !is_muted || matches!(message, PeerMessage::Handovers(_))
         });
         cluster.get_validator(3).error.is_some()
     });
@@ -286,11 +286,11 @@ fn block_of_the_old_epoch_is_no_equivocation_in_the_new_one() {
                 blocks.push((*epoch, envelope.block.clone()));
             }
         }
-        blocks.last().is_some_and(|(epoch, _)| *epoch == EpochIndex(1))
+        blocks.last().is_some_and(|(epoch, _)| epoch.index == EpochIndex(1))
     });
     let (epoch, new) = blocks.pop().unwrap();
     let (old_epoch, old) = blocks.iter().find(|(_, old)| old.round() == new.round()).unwrap();
-    assert_eq!(*old_epoch, EpochIndex(0));
+    assert_eq!(old_epoch.index, EpochIndex(0));
     cluster.run_until_epoch(1, &EVERYONE);
     let proof = Message::Equivocation(EquivocationProof::new(old, &new).into());
     cluster.packets.push(Packet { from: 3, to: 0, epoch, message: PeerMessage::Consensus(proof) });
@@ -307,7 +307,12 @@ fn request_of_another_epoch_is_charged_and_not_answered() {
         let get_usage =
             |cluster: &mut Cluster| cluster.get_validator(0).sequencer.iter_peer_usages().nth(3);
         let (usage, message) = (get_usage(&mut cluster), PeerMessage::RecoveryQuery);
-        cluster.packets.push(Packet { from: 3, to: 0, epoch: EpochIndex(epoch), message });
+        cluster.packets.push(Packet {
+            from: 3,
+            to: 0,
+            epoch: EpochTag { generation: 0, index: EpochIndex(epoch) },
+            message,
+        });
         cluster.run_step();
         let is_answer = |packet: &Packet| matches!(packet.message, PeerMessage::RecoveryAnswer(_));
         assert_eq!(cluster.packets.iter().any(is_answer), expects_answer);
@@ -328,8 +333,13 @@ fn handover_with_a_certificate_of_the_next_epoch_is_ignored() {
     handover.certified.successors.push(successor);
     handover.certified.certificate = certificate.unwrap();
     cluster.start_validator(3);
-    let message = PeerMessage::Handover(Arc::new(handover));
-    cluster.packets.push(Packet { from: 0, to: 3, epoch: EpochIndex(1), message });
+    let message = PeerMessage::Handovers(vec![handover]);
+    cluster.packets.push(Packet {
+        from: 0,
+        to: 3,
+        epoch: EpochTag { generation: 0, index: EpochIndex(1) },
+        message,
+    });
     cluster.run_until_epoch(1, &EVERYONE);
 }
 

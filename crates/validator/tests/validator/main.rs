@@ -22,6 +22,7 @@ mod prefixes;
 mod promises;
 mod readiness;
 mod recovery;
+mod restarts;
 mod resubmission;
 mod slow_link;
 mod starvation;

@@ -42,7 +42,7 @@ fn start_recovery(cluster: &mut Cluster) {
 
 fn send_from_excluded(cluster: &mut Cluster, to: usize, envelope: &BlockEnvelope) {
     let message = PeerMessage::Consensus(Message::Block(envelope.clone()));
-    cluster.packets.push(Packet { from: EXCLUDED, to, epoch: EpochIndex(0), message });
+    cluster.packets.push(Packet { from: EXCLUDED, to, epoch: EpochTag::default(), message });
 }
 
 /// `SURVIVOR` has received the last blocks of the lost validators, but not their parents.

@@ -319,7 +319,7 @@ fn extreme_messages_during_a_recovery_do_not_keep_the_chain_from_resuming() {
             cluster.packets.extend((1..4).map(|to| durable_cluster::Packet {
                 from: 0,
                 to,
-                epoch: EpochIndex(0),
+                epoch: EpochTag::default(),
                 message: message.clone(),
             }));
             cluster.run_step();

@@ -72,7 +72,7 @@ impl Cluster {
         let (from, offset) = (body.author.to_usize(), self.now.as_micros() as u64 * 1000);
         let fragment = Arc::new(self.build_fragment(body));
         let message = PeerMessage::Stream(StreamMessage::Fragment { offset, fragment });
-        self.packets.push(Packet { epoch: EpochIndex(0), from, to: witness, message });
+        self.packets.push(Packet { epoch: EpochTag::default(), from, to: witness, message });
         let mut answer = None;
         self.run_until(|cluster| {
             answer = cluster.packets.iter().find_map(|packet| match &packet.message {
@@ -388,7 +388,7 @@ fn promise_waits_for_the_sync_of_its_fragment() {
                 if !answer.promises.is_empty())
         })
     };
-    sequencer.handle_message(now, to_validator(AUTHOR), message.into_envelope(EpochIndex(0)));
+    sequencer.handle_message(now, to_validator(AUTHOR), message.into_envelope(EpochTag::default()));
     for _ in 0..3 {
         now += std::time::Duration::from_millis(20);
         sequencer.advance(now, 0);
@@ -468,7 +468,7 @@ fn copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit() {
         let fragment =
             cluster.build_fragment(&build_body(vec![proof.clone(); max_count - index])).into();
         let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
-        cluster.packets.push(Packet { epoch: EpochIndex(0), from: AUTHOR, to: 0, message });
+        cluster.packets.push(Packet { epoch: EpochTag::default(), from: AUTHOR, to: 0, message });
     }
     let mut forwarded_count = 0;
     cluster.run_until(|cluster| {

@@ -8,8 +8,8 @@ use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
 use proofledger_validator::{
-    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, DiskState, FatalError, LogCommand,
-    PeerMessage, RecoveryPlan, Store, serve_request,
+    BlobId, CatchUpRequest, CatchUpResponse, CutoffReport, DiskState, EpochTag, FatalError,
+    LogCommand, PeerMessage, RecoveryPlan, Store, serve_request,
 };
 use tempfile::TempDir;
 
@@ -62,11 +62,11 @@ impl Cluster {
         disk
     }
 
-    fn get_wait(&mut self, index: usize) -> Option<RecoveryWait> {
+    pub fn get_wait(&mut self, index: usize) -> Option<RecoveryWait> {
         self.get_validator(index).sequencer.get_status().recovery_wait
     }
 
-    fn is_ready(&self, index: usize) -> bool {
+    pub fn is_ready(&self, index: usize) -> bool {
         self.get_phase(index) == NodePhase::Ready
     }
 
@@ -80,20 +80,20 @@ impl Cluster {
     }
 
     /// Stops validator 3, and runs until the others have proposed round 30.
-    fn run_bare_quorum(&mut self) {
+    pub fn run_bare_quorum(&mut self) {
         self.stop_validator(3);
         self.run_until_round(Round(30));
     }
 
     /// Leaves a receipted proof that only the promises of validators 1 and 2 protect.
-    fn stop_author_after_receipt(&mut self) {
+    pub fn stop_author_after_receipt(&mut self) {
         self.obtain_receipt(0);
         assert_eq!(self.get_consensus(0).own_round(), 30, "the receipt is from acknowledgements");
         self.stop_validator(0);
     }
 
     #[track_caller]
-    fn run_until_ready(&mut self, index: usize) {
+    pub fn run_until_ready(&mut self, index: usize) {
         self.run_until(|cluster| cluster.is_ready(index));
     }
 
@@ -442,7 +442,7 @@ impl Cluster {
     /// Validator 3 sends each of `blocks` to its author. Returns whether commits continue.
     fn replay_abandoned_blocks(&mut self, blocks: Vec<BlockEnvelope>) -> bool {
         for envelope in blocks {
-            let (to, epoch) = (envelope.block.author().to_usize(), EpochIndex(0));
+            let (to, epoch) = (envelope.block.author().to_usize(), EpochTag::default());
             let message = PeerMessage::Consensus(Message::Block(envelope));
             self.packets.push(Packet { from: 3, to, epoch, message });
         }
@@ -618,8 +618,12 @@ impl Cluster {
                     blocks.iter().filter(|envelope| rounds.contains(&envelope.block.round()));
                 let message =
                     PeerMessage::Consensus(Message::FetchResponse(near.cloned().collect()));
-                let build_packet =
-                    |to| Packet { from: 3, to, epoch: EpochIndex(0), message: message.clone() };
+                let build_packet = |to| Packet {
+                    from: 3,
+                    to,
+                    epoch: EpochTag::default(),
+                    message: message.clone(),
+                };
                 cluster.packets.extend((0..3).map(build_packet));
             }
             (0..4).all(|index| cluster.get_consensus(index).commit_state().leader_round() > round)
@@ -758,7 +762,7 @@ fn one_validator_cannot_impose_a_cutoff() {
         cluster.packets.extend((0..3).map(|to| Packet {
             from: 3,
             to,
-            epoch: EpochIndex(0),
+            epoch: EpochTag::default(),
             message: message.clone(),
         }));
         cluster.is_ready(1)
@@ -1067,7 +1071,7 @@ fn later_cutoff_of_the_same_recovery_replaces_the_earlier_one() {
             let report = CutoffReport { adopted, commit_time_ms, ..CutoffReport::default() };
             let message = PeerMessage::Cutoffs(Box::new(report));
             let build_packet =
-                |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
+                |from| Packet { from, to: 0, epoch: EpochTag::default(), message: message.clone() };
             cluster.packets = (1..3).map(build_packet).collect();
             cluster.run_step();
         }
@@ -1085,7 +1089,7 @@ fn quorum_with_lost_disks_makes_a_validator_discard_its_data() {
         assert!(cluster.get_validator(0).error.is_none(), "{} reports suffice", from - 1);
         let message =
             PeerMessage::Cutoffs(Box::new(CutoffReport { is_disk_lost: true, ..report.clone() }));
-        cluster.packets.push(Packet { from, to: 0, epoch: EpochIndex(0), message });
+        cluster.packets.push(Packet { from, to: 0, epoch: EpochTag::default(), message });
         cluster.run_step();
     }
     let error = &cluster.get_validator(0).error;
@@ -1102,7 +1106,7 @@ fn only_intact_disks_make_a_validator_discard_its_data() {
         for from in 1..3 {
             let report = CutoffReport { is_disk_lost: is_disk_lost && from == 1, ..report.clone() };
             let message = PeerMessage::Cutoffs(Box::new(report));
-            cluster.packets.push(Packet { from, to: 0, epoch: EpochIndex(0), message });
+            cluster.packets.push(Packet { from, to: 0, epoch: EpochTag::default(), message });
         }
         cluster.run_step();
         assert_eq!(cluster.get_validator(0).error.is_none(), is_disk_lost);
@@ -1180,7 +1184,7 @@ fn lost_disk_and_faulty_validator_cannot_impose_a_cutoff_within_the_fault_model(
         let proposal = Some(Cutoff { start_ms, generation: 1, epoch: EpochIndex(0), last_rounds });
         let report = CutoffReport { has_plan: true, proposal, ..CutoffReport::default() };
         let message = PeerMessage::Cutoffs(Box::new(report));
-        let build_packet = |to| Packet { from: 6, to, epoch: EpochIndex(0), message: message.clone() };
+        let build_packet = |to| Packet { from: 6, to, epoch: EpochTag::default(), message: message.clone() };
         cluster.packets.extend((0..6).map(build_packet));
         cluster.is_ready(1)
     });
@@ -1300,10 +1304,10 @@ fn abandoned_handover_is_refused() {
         );
         assert_eq!(find_handover(&mut cluster, 0), None);
 
-        let message = PeerMessage::Handover(abandoned.clone().into());
+        let message = PeerMessage::Handovers(vec![abandoned.clone()]);
         let offer_handover = |cluster: &mut Cluster| {
             let build_packet =
-                |to| Packet { from: 3, to, epoch: EpochIndex(0), message: message.clone() };
+                |to| Packet { from: 3, to, epoch: EpochTag::default(), message: message.clone() };
             cluster.packets.splice(..0, (0..3).map(build_packet));
             let handovers = [0, 1, 2, 3].map(|index| find_handover(cluster, index));
             assert!(!handovers.contains(&Some(abandoned.clone())), "stop_round is {stop_round}");
@@ -1505,7 +1509,7 @@ fn earlier_cutoff_replaces_only_one_that_has_lost_its_support() {
             let report = CutoffReport { adopted: vec![cutoff.clone()], ..CutoffReport::default() };
             let message = PeerMessage::Cutoffs(Box::new(report));
             let build_packet =
-                |from| Packet { from, to: 0, epoch: EpochIndex(0), message: message.clone() };
+                |from| Packet { from, to: 0, epoch: EpochTag::default(), message: message.clone() };
             cluster.packets = senders.map(build_packet).collect();
             cluster.run_step();
         }

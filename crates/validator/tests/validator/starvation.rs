@@ -3,10 +3,8 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{
-    CustomerId, EpochIndex, Round, SlotId, Stake, SubmissionBody, ValidatorIndex,
-};
-use proofledger_validator::{PeerMessage, StreamMessage};
+use proofledger_types::{CustomerId, Round, SlotId, Stake, SubmissionBody, ValidatorIndex};
+use proofledger_validator::{EpochTag, PeerMessage, StreamMessage};
 
 use crate::cluster::{Cluster, Network};
 use crate::submissions::FIRST;
@@ -81,7 +79,7 @@ fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
 
     for message in orphan.into_iter().chain((0..5).map(|_| Message::Floor(Round(0)))) {
         cluster.now += Duration::from_millis(200);
-        let envelope = PeerMessage::Consensus(message).into_envelope(EpochIndex(0));
+        let envelope = PeerMessage::Consensus(message).into_envelope(EpochTag::default());
         cluster.validators[0].sequencer.handle_message(cluster.now, peer, envelope);
     }
     assert!(!has_requested_parents(&mut cluster));

@@ -23,7 +23,7 @@ fn count_served_summaries(ignored_counts: &[u32]) -> usize {
         let request = CatchUpRequest::Summaries { start: CommitIndex(served_count as u64 + 1) };
         let message =
             serve_request(&*validator.storage, to_validator(1), &request, &Limits::default());
-        let envelope = message.unwrap().into_envelope(EpochIndex(0));
+        let envelope = message.unwrap().into_envelope(EpochTag::default());
         let byte_count = encode(&envelope).len();
         assert!(byte_count <= MAX_PEER_MESSAGE_BYTES, "a page has {byte_count} bytes");
         let PeerMessage::CatchUpResponse(CatchUpResponse::Summaries(page)) = envelope.message

@@ -1,10 +1,8 @@
 //! The coalition at the end of an epoch, when the other validators are in different DAGs.
 
-use std::sync::Arc;
-
 use proofledger_consensus::BlockRef;
 use proofledger_types::*;
-use proofledger_validator::{PeerMessage, ReplicationMessage};
+use proofledger_validator::{EpochTag, PeerMessage, ReplicationMessage};
 use rand::RngExt;
 
 use super::{Coalition, EpochState};
@@ -53,14 +51,15 @@ impl Coalition {
     pub(super) fn relay_handover(&mut self, victim: ValidatorIndex) {
         if let Some(handover) = self.find_handover() {
             let member = self.choose_member();
-            self.send_copies(member, victim, PeerMessage::Handover(Arc::new(handover)), 1);
+            self.send_copies(member, victim, PeerMessage::Handovers(vec![handover]), 1);
         }
     }
 
     pub(super) fn forge_handover(&mut self, victim: ValidatorIndex) {
         let (member, epoch) = (self.choose_member(), self.dag.epoch.index());
         let Some(mut handover) = self.find_handover() else {
-            let claimed = EpochIndex(epoch.0 + self.random.random_range(1..=2));
+            let index = EpochIndex(epoch.0 + self.random.random_range(1..=2));
+            let claimed = EpochTag { index, ..EpochTag::new(&self.dag.epoch) };
             let ping = PeerMessage::Replication(ReplicationMessage::Ping);
             return self.send_envelopes(member, victim, ping.into_envelope(claimed), 1);
         };
@@ -75,6 +74,6 @@ impl Coalition {
         if edit_count > 1 {
             certificate.digest = checkpoint.compute_digest();
         }
-        self.send_copies(member, victim, PeerMessage::Handover(Arc::new(handover)), 1);
+        self.send_copies(member, victim, PeerMessage::Handovers(vec![handover]), 1);
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorIndex, encode};
-use proofledger_validator::{PeerMessage, RecoveryAnswer, Store};
+use proofledger_validator::{EpochTag, PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
 use super::process::Input;
@@ -287,7 +287,7 @@ impl<'a> Simulation<'a> {
     fn start_fork(&mut self, id: HostId) -> Checked {
         self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
-        let epoch = self.get_host(id).disk.get_log_epoch();
+        let epoch = EpochTag { generation: 0, index: self.get_host(id).disk.get_log_epoch() };
         let answer =
             encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()).into_envelope(epoch));
         for peer in self

@@ -161,7 +161,7 @@ impl Simulation<'_> {
                 let PeerEnvelope { epoch, message } =
                     decode(&bytes).map_err(Violation::from_error)?;
                 if let Some(reply) =
-                    self.get_host(process.id).attacker.intercept_message(epoch, &message)
+                    self.get_host(process.id).attacker.intercept_message(epoch.index, &message)
                 {
                     self.send_message(process, Some(from), reply.into_envelope(epoch))?;
                 } else if let Some(message) = self.filter_leader_blocks(process, message) {
@@ -204,7 +204,7 @@ impl Simulation<'_> {
                 self.send_message(
                     process,
                     Some(peer),
-                    answer.into_envelope(process.sequencer.epoch().index()),
+                    answer.into_envelope(EpochTag::new(process.sequencer.epoch())),
                 )?;
             }
             Effect::Resolve(ticket, outcome) => {
@@ -261,6 +261,7 @@ impl Simulation<'_> {
     fn queue_evaluation(&mut self, process: &mut Process, input: EvaluatorInput) {
         let catch_up_counter = match input {
             EvaluatorInput::Votes(_)
+            | EvaluatorInput::Restart(_)
             | EvaluatorInput::StartEpoch(_)
             | EvaluatorInput::CheckSignatures(_)
             | EvaluatorInput::CheckPromise(_) => {

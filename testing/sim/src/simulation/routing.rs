@@ -30,13 +30,13 @@ impl Simulation<'_> {
         PeerEnvelope { epoch, mut message }: PeerEnvelope,
     ) -> Checked {
         let from = process.id;
-        self.observe_message(from.validator, epoch, &message)?;
+        self.observe_message(from.validator, epoch.index, &message)?;
         if self.get_host(from).impairments.loses_blocks
             && matches!(message, PeerMessage::Consensus(_))
         {
             return Ok(());
         }
-        self.show_message_to_coalition(from, recipient, epoch, &message);
+        self.show_message_to_coalition(from, recipient, epoch.index, &message);
         let kind = (
             message.get_send_class(),
             matches!(message, PeerMessage::Consensus(Message::Block(_))),
@@ -59,8 +59,13 @@ impl Simulation<'_> {
             *envelope = expanded;
         }
         let proof = self.clients.unauthorized_proof.as_ref();
-        let (messages, delay) =
-            host.attacker.rewrite_message(epoch, message, &host.disk, proof, &mut self.random);
+        let (messages, delay) = host.attacker.rewrite_message(
+            epoch.index,
+            message,
+            &host.disk,
+            proof,
+            &mut self.random,
+        );
         for (to, message) in peers.flat_map(|to| messages.iter().map(move |message| (to, message)))
         {
             if let Some((message, peer_delay)) =

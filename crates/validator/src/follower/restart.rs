@@ -1,0 +1,168 @@
+//! What a restart manifest means for a running node. `docs/recovery.md` has the argument.
+//!
+//! A node that has applied the manifest holds its state, and only lacks the certificate. Any other
+//! node may hold commits that the manifest has abandoned, so it keeps only the handovers.
+
+use std::collections::BTreeMap;
+
+use proofledger_types::api::{RecoveryWait, RestartVoteInfo};
+use proofledger_types::{
+    Chain, Checkpoint, CommitIndex, Digest, Handover, Round, StakeTally, ValidatorIndex, Vote,
+};
+
+use super::Follower;
+use crate::{EpochTag, FatalError, HandoverRequest, PeerMessage};
+
+/// The most handovers in one message. They fit in it with the largest committee.
+pub(super) const MAX_HANDOVER_COUNT: usize = 64;
+
+/// The manifest that this node has applied, and the votes for any, in the epoch that they close.
+#[derive(Default)]
+pub(super) struct RestartVotes {
+    applied: Option<RestartVoteInfo>,
+    /// The last vote of each validator. Only its connection authenticates it.
+    received: BTreeMap<ValidatorIndex, RestartVoteInfo>,
+}
+
+impl RestartVotes {
+    /// `checkpoint` is the last evaluated one.
+    pub fn new(checkpoint: Option<&Checkpoint>) -> Self {
+        let applied = checkpoint.and_then(|checkpoint| {
+            let generation = checkpoint.get_restart()?.incarnation.generation;
+            Some(RestartVoteInfo { generation, checkpoint_digest: checkpoint.compute_digest() })
+        });
+        Self { applied, received: BTreeMap::new() }
+    }
+
+    fn is_applied(&self, checkpoint_digest: Digest) -> bool {
+        self.applied.is_some_and(|applied| applied.checkpoint_digest == checkpoint_digest)
+    }
+}
+
+impl Follower {
+    /// Returns the lowest generation that the node may take part in.
+    pub(super) fn get_min_generation(&self) -> u32 {
+        let known = self.config.chain.latest_epoch().epoch_identity().generation;
+        self.core.restart_votes.applied.map_or(known, |applied| applied.generation.max(known))
+    }
+
+    /// Returns whether no restart has ended the epoch. Otherwise the node accepts no block or commit
+    /// of it, and must sign nothing in it but the vote for its own manifest.
+    pub fn is_live(&self) -> bool {
+        self.get_min_generation() == self.core.epoch.epoch_identity().generation
+    }
+
+    /// Returns whether the node has applied a manifest, and thus needs nothing but its certificate.
+    pub fn has_applied_manifest(&self) -> bool {
+        self.core.restart_votes.applied.is_some()
+    }
+
+    /// Returns whether to drop a `message` that a peer has sent in `epoch`.
+    pub fn is_foreign_message(&self, epoch: EpochTag, message: &PeerMessage) -> bool {
+        match message {
+            PeerMessage::HandoverRequest(_)
+            | PeerMessage::Handovers(_)
+            | PeerMessage::RestartVote { .. }
+            | PeerMessage::CatchUpRequest(_)
+            | PeerMessage::Cutoffs(_) => false,
+            // Stored data is valid in any epoch, but another generation has another history.
+            PeerMessage::CatchUpResponse(_) => epoch.generation != self.get_min_generation(),
+            _ => epoch != self.get_epoch_tag() || !self.is_live(),
+        }
+    }
+
+    pub fn handle_restart_vote(&mut self, author: ValidatorIndex, generation: u32, vote: Vote) {
+        let info = RestartVoteInfo { generation, checkpoint_digest: vote.digest };
+        self.core.restart_votes.received.insert(author, info);
+        if self.core.restart_votes.is_applied(vote.digest) {
+            self.handle_closing_vote(author, vote);
+        }
+    }
+
+    /// Broadcasts and counts the own vote for the last checkpoint of the epoch.
+    pub(super) fn send_closing_vote(&mut self, own_index: ValidatorIndex, vote: Vote) {
+        if let Some(RestartVoteInfo { generation, .. }) = self.core.restart_votes.applied {
+            self.broadcast_message(PeerMessage::RestartVote { generation, vote });
+            self.handle_restart_vote(own_index, generation, vote);
+        } else {
+            self.broadcast_message(PeerMessage::ClosingVote(vote));
+            self.handle_closing_vote(own_index, vote);
+        }
+    }
+
+    pub fn get_restart_vote(&self, validator: ValidatorIndex) -> Option<RestartVoteInfo> {
+        self.core.restart_votes.received.get(&validator).copied()
+    }
+
+    /// Returns how much stake has voted for the applied manifest, if there is one.
+    pub fn get_restart_wait(&self) -> Option<RecoveryWait> {
+        let (RestartVotes { applied, received }, committee) =
+            (&self.core.restart_votes, self.core.epoch.committee());
+        let applied = (*applied)?;
+        let voters = received.iter().filter(|&(_, &vote)| vote == applied);
+        Some(RecoveryWait::RestartVotes {
+            generation: applied.generation,
+            voted_stake: StakeTally::from_validators(committee, voters.map(|(&voter, _)| voter))
+                .stake(),
+            total_stake: committee.total_stake(),
+        })
+    }
+
+    /// Returns whether the node may add `unknown`, which are verified and not empty, to its chain.
+    ///
+    /// # Errors
+    /// If they may abandon some of its data.
+    pub(super) fn check_restarts(&self, unknown: &[Handover]) -> Result<bool, FatalError> {
+        let (first, chain) = (&unknown[0], &self.config.chain);
+        let generation = get_generation(&unknown[unknown.len() - 1]);
+        // The own vote can still certify the applied manifest, which would abandon a lower generation.
+        if generation < self.get_min_generation() {
+            return Ok(false);
+        }
+        let (votes, consensus) = (&self.core.restart_votes, &self.core.consensus);
+        let is_appended = first.next_epoch.index > chain.latest_epoch().index();
+        let is_empty = consensus.commit_state().index() == CommitIndex(0)
+            && consensus.highest_round().max(consensus.own_round()) == Round(0);
+        let keeps_data = match votes.applied {
+            Some(_) if !self.is_superseded() => {
+                unknown.len() == 1 && votes.is_applied(first.certified.checkpoint.compute_digest())
+            }
+            _ => is_empty || generation == self.get_min_generation(),
+        };
+        if is_appended && keeps_data {
+            return Ok(true);
+        }
+        let known = chain.iter_handovers().take(first.next_epoch.index.to_usize() - 1);
+        let handovers = known.chain(unknown).cloned().collect();
+        Err(FatalError::MissedRestart { generation, handovers })
+    }
+
+    pub(super) fn build_handover_request(&self) -> HandoverRequest {
+        let mut last_epochs =
+            Vec::from_iter(self.config.chain.iter_epochs().rev().map(|epoch| EpochTag::new(epoch)));
+        last_epochs.dedup_by_key(|epoch| epoch.generation);
+        HandoverRequest { last_epochs, min_generation: self.get_min_generation() }
+    }
+}
+
+fn get_generation(handover: &Handover) -> u32 {
+    handover.next_epoch.incarnation.map_or(0, |incarnation| incarnation.generation)
+}
+
+/// Returns the fewest handovers of `chain` that the sender of `request` lacks and can accept. That
+/// is one, unless it has applied a manifest or knows epochs that a restart has abandoned.
+pub(super) fn select_handovers(chain: &Chain, request: &HandoverRequest) -> Option<Vec<Handover>> {
+    let is_known = |handover: &&Handover| {
+        request.last_epochs.iter().any(|last| {
+            last.generation == get_generation(handover) && last.index >= handover.next_epoch.index
+        })
+    };
+    let unknown = chain.iter_handovers().skip_while(is_known).take(MAX_HANDOVER_COUNT);
+    let unknown = Vec::from_iter(unknown);
+    let latest = request.last_epochs.first()?;
+    let is_replacement = unknown.first()?.next_epoch.index <= latest.index;
+    let min_generation =
+        latest.generation.saturating_add(is_replacement.into()).max(request.min_generation);
+    let end = unknown.iter().position(|handover| get_generation(handover) >= min_generation)?;
+    Some(unknown[..=end].iter().copied().cloned().collect())
+}
