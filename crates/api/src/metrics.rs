@@ -16,6 +16,7 @@ use proofledger_types::api::{ItemResult, NodePhase, NodeStatus, Rejection, Submi
 use proofledger_types::{QueueDelay, StakeTally};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::isolation::ConnectionMetrics;
 use crate::state::ApiState;
 
 const RECEIPT_BUCKETS_SECONDS: [f64; 12] =
@@ -52,7 +53,7 @@ pub struct Metrics {
     request_durations: Family<RequestLabels, Histogram>,
     item_counts: Family<[(&'static str, ResultLabel); 1], Counter>,
     receipt_latencies: Histogram,
-    pub displaced_connections: Counter,
+    pub connections: ConnectionMetrics,
 }
 
 impl Metrics {
@@ -73,13 +74,28 @@ impl Metrics {
             "Time from the end of a request body to its signed receipt",
             receipt_latencies.clone(),
         );
-        let displaced_connections = Counter::default();
+        let connections = ConnectionMetrics::default();
+        prefixed.register(
+            "connections",
+            "Open client connections",
+            connections.open_connections.clone(),
+        );
+        prefixed.register(
+            "tls_key_exchanges",
+            "TLS handshakes that were begun",
+            connections.key_exchanges.clone(),
+        );
+        prefixed.register(
+            "refused_tls_handshakes",
+            "TLS handshakes that were refused before their key exchange",
+            connections.refused_handshakes.clone(),
+        );
         prefixed.register(
             "displaced_connections",
             "Connections closed to keep a client, or all of them, within a limit",
-            displaced_connections.clone(),
+            connections.displaced_connections.clone(),
         );
-        Self { registry, request_durations, item_counts, receipt_latencies, displaced_connections }
+        Self { registry, request_durations, item_counts, receipt_latencies, connections }
     }
 
     pub fn record_request(&self, route: Cow<'static, str>, status: StatusCode, duration: Duration) {

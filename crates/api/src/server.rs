@@ -33,7 +33,7 @@ use crate::connection::{
     ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
 };
 use crate::emulated_outage::set_packet_dropping;
-use crate::isolation::{Connection, CpuScheduler, ResourceTable, read_handshake_credential};
+use crate::isolation::{Connection, CpuScheduler, ResourceTable, queue_handshake};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::validator_probe::{ProbeResult, ValidatorProbe};
 use crate::{Api, ApiConfig};
@@ -148,9 +148,8 @@ impl Server {
         self: Arc<Self>,
         listener: std::net::TcpListener,
     ) -> io::Result<()> {
-        let displaced_connections = self.api.state.metrics.displaced_connections.clone();
-        let table =
-            ResourceTable::new(fit_to_file_limit(self.config.clone()), displaced_connections);
+        let metrics = self.api.state.metrics.connections.clone();
+        let table = ResourceTable::new(fit_to_file_limit(self.config.clone()), metrics);
         tokio::spawn(self.clone().report_saturation(table.clone()));
         tokio::spawn(self.clone().run_probes(table.clone()));
         let (outage, listener_copy) = (self.api.emulated_outage.clone(), listener.try_clone()?);
@@ -304,19 +303,22 @@ impl Server {
         socket: Socket,
         config: &Arc<rustls::ServerConfig>,
         resources: &Connection,
-    ) -> io::Result<TlsStream<Socket>> {
-        let handshake = LazyConfigAcceptor::new(Default::default(), socket).await?;
-        let context = &self.api.state.context;
-        read_handshake_credential(
-            context,
-            resources,
-            handshake.client_hello().alpn().into_iter().flatten(),
-        );
+    ) -> Result<TlsStream<Socket>, BoxError> {
+        let handshake = LazyConfigAcceptor::new(Default::default(), socket.clone()).await?;
+        let (context, client_hello) = (&self.api.state.context, handshake.client_hello());
+        queue_handshake(context, resources, client_hello.alpn().into_iter().flatten())
+            .inspect_err(|_| socket.reset_at_close())?;
         // The key exchange must wait for its turn.
         tokio::task::yield_now().await;
+        if socket.has_peer_closed() {
+            return Err("the client left before the key exchange".into());
+        }
+        resources
+            .begin_key_exchange(Instant::now().into())
+            .inspect_err(|_| socket.reset_at_close())?;
         let limit_buffer =
             |tls: &mut rustls::ServerConnection| tls.set_buffer_limit(Some(MAX_TLS_BUFFER_BYTES));
-        handshake.into_stream_with(config.clone(), limit_buffer).await
+        Ok(handshake.into_stream_with(config.clone(), limit_buffer).await?)
     }
 
     async fn serve_http(

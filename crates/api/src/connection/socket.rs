@@ -7,6 +7,8 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -87,6 +89,18 @@ impl Socket {
 
     pub fn get_activity(&self) -> Activity {
         self.0.lock().activity
+    }
+
+    /// Returns whether the next read would find the end of the input, or an error.
+    pub fn has_peer_closed(&self) -> bool {
+        let flags = RecvFlags::PEEK | RecvFlags::DONTWAIT;
+        let result = self.lock_stream().map(|stream| recv(&*stream, &mut [0u8; 1], flags));
+        !matches!(result, Some(Ok((1.., _)) | Err(Errno::AGAIN)))
+    }
+
+    /// A reset leaves no state in the kernel, unlike an ordinary close.
+    pub fn reset_at_close(&self) {
+        _ = self.lock_stream().map(|stream| stream.set_zero_linger());
     }
 
     pub fn measure_kernel_memory(&self) -> KernelMemory {

@@ -1,6 +1,6 @@
 //! Assigns a connection to the providers or customers whose credentials it shows.
 
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use axum::http::HeaderMap;
 use proofledger_types::Domain;
@@ -11,6 +11,7 @@ use proofledger_types::api::{
 
 use super::Connection;
 use super::client::ClientId;
+use super::handshakes::HandshakeRefusal;
 use crate::ApiContext;
 
 #[derive(Default)]
@@ -93,16 +94,23 @@ impl Authenticator {
     }
 }
 
-/// Checks the first handshake credential among the `protocol_names` of a TLS `ClientHello`.
-pub fn read_handshake_credential<'a>(
+/// Queues a handshake for its key exchange, under the first handshake credential among the
+/// `protocol_names` of its `ClientHello`.
+pub fn queue_handshake<'a>(
     context: &ApiContext,
     connection: &Connection,
     mut protocol_names: impl Iterator<Item = &'a [u8]>,
-) {
-    let credential = protocol_names.find_map(Credential::from_protocol_name).filter(|credential| {
+) -> Result<(), HandshakeRefusal> {
+    let (credential, now) =
+        (protocol_names.find_map(Credential::from_protocol_name), Instant::now());
+    if let Some(credential) = &credential {
+        // The signature check would be half of the cost of a refusal.
+        connection.check_handshake_room(credential.account, now)?;
+    }
+    let credential = credential.filter(|credential| {
         find_weight(context, Domain::HandshakeCredential, credential, false).is_some()
     });
-    connection.end_client_hello(credential);
+    connection.end_client_hello(credential, now)
 }
 
 /// Returns the weight of the account, if `is_verified` or if `credential` is valid.

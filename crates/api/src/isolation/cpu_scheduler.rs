@@ -76,15 +76,16 @@ impl CpuScheduler {
     ) -> Option<F::Output> {
         let (mut task, mut waiter) = (pin!(task), Waiter { scheduler: self, position: None });
         let metered_task = poll_fn(|context| {
-            // An address's oldest handshake runs first, because it is the next to be displaced.
+            // An address's oldest handshake runs first, because it is the next to time out.
             let (client, ticket) = match connection.get_handshake_client() {
                 Some(client) => (client, Some(connection.id)),
                 None => (connection.get_client(), None),
             };
-            ready!(waiter.poll_turn(context, &client, ticket));
+            ready!(waiter.poll_turn(context, &client, ticket, connection.has_preferred_polls()));
             let started_at = Instant::now();
             let result =
                 CURRENT_CONNECTION.sync_scope(connection.clone(), || task.as_mut().poll(context));
+            connection.count_preferred_poll();
             let (duration, mut state) = (started_at.elapsed(), self.state.lock());
             state.used_time += duration;
             // The poll that shows a credential is charged to that account, and not to the address.
@@ -113,6 +114,7 @@ impl Waiter<'_> {
         context: &Context,
         client: &Arc<Client>,
         fixed_ticket: Option<Ticket>,
+        is_preferred: bool,
     ) -> Poll<()> {
         let (mut state, position) = (self.scheduler.state.lock(), self.position.take());
         let has_turn = match &position {
@@ -124,7 +126,10 @@ impl Waiter<'_> {
         }
         let ticket = fixed_ticket.or(position.map(|(_, ticket)| ticket));
         let ticket = ticket.unwrap_or_else(|| state.queue.create_ticket());
-        state.queue.insert_waiter(client, ticket, context.waker().clone());
+        match is_preferred {
+            true => state.queue.insert_preferred_waiter(client, ticket, context.waker().clone()),
+            false => state.queue.insert_waiter(client, ticket, context.waker().clone()),
+        }
         self.position = Some((client.clone(), ticket));
         self.scheduler.has_waiters.notify_one();
         Poll::Pending
@@ -150,7 +155,7 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
     let mut tasks = tokio::task::JoinSet::new();
     for (bits, is_handshake) in (0..40).map(|bits| (bits / 2, false)).chain([(0, true)]) {
         let connection = table.add_connection(Ipv4Addr::from_bits(bits).into());
-        connection.end_client_hello(None);
+        connection.end_client_hello(None, Instant::now()).unwrap();
         if !is_handshake {
             connection.end_handshake();
         }
@@ -164,6 +169,38 @@ async fn a_handshake_does_not_wait_for_the_requests_of_its_address_or_of_new_one
     tokio::spawn(scheduler.run_dispatcher());
     tasks.join_all().await;
     assert!(order.lock()[..2].contains(&true), "{order:?}");
+}
+
+#[tokio::test]
+async fn a_begun_handshake_precedes_queued_ones_for_a_limited_number_of_polls() {
+    use std::net::Ipv4Addr;
+
+    let table = super::ResourceTable::new(Default::default(), Default::default());
+    let (scheduler, order) = (Arc::new(CpuScheduler::new()), Arc::new(Mutex::new(Vec::new())));
+    // Every task waits until the dispatcher starts.
+    scheduler.state.lock().is_contended = true;
+    let (mut tasks, now) = (tokio::task::JoinSet::new(), Instant::now());
+    for bits in 0..=100 {
+        let (connection, is_begun) =
+            (table.add_connection(Ipv4Addr::from_bits(bits).into()), bits == 100);
+        connection.end_client_hello(None, now).unwrap();
+        if is_begun {
+            connection.begin_key_exchange(now).unwrap();
+        }
+        let (scheduler, order) = (scheduler.clone(), order.clone());
+        let task = async move {
+            for _ in 0..if is_begun { 30 } else { 1 } {
+                order.lock().push(is_begun);
+                std::thread::sleep(TIME_SLICE);
+                tokio::task::yield_now().await;
+            }
+        };
+        tasks.spawn(async move { scheduler.run_task(&connection, task).await });
+    }
+    tokio::spawn(scheduler.run_dispatcher());
+    tasks.join_all().await;
+    let begun_count = order.lock()[..80].iter().filter(|&&is_begun| is_begun).count();
+    assert_eq!(begun_count, 12, "{order:?}");
 }
 
 /// A flood of new connections so takes CPU time on top of its share.

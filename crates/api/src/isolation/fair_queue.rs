@@ -44,6 +44,8 @@ struct WaitingClient<T> {
 pub struct FairQueue<T> {
     pub(super) name: &'static str,
     pools: [Pool; POOL_COUNT],
+    /// By pool, the waiters that precede all its clients.
+    preferred: [BTreeMap<Ticket, T>; POOL_COUNT],
     clock: u128,
     waiters: HashMap<ClientId, WaitingClient<T>>,
     next_ticket: Ticket,
@@ -81,7 +83,14 @@ impl Order {
 
 impl<T> FairQueue<T> {
     pub fn new(name: &'static str) -> Self {
-        Self { name, pools: Default::default(), clock: 0, waiters: HashMap::new(), next_ticket: 0 }
+        Self {
+            name,
+            pools: Default::default(),
+            preferred: Default::default(),
+            clock: 0,
+            waiters: HashMap::new(),
+            next_ticket: 0,
+        }
     }
 
     pub fn create_ticket(&mut self) -> Ticket {
@@ -116,15 +125,28 @@ impl<T> FairQueue<T> {
         waiting.waiters.insert(ticket, waiter);
     }
 
+    /// Puts `waiter` before the ordinary ones of its pool, in which `ticket` must be unique.
+    pub fn insert_preferred_waiter(&mut self, client: &Client, ticket: Ticket, waiter: T) {
+        self.preferred[client.id.get_pool_index()].insert(ticket, waiter);
+    }
+
     pub fn remove_waiter(&mut self, client: &Client, ticket: Ticket) -> Option<T> {
-        self.waiters.get_mut(&client.id)?.waiters.remove(&ticket)
+        let preferred = self.preferred[client.id.get_pool_index()].remove(&ticket);
+        preferred.or_else(|| self.waiters.get_mut(&client.id)?.waiters.remove(&ticket))
     }
 
     /// Removes the oldest waiter of the client that is furthest below its share.
     pub fn pop_waiter(&mut self) -> Option<T> {
         loop {
-            let pools = self.pools.iter_mut().filter(|pool| !pool.orders[0].clients.is_empty());
-            let pool = pools.min_by_key(|pool| pool.virtual_time)?;
+            let pools = self.pools.iter_mut().zip(&mut self.preferred);
+            let (pool, preferred) = pools
+                .filter(|(pool, preferred)| {
+                    !pool.orders[0].clients.is_empty() || !preferred.is_empty()
+                })
+                .min_by_key(|(pool, _)| pool.virtual_time)?;
+            if let Some((_, waiter)) = preferred.pop_first() {
+                return Some(waiter);
+            }
             let index = pool.next_order_index;
             let &(lower_bound, ticket, id) = pool.orders[index].clients.first()?;
             let WaitingClient { client, entries, weights, waiters } = self.waiters.get_mut(&id)?;

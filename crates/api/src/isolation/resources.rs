@@ -13,12 +13,14 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
 use proofledger_types::api::{Account, Credential, MAX_SUBMIT_BYTES};
 use tokio_util::sync::CancellationToken;
 
-use super::client::{Client, ClientId};
+use super::client::{Client, ClientId, POOL_COUNT};
 use super::credential_log::CredentialScope;
 use super::delivery_meter::{Delivery, DeliveryMeter};
+use super::handshakes::{HandshakeRefusal, HandshakeTable, StageId};
 use super::input_gate::InputPermit;
 use super::purge_policy::PurgePolicy;
 use super::usage::{ConnectionId, UsageIndex};
@@ -49,12 +51,15 @@ const MAX_ACCOUNT_HANDSHAKES: usize = 8;
 const MAX_CLIENT_HELLO_POLLS: u8 = 4;
 /// Enough for an HTTP/2 preface and a first request with 16 credentials, without TLS.
 const MAX_FIRST_REQUEST_POLLS: u8 = 10;
+/// Enough for the key exchange, the client's `Finished` message and the first request.
+const MAX_PREFERRED_POLLS: u8 = 2 + MAX_FIRST_REQUEST_POLLS;
 
 /// Something that a client holds for a while.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Resource {
     Connections,
     /// All connections but one of each account. Their [`CONNECTION_BYTES`] have a total limit.
+    /// Those in the [`HandshakeTable`] count toward that limit only, so it does not displace them.
     ExtraConnections,
     Streams,
     SubmissionBytes,
@@ -134,24 +139,39 @@ fn get_connection_bytes(config: &ApiConfig) -> usize {
     CONNECTION_BYTES + TLS_BYTES * usize::from(config.tls.is_some())
 }
 
+/// Clones share their values.
+#[derive(Clone, Default)]
+pub struct ConnectionMetrics {
+    pub open_connections: Gauge,
+    pub displaced_connections: Counter,
+    pub key_exchanges: Counter,
+    pub refused_handshakes: Counter,
+}
+
 pub struct ResourceTable {
     config: ApiConfig,
-    displaced_connections: Counter,
+    metrics: ConnectionMetrics,
     index: Mutex<UsageIndex>,
     purge_policy: Mutex<PurgePolicy>,
     pub delivery_meter: DeliveryMeter,
 }
 
 impl ResourceTable {
-    pub fn new(mut config: ApiConfig, displaced_connections: Counter) -> Arc<Self> {
+    pub fn new(mut config: ApiConfig, metrics: ConnectionMetrics) -> Arc<Self> {
         // Idle connections leave half of their client's memory for requests, receive buffers and
         // the sockets in the listen backlog.
         let connection_count =
             config.max_buffered_bytes_per_client / 2 / get_connection_bytes(&config);
         config.max_connections_per_client = (config.max_connections_per_client)
             .min(connection_count.try_into().unwrap_or(std::num::NonZeroUsize::MIN));
-        let (index, purge_policy, delivery_meter) = Default::default();
-        Arc::new(Self { config, displaced_connections, index, purge_policy, delivery_meter })
+        // Handshakes are then never the pool with the most connections, which `max_connections` displaces.
+        let connection_limit = (Resource::ExtraConnections.get_limits(&config).1)
+            .min(config.max_connections.get() / POOL_COUNT);
+        let handshakes =
+            HandshakeTable::new(connection_limit, config.max_connections_per_client.get());
+        let index = UsageIndex::new(handshakes).into();
+        let (purge_policy, delivery_meter) = Default::default();
+        Arc::new(Self { config, metrics, index, purge_policy, delivery_meter })
     }
 
     /// Registers a connection. It is never refused, because it may be about to show a credential:
@@ -168,7 +188,17 @@ impl ResourceTable {
             None => MAX_FIRST_REQUEST_POLLS,
         });
         let (table, client) = (self.clone(), client_cell);
-        Arc::new(Connection { table, id, address, client, handshakes, unqueued_poll_count, closed })
+        self.metrics.open_connections.inc();
+        Arc::new(Connection {
+            table,
+            id,
+            address,
+            client,
+            handshakes,
+            unqueued_poll_count,
+            preferred_poll_count: 0.into(),
+            closed,
+        })
     }
 
     /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
@@ -222,7 +252,10 @@ impl ResourceTable {
             let Some((_, victim)) = largest.max() else { break };
             self.displace_connection(index, victim.0);
         }
-        let total_limit = resource.get_limits(&self.config).1.saturating_add(headroom);
+        let mut total_limit = resource.get_limits(&self.config).1.saturating_add(headroom);
+        if resource == Resource::ExtraConnections {
+            total_limit = total_limit.saturating_sub(index.handshakes.count_handshakes());
+        }
         let resource = resource.get_total_resource();
         while index.get_total(resource) > total_limit
             && let Some(victim) = index.find_victim(client, resource, 0)
@@ -258,7 +291,25 @@ impl ResourceTable {
 
     fn displace_connection(&self, index: &mut UsageIndex, id: ConnectionId) {
         index.close_connection(id);
-        self.displaced_connections.inc();
+        self.metrics.displaced_connections.inc();
+    }
+
+    /// Returns the connection that must give way to a handshake of `client` in `stage`, if any.
+    fn find_handshake_room(
+        &self,
+        index: &mut UsageIndex,
+        client: ClientId,
+        stage: StageId,
+        now: Instant,
+    ) -> Result<Option<ConnectionId>, HandshakeRefusal> {
+        while stage == StageId::Queued
+            && let Some(outdated) = index.handshakes.find_outdated(now)
+        {
+            index.close_connection(outdated);
+            self.metrics.refused_handshakes.inc();
+        }
+        let admission = index.handshakes.find_room(client, stage, now);
+        admission.inspect_err(|_| _ = self.metrics.refused_handshakes.inc())
     }
 }
 
@@ -274,6 +325,9 @@ pub struct Connection {
     /// connection, without waiting for a turn. In the queue of its address, the connection could be
     /// displaced before its credential is read. These polls run on the acceptor's threads.
     unqueued_poll_count: AtomicU8,
+    /// The remaining polls of a begun handshake that precede the key exchanges of queued ones. Their
+    /// number is limited, so that a client that sends one byte at a time cannot delay those.
+    preferred_poll_count: AtomicU8,
     /// Cancelling it ends every task of the connection.
     pub closed: CancellationToken,
 }
@@ -312,20 +366,88 @@ impl Connection {
         _ = self.unqueued_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
     }
 
-    /// With a valid handshake `credential`, the connection leaves its address's limits.
-    pub(super) fn end_client_hello(&self, credential: Option<Credential>) {
+    pub(super) fn has_preferred_polls(&self) -> bool {
+        self.preferred_poll_count.load(Relaxed) > 0
+    }
+
+    pub(super) fn count_preferred_poll(&self) {
+        _ = self.preferred_poll_count.fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+    }
+
+    /// Fails if a valid handshake credential of `account` would be refused.
+    pub(super) fn check_handshake_room(
+        &self,
+        account: Account,
+        now: Instant,
+    ) -> Result<(), HandshakeRefusal> {
+        let client = ClientId::AccountHandshakes { account, is_repeated: false };
+        let mut index = self.table.index.lock();
+        self.table.find_handshake_room(&mut index, client, StageId::Queued, now).map(drop)
+    }
+
+    /// Queues the handshake for its key exchange. With a valid handshake `credential`, the connection
+    /// leaves its address's limits.
+    pub(super) fn end_client_hello(
+        &self,
+        credential: Option<Credential>,
+        now: Instant,
+    ) -> Result<(), HandshakeRefusal> {
+        // After an oversized `ClientHello`, the address pays for the key exchange.
+        let Some(address_client) = self.get_handshake_client() else { return Ok(()) };
+        let mut index = self.table.index.lock();
+        let account_client = credential.map(|credential| ClientId::AccountHandshakes {
+            account: credential.account,
+            is_repeated: !index.credentials.record_handshake(&credential),
+        });
+        self.enter_stage(
+            &mut index,
+            account_client.unwrap_or(address_client.id),
+            StageId::Queued,
+            now,
+        )?;
+        drop(index);
         self.unqueued_poll_count.store(0, Relaxed);
-        if let Some(credential) = credential.filter(|_| self.get_handshake_client().is_some()) {
-            let is_repeated = !self.table.index.lock().credentials.record_handshake(&credential);
-            let account = credential.account;
-            self.move_to_client(ClientId::AccountHandshakes { account, is_repeated });
+        if let Some(client) = account_client {
+            self.move_to_client(client);
             *self.handshakes.lock() = Some(self.get_client());
         }
+        Ok(())
+    }
+
+    /// Call it directly before the key exchange, which an error forbids.
+    pub fn begin_key_exchange(&self, now: Instant) -> Result<(), HandshakeRefusal> {
+        let mut index = self.table.index.lock();
+        if let Some(client) = index.handshakes.get_client(self.id) {
+            self.enter_stage(&mut index, client, StageId::Begun, now)?;
+            self.preferred_poll_count.store(MAX_PREFERRED_POLLS, Relaxed);
+        }
+        self.table.metrics.key_exchanges.inc();
+        Ok(())
+    }
+
+    fn enter_stage(
+        &self,
+        index: &mut UsageIndex,
+        client: ClientId,
+        stage: StageId,
+        now: Instant,
+    ) -> Result<(), HandshakeRefusal> {
+        if self.closed.is_cancelled() {
+            return Err(HandshakeRefusal);
+        }
+        if let Some(victim) = self.table.find_handshake_room(index, client, stage, now)? {
+            self.table.displace_connection(index, victim);
+        }
+        index.handshakes.set_stage(self.id, client, stage, now);
+        index.update_usage(self.id, Resource::ExtraConnections, |_| 0);
+        Ok(())
     }
 
     pub fn end_handshake(&self) {
         self.unqueued_poll_count.store(0, Relaxed);
+        self.preferred_poll_count.store(0, Relaxed);
         self.handshakes.lock().take();
+        self.table.index.lock().release_handshake(self.id);
         if matches!(self.get_client().id, ClientId::AccountHandshakes { .. }) {
             self.move_to_client(ClientId::from_address(self.address));
         }
@@ -372,6 +494,7 @@ impl Connection {
         let mut index = self.table.index.lock();
         let client = index.get_client(ClientId::Account(account));
         let previous_holder = index.assign_account(account, weight, &client);
+        index.release_handshake(self.id);
         index.update_usage(self.id, Resource::ExtraConnections, |_| 1);
         index.move_connection(self.id, &client);
         if client.get_usage(Resource::ExtraConnections) == client.get_usage(Resource::Connections) {
@@ -504,6 +627,7 @@ impl Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         self.table.index.lock().remove_connection(self.id);
+        self.table.metrics.open_connections.dec();
     }
 }
 

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use super::Resource;
 use super::client::{Client, ClientId, POOL_COUNT};
 use super::credential_log::{CredentialLog, CredentialScope};
+use super::handshakes::HandshakeTable;
 
 pub const RESOURCE_COUNT: usize = Resource::ALL.len();
 /// Bounds the work of one update of the order.
@@ -53,7 +54,6 @@ struct Ranking {
     pool_usages: [usize; POOL_COUNT],
 }
 
-#[derive(Default)]
 pub struct UsageIndex {
     /// At most twice the clients that are connected or have used their request burst.
     clients: HashMap<ClientId, Arc<Client>>,
@@ -61,6 +61,7 @@ pub struct UsageIndex {
     /// The one client that has each account's share, and that account's weight.
     holders: HashMap<Account, (ClientId, u32)>,
     pub credentials: CredentialLog,
+    pub(super) handshakes: HandshakeTable,
     connections: HashMap<ConnectionId, ConnectionEntry>,
     /// The client and the former memory charges of each displaced connection, until it is dropped.
     unfreed: HashMap<ConnectionId, (Arc<Client>, usize)>,
@@ -84,6 +85,23 @@ fn compute_share(client: &Client, resource: Resource, added_amount: usize) -> Sh
 }
 
 impl UsageIndex {
+    pub(super) fn new(handshakes: HandshakeTable) -> Self {
+        let (clients, length_after_pruning, holders, credentials, connections) = Default::default();
+        let (unfreed, connection_count, rankings, unranked) = Default::default();
+        Self {
+            clients,
+            length_after_pruning,
+            holders,
+            credentials,
+            handshakes,
+            connections,
+            unfreed,
+            connection_count,
+            rankings,
+            unranked,
+        }
+    }
+
     pub fn get_client(&mut self, id: ClientId) -> Arc<Client> {
         if self.clients.len() > 2 * self.length_after_pruning {
             // An entry outlives its connections, so that reconnecting does not reset the rate limit.
@@ -153,6 +171,7 @@ impl UsageIndex {
 
     /// Releases all that the connection holds. Later updates of it do nothing.
     pub fn close_connection(&mut self, id: ConnectionId) {
+        self.handshakes.remove_handshake(id);
         let Some(ConnectionEntry { client, usage, .. }) = self.connections.get(&id) else { return };
         let byte_count = usage[Resource::MemoryBytes as usize];
         if byte_count > 0 {
@@ -168,6 +187,13 @@ impl UsageIndex {
         self.close_connection(id);
         if let Some((client, byte_count)) = self.unfreed.remove(&id) {
             client.input_gate.record_freed_bytes(byte_count);
+        }
+    }
+
+    /// Makes a connection that the handshake table has an ordinary one.
+    pub fn release_handshake(&mut self, id: ConnectionId) {
+        if self.handshakes.remove_handshake(id) {
+            self.update_usage(id, Resource::ExtraConnections, |_| 1);
         }
     }
 

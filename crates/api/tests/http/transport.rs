@@ -101,7 +101,9 @@ async fn a_handshake_credential_protects_a_few_handshakes_from_their_address_and
         streams.push(offer_credential(&node, &identity, credential).await);
     }
     for _ in 0..20 {
-        strangers.push(connect_tls(&node, &identity, b"h2").await.unwrap());
+        let stranger = Connection::open(connect_tls(&node, &identity, b"h2").await.unwrap()).await;
+        stranger.send_get("/health/live").await.read_body(200).await;
+        strangers.push(stranger);
     }
     // The first has the wrong signature domain, and the second is the oldest of nine.
     for stream in streams.drain(..2) {
@@ -123,6 +125,45 @@ async fn replays_of_a_handshake_credential_do_not_displace_its_first_use() {
     }
     let response = request_stream(streams.remove(0), for_request).await;
     assert!(response.contains("client provider 0 exceeds"), "{response}");
+}
+
+/// Each handshake waits for its first request while more arrive than the validator has room for.
+#[tokio::test]
+async fn every_handshake_with_a_key_exchange_can_finish_and_the_excess_gets_none() {
+    // The memory is that of 64 connections.
+    let (node, _pem_file, identity) = start_tls_node("max_buffered_bytes = 8388608").await;
+    let connector = build_connector(&identity, vec![b"http/1.1".to_vec()]);
+    let connect = async |index: u8| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 1, index], 0).into()).unwrap();
+        let stream = socket.connect(node.address).await?;
+        connector.connect("localhost".try_into().unwrap(), stream).await
+    };
+    let (mut streams, started_at) = (Vec::new(), std::time::Instant::now());
+    for index in 1..=100 {
+        streams.extend(connect(index).await);
+    }
+    let begun_count = streams.len();
+    // The handshakes that have waited for a second count as stalled.
+    let stalled_count = 16 * started_at.elapsed().as_secs() as usize;
+    let request = "GET /metrics HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let mut responses = Vec::new();
+    for mut stream in streams {
+        let mut response = String::new();
+        _ = stream.write_all(request.as_bytes()).await;
+        _ = stream.read_to_string(&mut response).await;
+        responses.extend(response.starts_with("HTTP/1.1 200").then_some(response));
+    }
+    let finished_count = responses.len();
+    assert!(
+        finished_count + stalled_count >= begun_count,
+        "{finished_count} of {begun_count} finished"
+    );
+    for (name, count) in
+        [("tls_key_exchanges", begun_count), ("refused_tls_handshakes", 100 - begun_count)]
+    {
+        assert!(responses[0].contains(&format!("_{name}_total {count}\n")), "{}", responses[0]);
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use proofledger_types::ProviderId;
 use super::*;
 
 fn build_table(settings: &str) -> Arc<ResourceTable> {
-    ResourceTable::new(toml::from_str(settings).unwrap(), Counter::default())
+    ResourceTable::new(toml::from_str(settings).unwrap(), ConnectionMetrics::default())
 }
 
 fn connect_address(table: &Arc<ResourceTable>, bits: u32) -> Arc<Connection> {
@@ -272,7 +272,7 @@ fn freed_buffers_are_purged_once_a_client_holds_half_of_its_limit() {
 fn unqueued_polls_end_with_the_client_hello_or_the_handshake() {
     let table = build_table("");
     let connections = [(); 3].map(|()| connect_address(&table, 1));
-    connections[1].end_client_hello(None);
+    connections[1].end_client_hello(None, Instant::now()).unwrap();
     connections[2].end_handshake();
     assert_eq!(connections.map(|each| each.has_unqueued_polls()), [true, false, false]);
 }
