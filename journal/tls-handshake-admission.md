@@ -37,6 +37,7 @@ An account gets 5 s, because accounts need collateral.
 | After, one core | 1,376 | 1,101 | 1,011 | 743 | 0 |
 
 A refusal costs the acceptor's thread an accept, a parse and a reset. It skips the credential's signature if the queue is full. Without a core of its own, that thread takes up to half of the server's.
+A lower priority for it would flatten the last row, but would move the excess into the listen backlog, where strangers keep out providers.
 
 ## Limits
 

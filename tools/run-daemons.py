@@ -144,6 +144,8 @@ class Run:
             result = self.run_command(*command)
             if result.returncode != 0:
                 sys.exit(result.stderr.strip())
+        if (certificate := self.directory / "certificate.pem").exists():
+            os.environ["PROOFLEDGER_ROOT_CERTIFICATE"] = str(certificate.resolve())
         return sorted(int(key.stem) for key in (self.directory / "keys").iterdir())
 
     def start_bench(self, role: str, options: str) -> Process:

@@ -12,10 +12,11 @@ use proofledger_devnet::{HostLayout, Placement};
 use proofledger_types::files::write_json;
 
 use crate::daemons::write_daemon_files;
+use crate::file_limit::{check_validator_capacity, count_generator_processes, raise_file_limit};
 use crate::history::History;
-use crate::load::Shard;
+use crate::load::{Shard, run_child_generator};
 use crate::report::{Report, evaluate_history};
-use crate::run::{RunOptions, run_generator, run_validators, run_workload};
+use crate::run::{RunOptions, run_generator, run_scenario, run_validators};
 use crate::scenario::Scenario;
 use crate::supervisor::Progress;
 use crate::workload::Workload;
@@ -47,6 +48,9 @@ pub struct BenchArguments {
     /// Threads of the load generator [default: by the offered rate, at most one per core]
     #[arg(long = "threads", value_name = "COUNT", value_parser = clap::value_parser!(u8).range(1..))]
     thread_count: Option<u8>,
+    /// Run as a further process of the generator, which writes its commands to standard input
+    #[arg(long, hide = true)]
+    child_generator: bool,
     #[command(flatten)]
     machines: MachineArguments,
 }
@@ -108,7 +112,11 @@ impl MachineArguments {
 impl BenchArguments {
     /// Runs the command. It blocks, so call it outside any async runtime.
     pub fn run(self) -> ExitCode {
-        let (error, exit_code) = match self.read_input().map(|workload| self.run_role(workload)) {
+        let result = match self.child_generator {
+            true => Ok(run_child_generator().map(|()| ExitCode::SUCCESS)),
+            false => self.read_input().map(|scenario| self.run_role(scenario.into())),
+        };
+        let (error, exit_code) = match result {
             Ok(Ok(exit_code)) => return exit_code,
             Ok(Err(error)) => (error, ExitCode::FAILURE),
             Err(error) => (error, BAD_INPUT_EXIT_CODE.into()),
@@ -117,7 +125,7 @@ impl BenchArguments {
         exit_code
     }
 
-    fn read_input(&self) -> Result<Workload> {
+    fn read_input(&self) -> Result<Scenario> {
         let MachineArguments { role, hosts, index, history_files, .. } = &self.machines;
         let shard = self.machines.get_shard();
         if let Some(index) = *index {
@@ -148,14 +156,25 @@ impl BenchArguments {
             "market.daemons is {}, so run this workload with tools/run-daemons.py",
             workload.market.daemons
         );
+        let mut scenario = Scenario::new(workload);
+        scenario.set_hosts(hosts.clone()).context("--hosts")?;
+        if self.machines.no_emulated_delay {
+            scenario.emulated_network.remove_delays();
+        }
+        if matches!(role, None | Some(Role::Validator)) {
+            check_validator_capacity(&scenario, raise_file_limit()?)?;
+        }
+        if matches!(role, None | Some(Role::Generator)) {
+            count_generator_processes(&scenario, shard, raise_file_limit()?)?;
+        }
         // An unwritable report should fail now, and an old one must not outlive a failed run.
         if let Some(path) = &self.report {
             std::fs::File::create(path).with_context(|| format!("--report {}", path.display()))?;
         }
-        Ok(workload)
+        Ok(scenario)
     }
 
-    fn run_role(&self, workload: Workload) -> Result<ExitCode> {
+    fn run_role(&self, scenario: Arc<Scenario>) -> Result<ExitCode> {
         let options = RunOptions {
             binary: std::env::current_exe()?,
             data_directory: self.data_directory.clone(),
@@ -176,19 +195,13 @@ impl BenchArguments {
             index,
             listen_ip,
             linger_seconds,
-            no_emulated_delay,
             ref history_files,
             ..
         } = self.machines;
         let shard = self.machines.get_shard();
         let Some(role) = role else {
-            return self.write_report(&run_workload(&workload, &options, print_progress)?.report);
+            return self.write_report(&run_scenario(&scenario, &options, print_progress)?.report);
         };
-        let mut scenario = Scenario::new(workload);
-        if no_emulated_delay {
-            scenario.emulated_network.remove_delays();
-        }
-        let scenario = Arc::new(scenario);
         let layout = HostLayout { hosts: hosts.clone(), base_port };
         let history = match role {
             Role::Validator => {

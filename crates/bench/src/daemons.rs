@@ -4,13 +4,13 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use proofledger_devnet::{GENESIS_FILE_NAME, HostLayout};
+use proofledger_devnet::{CERTIFICATE_FILE_NAME, GENESIS_FILE_NAME, HostLayout};
 use proofledger_types::files::{write_json, write_key_file};
 
 use crate::scenario::Scenario;
 use crate::slot_files::write_slot_files;
 
-/// Writes genesis, the slot files below `slots`, and `keys/N.key` for each daemon's provider `N`.
+/// Writes genesis, any TLS certificate, the slot files below `slots`, and `keys/N.key` for each daemon's provider `N`.
 pub(crate) fn write_daemon_files(
     scenario: &Scenario,
     layout: &HostLayout,
@@ -24,8 +24,10 @@ pub(crate) fn write_daemon_files(
         write_key_file(&keys.join(format!("{provider}.key")), &seed)?;
     }
     write_slot_files(&slots, scenario.workload.market.slot_bytes)?;
-    let mut genesis = scenario.build_genesis();
-    layout.write_addresses(&mut genesis)?;
+    if let Some(identity) = scenario.get_tls_identity() {
+        fs::write(directory.join(CERTIFICATE_FILE_NAME), &identity.certificate_pem)?;
+    }
+    let genesis = scenario.build_addressed_genesis(layout)?;
     Ok(write_json(&directory.join(GENESIS_FILE_NAME), &genesis)?)
 }
 

@@ -20,7 +20,7 @@ use proofledger_types::api::NodePhase;
 use proofledger_types::{CommitIndex, Round, ValidatorIndex};
 
 use conditions::Conditions;
-pub(crate) use state::FaultState;
+pub(crate) use state::{FaultSnapshot, FaultState};
 pub(crate) use victims::LeaderSource;
 use victims::Victims;
 

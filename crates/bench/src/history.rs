@@ -17,7 +17,7 @@ use crate::measurements::Measurements;
 use crate::samples::Samples;
 use crate::scenario::Scenario;
 
-const FILE_HEADER: &[u8; 23] = b"proofledger history v3\n";
+const FILE_HEADER: &[u8; 23] = b"proofledger history v4\n";
 
 /// What a provider did about one obligation, and what it was told.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -236,7 +236,7 @@ impl History {
         let mut file = File::open(path)?;
         let mut header = [0; FILE_HEADER.len()];
         let has_header = file.read_exact(&mut header).is_ok() && header == *FILE_HEADER;
-        ensure!(has_header, "not a history file of format version 3");
+        ensure!(has_header, "not a history file of format version 4");
         Ok(borsh::from_reader(&mut BufReader::new(zstd::Decoder::new(file)?))?)
     }
 }

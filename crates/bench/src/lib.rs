@@ -9,6 +9,7 @@ mod check;
 mod collect;
 mod daemons;
 mod faults;
+mod file_limit;
 mod foreign_network;
 mod history;
 mod latency;

@@ -1,9 +1,11 @@
 //! The open-loop load generator.
 //!
 //! Each worker has a runtime, an SDK client and a share of the providers. It also files the
-//! challenges to the slots of those providers, so that one clock times both ends.
+//! challenges to the slots of those providers, so that one clock times both ends. A provider with a
+//! separate client uses only the worker's runtime.
 
 mod challenges;
+mod child;
 mod extras;
 mod filings;
 mod hostile;
@@ -11,6 +13,7 @@ mod offers;
 mod proofs;
 mod recorder;
 mod shard;
+mod status_wait;
 #[cfg(test)]
 mod tests;
 mod worker;
@@ -21,6 +24,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofledger_types::{CustomerId, Period, Round, SigningKey};
 use rayon::prelude::*;
@@ -32,6 +36,8 @@ use crate::history::ObligationRecord;
 use crate::measurements::Measurements;
 use crate::monitor::{Monitor, wait_until};
 use crate::scenario::Scenario;
+use child::Command;
+pub(crate) use child::{ChildGenerator, run_child_generator};
 pub(crate) use shard::Shard;
 use worker::Worker;
 
@@ -55,7 +61,18 @@ struct LoadContext {
     shutdown: CancellationToken,
 }
 
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct GeneratorState {
+    /// Every session has learned what it owes.
+    pub is_ready: bool,
+    /// Every proof has been started, and every challenge has been filed or refused.
+    pub is_load_offered: bool,
+    /// Every started proof and response has its certified outcome.
+    pub is_drained: bool,
+}
+
 pub(crate) struct Generator {
+    children: Vec<ChildGenerator>,
     context: Arc<LoadContext>,
     workers: Vec<Arc<Worker>>,
     threads: Vec<JoinHandle<()>>,
@@ -68,6 +85,7 @@ impl Generator {
         monitor: Arc<Monitor>,
         shard: Shard,
         thread_count: Option<usize>,
+        children: Vec<ChildGenerator>,
     ) -> Result<Self> {
         let rate = scenario.workload.get_peak_rate() * shard.get_load_fraction(&scenario);
         let divide_rate =
@@ -92,34 +110,58 @@ impl Generator {
             })
         });
         let (workers, threads) = started.collect::<Result<_>>()?;
-        Ok(Self { context, workers, threads })
+        for child in &children {
+            let (commands, mut snapshots) =
+                (child.commands.clone(), context.monitor.faults.subscribe_snapshots());
+            tokio::spawn(async move {
+                // A child that has exited fails `get_state`.
+                while commands
+                    .send(Command::SetFaults(snapshots.borrow_and_update().clone()))
+                    .is_ok()
+                    && snapshots.changed().await.is_ok()
+                {}
+            });
+        }
+        Ok(Self { children, context, workers, threads })
     }
 
-    /// Returns whether every session has learned what it owes.
-    pub fn is_ready(&self) -> bool {
-        self.workers.iter().all(|worker| worker.have_sessions_opened(0))
+    /// Fails if a child has exited.
+    pub fn get_state(&self) -> Result<GeneratorState> {
+        let workers = || self.workers.iter();
+        let has_started = self.context.load_start.initialized();
+        let mut state = GeneratorState {
+            is_ready: has_started || workers().all(|worker| worker.have_sessions_opened(0)),
+            is_load_offered: has_started && workers().all(|worker| worker.tasks.is_empty()),
+            is_drained: false,
+        };
+        state.is_drained =
+            state.is_load_offered && workers().all(|worker| worker.recorder.lock().is_drained());
+        for child in &self.children {
+            let child_state = child.get_state()?.unwrap_or_default();
+            state.is_ready &= child_state.is_ready;
+            state.is_load_offered &= child_state.is_load_offered;
+            state.is_drained &= child_state.is_drained;
+        }
+        Ok(state)
+    }
+
+    fn send_command(&self, command: Command) {
+        self.children.iter().for_each(|child| drop(child.commands.send(command.clone())));
     }
 
     pub fn start_load(&self) -> Instant {
         let load_start = Instant::now();
         self.context.load_start.set(load_start).expect("the load starts once");
+        self.send_command(Command::StartLoad);
         tokio::spawn(self.context.clone().schedule_stampedes(load_start));
         tokio::spawn(self.context.clone().record_round_rate(load_start));
         load_start
     }
 
-    /// Returns whether every proof has been started, and every challenge has been filed or refused.
-    pub fn is_load_offered(&self) -> bool {
-        self.workers.iter().all(|worker| worker.tasks.is_empty())
-    }
-
-    /// Returns whether every started proof and response has its certified outcome.
-    pub fn is_drained(&self) -> bool {
-        self.workers.iter().all(|worker| worker.recorder.lock().is_drained())
-    }
-
-    /// Stops the threads. What is still unanswered counts as infinitely slow.
-    pub fn finish(self) -> (ObligationRecord, Measurements) {
+    /// Stops the threads and the children. What is still unanswered counts as infinitely slow. The
+    /// errors name the children that gave no record.
+    pub fn finish(self) -> (ObligationRecord, Measurements, Vec<String>) {
+        self.send_command(Command::Finish);
         self.context.shutdown.cancel();
         for thread in self.threads {
             thread.join().expect("a generator thread panicked");
@@ -130,11 +172,23 @@ impl Generator {
             let (worker_obligations, worker_measurements) = worker.recorder.lock().finish();
             obligations.merge(worker_obligations);
             measurements.merge(&worker_measurements);
-            let statistics = worker.client.get_statistics();
-            measurements.counts.submissions += statistics.submission_count;
-            measurements.counts.sends += statistics.send_count;
+            for client in worker.separate_clients.values().chain([&worker.client]) {
+                let statistics = client.get_statistics();
+                measurements.counts.submissions += statistics.submission_count;
+                measurements.counts.sends += statistics.send_count;
+            }
         }
-        (obligations, measurements)
+        let mut errors = Vec::new();
+        for child in self.children {
+            match child.receive_record() {
+                Ok((child_obligations, child_measurements)) => {
+                    obligations.merge(child_obligations);
+                    measurements.merge(&child_measurements);
+                }
+                Err(error) => errors.push(error.to_string()),
+            }
+        }
+        (obligations, measurements, errors)
     }
 }
 

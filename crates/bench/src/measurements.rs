@@ -18,6 +18,7 @@ pub(crate) struct Counts {
     pub unanswered_obligations: u64,
     pub unanswered_challenges: u64,
     pub confirmed_without_receipt: u64,
+    pub offered_challenges: u64,
     pub refused_challenges: u64,
     /// Duplicated challenges to which honest validators gave different identifiers.
     pub replayed_challenges: u64,
@@ -71,6 +72,8 @@ pub(crate) struct Measurements {
     pub evidence_waits: Vec<EvidenceWait>,
     /// The longest time from an undo to the answer for a submission that was due before it.
     pub recovery_seconds_max: f64,
+    /// After the start and after each undo, the time until every session had a newer status.
+    pub status_wait_seconds: Vec<f64>,
     pub confirmation: LatencyHistogram,
     pub challenge: LatencyHistogram,
     pub commit: LatencyHistogram,
@@ -89,6 +92,10 @@ impl Measurements {
             get_or_extend(&mut self.evidence_waits, index).merge(wait);
         }
         self.recovery_seconds_max = self.recovery_seconds_max.max(other.recovery_seconds_max);
+        for (index, &seconds) in other.status_wait_seconds.iter().enumerate() {
+            let longest = get_or_extend(&mut self.status_wait_seconds, index);
+            *longest = seconds.max(*longest);
+        }
         self.confirmation.merge(&other.confirmation);
         self.challenge.merge(&other.challenge);
         self.commit.merge(&other.commit);

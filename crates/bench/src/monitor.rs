@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use anyhow::Result;
 use parking_lot::Mutex;
 use proofledger_client::Client;
 use proofledger_types::api::{LedgerStatus, NodeStatus};
@@ -13,7 +14,10 @@ use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::faults::FaultState;
 use crate::foreign_network::check_same_network;
+use crate::proxy::bypass_outages;
 use crate::samples::ProofCount;
+use crate::scenario::Scenario;
+use crate::workload::FaultKind;
 
 /// How often a condition on the polled state is evaluated.
 pub(crate) const CONDITION_INTERVAL: Duration = Duration::from_millis(5);
@@ -24,8 +28,8 @@ pub(crate) struct Monitor {
     /// Also reaches the victims of an `api_outage`.
     pub client: Client,
     pub faults: FaultState,
-    /// The first status of an honest validator.
-    pub first_status: OnceLock<NodeStatus>,
+    /// The first status of an honest validator, and when it arrived.
+    pub first_status: OnceLock<(Instant, NodeStatus)>,
     /// Set if a validator of another run has answered.
     pub network_error: OnceLock<anyhow::Error>,
     round: AtomicU64,
@@ -56,6 +60,23 @@ impl PolledState {
 }
 
 impl Monitor {
+    /// Calls [`Self::start`] with a client that reaches the validators of `scenario`.
+    pub fn connect(
+        scenario: &Scenario,
+        chain: Arc<Chain>,
+        poll_gap: Duration,
+    ) -> Result<Arc<Self>> {
+        let workload = &scenario.workload;
+        let faults =
+            FaultState::new(workload.count_validators(), workload.market.providers as usize);
+        let monitored_chain = match workload.has_fault(FaultKind::ApiOutage) {
+            true => bypass_outages(&chain)?,
+            false => chain.clone(),
+        };
+        let client = Client::new(monitored_chain, scenario.build_client_config())?;
+        Ok(Self::start(chain, client, faults, poll_gap))
+    }
+
     /// Starts to poll one validator per `poll_gap`, in rotation, until the runtime ends.
     pub fn start(
         chain: Arc<Chain>,
@@ -132,7 +153,7 @@ impl Monitor {
                     self.network_error.get_or_init(|| error);
                     return;
                 }
-                self.first_status.get_or_init(|| status.clone());
+                self.first_status.get_or_init(|| (Instant::now(), status.clone()));
                 self.round.fetch_max(status.consensus.round.0, Relaxed);
                 let ledger = status.ledger;
                 if state

@@ -2,7 +2,7 @@
 //! monitor reach validators during an `api_outage`.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::workload::NetworkSection;
 
@@ -23,6 +23,8 @@ const CHUNK_BYTES: usize = 32 << 10;
 const MAX_DELAYED_CHUNKS: usize = 1024;
 /// Linux lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
+/// During an `api_outage`, the kernel would keep both sockets long after the client has left.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The delay of one direction is uniform from `min` to `min + jitter`.
@@ -87,8 +89,8 @@ async fn run_proxy(listener: TcpListener, target: String, route: Route) {
     }
 }
 
-/// Tries each address of `target` in turn.
-async fn connect_target(target: &str, route: Route) -> io::Result<TcpStream> {
+/// Tries each address of `target` in turn. On loopback it keeps the client's `source` address.
+async fn connect_target(target: &str, source: IpAddr, route: Route) -> io::Result<TcpStream> {
     let connect = async |address: SocketAddr| {
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         match (route.bypasses_outages, address.is_ipv4()) {
@@ -96,7 +98,10 @@ async fn connect_target(target: &str, route: Route) -> io::Result<TcpStream> {
             (true, false) => SockRef::from(&socket).set_unicast_hops_v6(OUTAGE_BYPASS_TTL)?,
             (false, _) => {}
         }
-        socket.connect(address).await
+        if address.is_ipv4() && address.ip().is_loopback() {
+            socket.bind((source, 0).into())?;
+        }
+        timeout(CONNECT_TIMEOUT, socket.connect(address)).await?
     };
     let mut result = Err(io::ErrorKind::NotFound.into());
     for address in lookup_host(target).await? {
@@ -112,7 +117,7 @@ async fn connect_target(target: &str, route: Route) -> io::Result<TcpStream> {
 async fn relay_connection(mut client: TcpStream, target: String, route: Route) -> io::Result<()> {
     // The TCP handshake.
     tokio::time::sleep(2 * route.delay.min).await;
-    let mut server = connect_target(&target, route).await?;
+    let mut server = connect_target(&target, client.peer_addr()?.ip(), route).await?;
     client.set_nodelay(true).and(server.set_nodelay(true))?;
     let ((client_reader, client_writer), (server_reader, server_writer)) =
         (client.split(), server.split());

@@ -69,6 +69,7 @@ pub struct LoadFigures {
     pub receipt_p99_by_region_ms: Vec<f64>,
     pub receipt_p99_by_client_region_ms: Vec<f64>,
     pub recovery_seconds_max: f64,
+    pub status_wait_seconds: Vec<f64>,
     pub confirmation_latency_ms: LatencySummary,
     pub challenge_latency_ms: LatencySummary,
     pub commit_latency_ms: LatencySummary,
@@ -78,6 +79,7 @@ pub struct LoadFigures {
     pub unanswered_challenges: u64,
     pub confirmed_without_receipt: u64,
     pub refused_challenges: u64,
+    pub refused_challenge_fraction: f64,
     pub offers_accepted: u64,
     pub duplicates_sent: u64,
     pub invalid_sent: u64,
@@ -183,6 +185,9 @@ fn summarize_load(scenario: &Scenario, measurements: &Measurements) -> LoadFigur
         receipt_p99_by_client_region_ms: list_p99s(&receipt_by_client_region),
         recovery_seconds_max: compute_ratio(measurements.recovery_seconds_max, 1.0)
             .min(INFINITE_MS),
+        status_wait_seconds: (measurements.status_wait_seconds.iter())
+            .map(|&seconds| compute_ratio(seconds, 1.0))
+            .collect(),
         confirmation_latency_ms: summarize_latency(&measurements.confirmation),
         challenge_latency_ms: summarize_latency(&measurements.challenge),
         commit_latency_ms: summarize_latency(&measurements.commit),
@@ -192,6 +197,9 @@ fn summarize_load(scenario: &Scenario, measurements: &Measurements) -> LoadFigur
         unanswered_challenges: counts.unanswered_challenges,
         confirmed_without_receipt: counts.confirmed_without_receipt,
         refused_challenges: counts.refused_challenges,
+        // Not rounded, so that it is 0 only without a refusal.
+        refused_challenge_fraction: counts.refused_challenges as f64
+            / counts.offered_challenges.max(1) as f64,
         offers_accepted: counts.offers_accepted,
         duplicates_sent: counts.duplicates_sent,
         invalid_sent: counts.invalid_sent,

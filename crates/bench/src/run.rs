@@ -7,13 +7,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use proofledger_devnet::{Devnet, DevnetConfig, HostLayout, Placement};
 use proofledger_types::Chain;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 use crate::collect::{fetch_certified_state, fetch_histories};
+use crate::file_limit::{count_generator_processes, raise_file_limit};
 use crate::foreign_network::check_first_status;
 use crate::history::{History, LedgerRecord};
-use crate::load::{Generator, Shard};
+use crate::load::{ChildGenerator, Generator, GeneratorState, Shard};
 use crate::report::{Outcome, evaluate_history};
 use crate::samples::{Samples, SharedSamples, sample_validator};
 use crate::scenario::Scenario;
@@ -43,16 +43,24 @@ pub fn run_workload(
     options: &RunOptions,
     report_progress: &mut dyn FnMut(Progress),
 ) -> Result<Outcome> {
-    let scenario = Arc::new(Scenario::new(workload.clone()));
-    let (_directory, devnet) = create_devnet(&scenario, options, Placement::Loopback)?;
+    run_scenario(&Arc::new(Scenario::new(workload.clone())), options, report_progress)
+}
+
+pub(crate) fn run_scenario(
+    scenario: &Arc<Scenario>,
+    options: &RunOptions,
+    report_progress: &mut dyn FnMut(Progress),
+) -> Result<Outcome> {
+    let (_directory, devnet) = create_devnet(scenario, options, Placement::Loopback)?;
+    let division = divide_load(scenario, options, devnet.chain(), Shard::WHOLE)?;
     let history = supervise_scope(
-        &scenario,
+        scenario,
         Scope::WholeRun(devnet),
         options,
         report_progress,
-        async |supervisor| record_history(supervisor, Shard::WHOLE, options.thread_count).await,
+        async |supervisor| record_history(supervisor, division).await,
     )?;
-    evaluate_history(&scenario, &history)
+    evaluate_history(scenario, &history)
 }
 
 /// Offers the load of `shard` to the validators of `layout`.
@@ -63,12 +71,40 @@ pub(crate) fn run_generator(
     shard: Shard,
     report_progress: &mut dyn FnMut(Progress),
 ) -> Result<History> {
-    let mut genesis = scenario.build_genesis();
-    layout.write_addresses(&mut genesis)?;
-    let scope = Scope::Generator(Arc::new(Chain::new(genesis)?));
-    supervise_scope(scenario, scope, options, report_progress, async |supervisor| {
-        record_history(supervisor, shard, options.thread_count).await
-    })
+    let chain = Arc::new(Chain::new(scenario.build_addressed_genesis(layout)?)?);
+    let division = divide_load(scenario, options, &chain, shard)?;
+    supervise_scope(
+        scenario,
+        Scope::Generator(chain),
+        options,
+        report_progress,
+        async |supervisor| record_history(supervisor, division).await,
+    )
+}
+
+/// The load of `shard`, divided between this process and `children`.
+struct LoadDivision {
+    shard: Shard,
+    own_shard: Shard,
+    /// Of each process.
+    thread_count: Option<usize>,
+    children: Vec<ChildGenerator>,
+}
+
+/// Starts as many children as the limit on open files requires.
+fn divide_load(
+    scenario: &Scenario,
+    options: &RunOptions,
+    chain: &Chain,
+    shard: Shard,
+) -> Result<LoadDivision> {
+    let process_count = count_generator_processes(scenario, shard, raise_file_limit()?)?;
+    let thread_count = options.thread_count.map(|count| count.div_ceil(process_count));
+    let mut shards = shard.split(process_count);
+    let own_shard = shards.next().expect("process_count is at least 1");
+    let children =
+        ChildGenerator::start_all(&options.binary, scenario, chain, shards, thread_count)?;
+    Ok(LoadDivision { shard, own_shard, thread_count, children })
 }
 
 /// Runs the validators that `placement` puts on this machine until `linger` after the last verdict,
@@ -123,8 +159,7 @@ fn supervise_scope<T>(
     report_progress: &mut dyn FnMut(Progress),
     phases: impl AsyncFnOnce(&mut Supervisor) -> Result<T>,
 ) -> Result<T> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
+    raise_file_limit()?;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(3).enable_all().build()?;
     runtime.block_on(async {
@@ -135,14 +170,14 @@ fn supervise_scope<T>(
 
 async fn record_history(
     supervisor: &mut Supervisor<'_>,
-    shard: Shard,
-    thread_count: Option<usize>,
+    LoadDivision { shard, own_shard, thread_count, children }: LoadDivision,
 ) -> Result<History> {
     let (scenario, monitor) = (supervisor.scenario.clone(), supervisor.monitor.clone());
-    let generator = Generator::start(scenario.clone(), monitor.clone(), shard, thread_count)?;
+    let generator =
+        Generator::start(scenario.clone(), monitor.clone(), own_shard, thread_count, children)?;
     let samples = SharedSamples::default();
     let load_result = offer_load(supervisor, &generator, shard, &samples).await;
-    let (obligations, measurements) = generator.finish();
+    let (obligations, measurements, generator_errors) = generator.finish();
     let result = match load_result {
         Ok(Some(record)) => compare_validators(supervisor, record, samples.clone()).await,
         other => other.map(|_| Default::default()),
@@ -153,7 +188,7 @@ async fn record_history(
         workload_digest: scenario.compute_workload_digest(),
         shard,
         genesis: monitor.chain.genesis().clone(),
-        errors,
+        errors: [errors, generator_errors].concat(),
         obligations,
         measurements,
         faults: supervisor.injector.record().clone(),
@@ -172,10 +207,12 @@ async fn offer_load(
 ) -> Result<Option<LedgerRecord>> {
     let monitor = supervisor.monitor.clone();
     let samples = shard.is_primary(&supervisor.scenario).then_some(samples);
-    let first_status = supervisor.wait_for("a validator", |_| monitor.first_status.get()).await?;
+    let (_, first_status) =
+        supervisor.wait_for("a validator", |_| monitor.first_status.get()).await?;
     let has_daemons = supervisor.scenario.workload.market.daemons > 0;
     check_first_status(first_status, shard == Shard::WHOLE && !has_daemons)?;
-    supervisor.wait_for("the provider sessions", |_| generator.is_ready().then_some(())).await?;
+    wait_for_generator(supervisor, generator, "the provider sessions", |state| state.is_ready)
+        .await?;
     if samples.is_some() {
         supervisor
             .run_task(schedule_upgrades(supervisor.scenario.clone(), monitor.clone()))
@@ -190,8 +227,7 @@ async fn offer_load(
         }
     }
 
-    supervisor
-        .wait_for("the end of the load", |_| generator.is_load_offered().then_some(()))
+    wait_for_generator(supervisor, generator, "the end of the load", |state| state.is_load_offered)
         .await?;
     let validator = supervisor.wait_for_verdicts().await?;
     let mut record = None;
@@ -202,9 +238,21 @@ async fn offer_load(
         record = Some(supervisor.run_task(fetch_certified_state(client, scenario)).await??);
     }
     let drain_deadline = Instant::now() + DRAIN_TIMEOUT;
-    let is_done = || generator.is_drained() || drain_deadline <= Instant::now();
-    supervisor.wait_for("the last confirmations", |_| is_done().then_some(())).await?;
+    let is_done = |state: GeneratorState| state.is_drained || drain_deadline <= Instant::now();
+    wait_for_generator(supervisor, generator, "the last confirmations", is_done).await?;
     Ok(record)
+}
+
+async fn wait_for_generator(
+    supervisor: &mut Supervisor<'_>,
+    generator: &Generator,
+    subject: &str,
+    condition: impl Fn(GeneratorState) -> bool,
+) -> Result<()> {
+    let poll = |_: &Supervisor| {
+        generator.get_state().map(|state| condition(state).then_some(())).transpose()
+    };
+    supervisor.wait_for(subject, poll).await?
 }
 
 async fn compare_validators(

@@ -28,6 +28,7 @@ pub(crate) struct ResourceSample {
     pub written_bytes: f64,
     pub resident_bytes: f64,
     pub stored_bytes: f64,
+    pub connection_count: u64,
 }
 
 /// The proofs of the open period, after the commit at `commit_round`.
@@ -111,5 +112,6 @@ fn parse_sample(metrics: &str, elapsed: Duration) -> Option<ResourceSample> {
         written_bytes: find_value("proofledger_disk_written_bytes_total")?,
         resident_bytes: find_value("process_resident_memory_bytes")?,
         stored_bytes: find_value("proofledger_disk_used_bytes")?,
+        connection_count: find_value("proofledger_connections")? as u64,
     })
 }

@@ -3,7 +3,9 @@
 use std::path::Path;
 use std::sync::OnceLock;
 
-use proofledger_devnet::DevnetConfig;
+use anyhow::Result;
+use proofledger_client::ClientConfig;
+use proofledger_devnet::{DevnetConfig, HostLayout, TlsIdentity, require_tls};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     ChallengeId, CustomerId, Digest, Genesis, Obligation, Period, ProviderId, Registry, SlotId,
@@ -24,9 +26,13 @@ pub(crate) struct Scenario {
     pub seed: TestnetSeed,
     /// The workload's network, without its delays if the real network has them.
     pub emulated_network: NetworkSection,
+    /// The machines of the validators. Empty on one machine.
+    hosts: Vec<String>,
+    tls_identity: OnceLock<TlsIdentity>,
     files: OnceLock<SlotFiles>,
     /// By provider. Empty without `client_regions`.
     provider_regions: Vec<u8>,
+    separate_clients: RandomSource,
     partial_loss: RandomSource,
     proof_cheating: RandomSource,
     response_cheating: RandomSource,
@@ -38,7 +44,10 @@ impl Scenario {
             market: Market::new(&workload.market, workload.seed),
             seed: TestnetSeed(workload.seed),
             emulated_network: workload.network.clone(),
+            hosts: Vec::new(),
+            tls_identity: OnceLock::new(),
             files: OnceLock::new(),
+            separate_clients: RandomSource::new(workload.seed, "separate clients"),
             provider_regions: draw_regions(
                 &workload,
                 "provider regions",
@@ -68,6 +77,38 @@ impl Scenario {
     /// Returns whether a real daemon serves `provider`, so that the generator only challenges it.
     pub fn has_daemon(&self, provider: ProviderId) -> bool {
         provider.0 >= self.workload.market.providers - self.workload.market.daemons
+    }
+
+    /// Returns whether the generator gives `provider` an SDK client of its own.
+    pub fn has_separate_client(&self, provider: ProviderId) -> bool {
+        !self.has_daemon(provider)
+            && self.separate_clients.draw_fraction(provider.0.into())
+                < self.workload.load.separate_client_fraction
+    }
+
+    /// Returns `None` without `network.api_tls`.
+    pub fn get_tls_identity(&self) -> Option<&TlsIdentity> {
+        let derive_identity = || {
+            TlsIdentity::derive(self.seed, &self.hosts).expect("set_hosts has checked the names")
+        };
+        self.workload.network.api_tls.then(|| self.tls_identity.get_or_init(derive_identity))
+    }
+
+    pub fn hosts(&self) -> &[String] {
+        &self.hosts
+    }
+
+    pub fn set_hosts(&mut self, hosts: Vec<String>) -> Result<()> {
+        if self.workload.network.api_tls {
+            self.tls_identity = TlsIdentity::derive(self.seed, &hosts)?.into();
+        }
+        self.hosts = hosts;
+        Ok(())
+    }
+
+    pub fn build_client_config(&self) -> ClientConfig {
+        let certificate = self.get_tls_identity().map(|identity| identity.certificate_pem.clone());
+        ClientConfig { root_certificate_pem: certificate.map(Vec::from), ..ClientConfig::default() }
     }
 
     pub fn get_client_region(&self, provider: ProviderId) -> Option<usize> {
@@ -108,6 +149,15 @@ impl Scenario {
         Genesis { version: self.workload.get_genesis_version(), ..genesis }
     }
 
+    pub fn build_addressed_genesis(&self, layout: &HostLayout) -> Result<Genesis> {
+        let mut genesis = self.build_genesis();
+        layout.write_addresses(&mut genesis)?;
+        if self.workload.network.api_tls {
+            require_tls(&mut genesis);
+        }
+        Ok(genesis)
+    }
+
     pub fn build_devnet_config(&self, directory: &Path, binary: &Path) -> DevnetConfig {
         let (parameters, stakes) =
             (self.workload.derive_parameters(), self.workload.derive_stakes());
@@ -115,6 +165,7 @@ impl Scenario {
             node_settings: self.workload.node.clone(),
             protocol_version: self.workload.get_genesis_version(),
             core_limit: self.workload.committee.cores,
+            api_tls: self.get_tls_identity().cloned(),
             ..DevnetConfig::new(directory, binary, self.seed, parameters, stakes)
         }
     }

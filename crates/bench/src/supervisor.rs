@@ -6,17 +6,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
-use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::Devnet;
 use proofledger_types::api::{LedgerStatus, NodeStatus};
 use proofledger_types::{Chain, Round, ValidatorIndex};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
-use crate::faults::{FaultInjector, FaultState, LeaderSource};
+use crate::faults::{FaultInjector, LeaderSource};
 use crate::monitor::{CONDITION_INTERVAL, Monitor};
-use crate::proxy::bypass_outages;
 use crate::scenario::Scenario;
-use crate::workload::FaultKind;
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -93,16 +90,7 @@ impl<'a> Supervisor<'a> {
             Scope::Validators(devnet) => (devnet.chain().clone(), Some(devnet), 50),
             Scope::Generator(chain) => (chain, None, 10),
         };
-        let faults = FaultState::new(
-            chain.latest_epoch().committee().size(),
-            scenario.workload.market.providers as usize,
-        );
-        let monitored_chain = match scenario.workload.has_fault(FaultKind::ApiOutage) {
-            true => bypass_outages(&chain)?,
-            false => chain.clone(),
-        };
-        let client = Client::new(monitored_chain, ClientConfig::default())?;
-        let monitor = Monitor::start(chain, client, faults, Duration::from_millis(poll_gap_ms));
+        let monitor = Monitor::connect(&scenario, chain, Duration::from_millis(poll_gap_ms))?;
         let leader_source =
             if is_distributed { LeaderSource::Genesis } else { LeaderSource::Validator };
         Ok(Self {

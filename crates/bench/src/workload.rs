@@ -45,6 +45,9 @@ pub struct Workload {
     pub(crate) node: toml::Table,
     #[serde(rename = "fault")]
     pub(crate) faults: Vec<Fault>,
+    /// What was parsed.
+    #[serde(skip)]
+    pub(crate) text: String,
 }
 
 impl Default for Workload {
@@ -60,6 +63,7 @@ impl Default for Workload {
             network: NetworkSection::default(),
             node: toml::Table::new(),
             faults: Vec::new(),
+            text: String::new(),
         }
     }
 }
@@ -67,7 +71,7 @@ impl Default for Workload {
 impl Workload {
     /// Parses and validates the text of a workload file. An error names the key.
     pub fn parse(text: &str) -> Result<Self> {
-        let workload: Self = toml::from_str(text)?;
+        let workload = Self { text: text.to_owned(), ..toml::from_str(text)? };
         workload.validate_committee()?;
         workload.validate_protocol()?;
         workload.validate_load()?;
@@ -146,6 +150,7 @@ impl Workload {
             ("load.stampede_fraction", load.stampede_fraction),
             ("load.duplicate_fraction", load.duplicate_fraction),
             ("load.invalid_fraction", load.invalid_fraction),
+            ("load.separate_client_fraction", load.separate_client_fraction),
             ("cheaters.silent_slot_fraction", cheaters.silent_slot_fraction),
             ("cheaters.forged_proof_fraction", cheaters.forged_proof_fraction),
             ("cheaters.unanswered_challenge_fraction", cheaters.unanswered_challenge_fraction),
@@ -177,7 +182,7 @@ impl Workload {
             .collect()
     }
 
-    fn count_validators(&self) -> usize {
+    pub(crate) fn count_validators(&self) -> usize {
         self.committee.validators.unwrap_or(match &self.committee.stake {
             Some(StakeSetting::List(stakes)) => stakes.len(),
             _ => DEFAULT_VALIDATOR_COUNT,

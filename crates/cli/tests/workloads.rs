@@ -154,6 +154,35 @@ fn slow_disk_slow_cpu_and_api_outage_overlap_with_a_restart_and_a_pause() {
     assert_exercised(&Bench::new(&(workload + faults)).run_for_report("", 0), 5, 4);
 }
 
+/// At this limit on open files, the generator needs three processes.
+#[test]
+fn separate_clients_with_tls_are_divided_among_processes_that_follow_the_faults() {
+    let bench = Bench::new(
+        "protocol = { min_round_interval_ms = 60, period_rounds = 200, response_window_rounds = 120 }
+        market = { providers = 600, slots = 1200 }
+        load = { periods = 1, stampede_rounds = 60, challenges_per_second = 30, separate_client_fraction = 0.9 }
+        cheaters = { silent_slot_fraction = 0 }
+        network.api_tls = true
+        fault = [
+            { kind = 'provider_outage', at_round = 1, slots = 100 },
+            { kind = 'hostile_clients', at_round = 1, providers = 2, strangers = 5 },
+        ]",
+    );
+    let command = bench.build_command("--report report.json");
+    let mut limited = Command::new("prlimit");
+    limited.current_dir(&bench.directory).arg("--nofile=1300").arg(command.get_program());
+    let child =
+        limited.args(command.get_args()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    assert_exit_code(&child.unwrap().wait_with_output().unwrap(), 0);
+    let report: Value =
+        proofledger_types::files::read_json(&bench.directory.path().join("report.json")).unwrap();
+    assert_exercised(&report, 2, 4);
+    // Each process has learned of the outage, and has offered its part of the other proofs.
+    assert!(report["slashes"]["expected"].as_u64() >= Some(100), "{report:#}");
+    assert!(report["receipt_latency_ms"]["count"].as_u64() > Some(1090), "{report:#}");
+    assert!(report["validator"]["connections_max"].as_u64() > Some(500 / 4), "{report:#}");
+}
+
 #[test]
 fn upgrade_under_load_breaks_no_promise() {
     assert_eq!(run_repository_workload("upgrade", 7)["protocol_version"], 3);

@@ -2,11 +2,13 @@
 //!
 //! A network directory holds `genesis.json`, `registry.bin`, `market.key` and one `validator-N`
 //! directory per local validator, with `validator.key`, `node.toml`, `node.log` and `data`.
+//! With TLS it also holds `certificate.pem` and `tls.key`.
 //! Dropping a [`Devnet`] kills its processes and keeps the directory.
 
 mod placement;
 mod process;
 mod throttle;
+mod tls;
 
 use std::fs;
 use std::num::NonZeroUsize;
@@ -27,6 +29,7 @@ use rayon::prelude::*;
 pub use placement::{HostLayout, Placement};
 pub use process::ValidatorProcess;
 pub use proofledger_node::{Control, LinkConditions, OUTAGE_BYPASS_TTL};
+pub use tls::{CERTIFICATE_FILE_NAME, TlsIdentity, require_tls};
 
 pub const GENESIS_FILE_NAME: &str = "genesis.json";
 pub const REGISTRY_FILE_NAME: &str = "registry.bin";
@@ -52,6 +55,8 @@ pub struct DevnetConfig {
     pub placement: Placement,
     /// Confines all local validators together to this many cores.
     pub core_limit: Option<NonZeroUsize>,
+    /// Without it, the APIs are plain HTTP.
+    pub api_tls: Option<TlsIdentity>,
 }
 
 impl DevnetConfig {
@@ -73,6 +78,7 @@ impl DevnetConfig {
             node_settings: toml::Table::new(),
             placement: Placement::Loopback,
             core_limit: None,
+            api_tls: None,
         }
     }
 }
@@ -81,6 +87,7 @@ impl DevnetConfig {
 pub struct Devnet {
     directory: PathBuf,
     chain: Arc<Chain>,
+    root_certificate_pem: Option<Vec<u8>>,
     validators: Vec<ValidatorProcess>,
 }
 
@@ -98,6 +105,12 @@ impl Devnet {
             config.seed.build_genesis(config.parameters.clone(), &config.stakes, registry);
         genesis.version = config.protocol_version;
         let local_listeners = config.placement.assign_addresses(&mut genesis)?;
+        if let Some(identity) = &config.api_tls {
+            require_tls(&mut genesis);
+            let api = config.node_settings.entry("api").or_insert(toml::Table::new().into());
+            let api = api.as_table_mut().context("the node setting api is not a table")?;
+            api.insert("tls".into(), identity.write_files(directory)?.into());
+        }
         let chain = Arc::new(Chain::new(genesis)?);
         files::write_json(&genesis_file, chain.genesis())?;
         files::write_registry(&directory.join(REGISTRY_FILE_NAME), registry)?;
@@ -109,7 +122,8 @@ impl Devnet {
             .into_par_iter()
             .map(|listeners| ValidatorProcess::create(&config, listeners, local_count))
             .collect::<Result<_>>()?;
-        Ok(Self { directory: config.directory, chain, validators })
+        let root_certificate_pem = config.api_tls.map(|identity| identity.certificate_pem.into());
+        Ok(Self { directory: config.directory, chain, root_certificate_pem, validators })
     }
 
     /// The chain, whose genesis has the address of every validator.
@@ -143,7 +157,9 @@ impl Devnet {
 
     /// Waits until every local validator that runs accepts submissions and has a certificate.
     pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
-        let client = Client::new(self.chain.clone(), ClientConfig::default())?;
+        let root_certificate_pem = self.root_certificate_pem.clone();
+        let config = ClientConfig { root_certificate_pem, ..ClientConfig::default() };
+        let client = Client::new(self.chain.clone(), config)?;
         let deadline = Instant::now() + timeout;
         for local_index in 0..self.validators.len() {
             let validator = self.validators[local_index].index();

@@ -4,13 +4,28 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofledger_types::{ProviderId, ValidatorIndex};
+use tokio::sync::watch;
 
 use super::Conditions;
 use crate::workload::FaultKind;
 
+/// A [`FaultState`] without its times, for another process.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct FaultSnapshot {
+    byzantine_validators: BTreeSet<ValidatorIndex>,
+    offline_providers: BTreeSet<ProviderId>,
+    hostile_providers: BTreeSet<ProviderId>,
+    is_byzantine_fault_active: bool,
+    fired_indexes: Vec<usize>,
+    /// In the order of the undos.
+    undone_indexes: Vec<usize>,
+}
+
 pub(crate) struct FaultState {
+    snapshots: watch::Sender<FaultSnapshot>,
     is_byzantine: Vec<AtomicBool>,
     is_offline: Vec<AtomicBool>,
     is_hostile: Vec<AtomicBool>,
@@ -25,6 +40,7 @@ impl FaultState {
     pub fn new(validator_count: usize, provider_count: usize) -> Self {
         let create_flags = |count| (0..count).map(|_| AtomicBool::new(false)).collect();
         Self {
+            snapshots: watch::Sender::default(),
             is_byzantine: create_flags(validator_count),
             is_offline: create_flags(provider_count),
             is_hostile: create_flags(provider_count),
@@ -63,6 +79,10 @@ impl FaultState {
         )
     }
 
+    pub fn list_undo_times(&self) -> Vec<Instant> {
+        self.undo_times.read().iter().map(|&(_, undone_at)| undone_at).collect()
+    }
+
     pub(crate) fn record_undo(&self, fault_index: usize) {
         self.undo_times.write().push((fault_index, Instant::now()));
     }
@@ -84,18 +104,40 @@ impl FaultState {
         conditions: &Conditions,
         byzantine_validators: &BTreeSet<ValidatorIndex>,
     ) {
-        for validator in byzantine_validators {
+        let snapshot = FaultSnapshot {
+            byzantine_validators: byzantine_validators.clone(),
+            offline_providers: conditions.iter_providers(FaultKind::ProviderOutage).collect(),
+            hostile_providers: conditions.iter_providers(FaultKind::HostileClients).collect(),
+            is_byzantine_fault_active: conditions.is_byzantine(),
+            fired_indexes: self.fire_times.lock().keys().copied().collect(),
+            undone_indexes: self.undo_times.read().iter().map(|&(index, _)| index).collect(),
+        };
+        self.apply_snapshot(snapshot);
+    }
+
+    /// The firings and undos that are new in `snapshot` get the current time.
+    pub fn apply_snapshot(&self, snapshot: FaultSnapshot) {
+        for validator in &snapshot.byzantine_validators {
             self.is_byzantine[validator.to_usize()].store(true, Relaxed);
         }
-        for (flags, kind) in [
-            (&self.is_offline, FaultKind::ProviderOutage),
-            (&self.is_hostile, FaultKind::HostileClients),
+        for (flags, victims) in [
+            (&self.is_offline, &snapshot.offline_providers),
+            (&self.is_hostile, &snapshot.hostile_providers),
         ] {
-            let victims: BTreeSet<_> = conditions.iter_providers(kind).collect();
             for (flag, index) in flags.iter().zip(0..) {
                 flag.store(victims.contains(&ProviderId(index)), Relaxed);
             }
         }
-        self.is_byzantine_fault_active.store(conditions.is_byzantine(), Relaxed);
+        self.is_byzantine_fault_active.store(snapshot.is_byzantine_fault_active, Relaxed);
+        for &index in &snapshot.fired_indexes {
+            self.fire_times.lock().entry(index).or_insert_with(Instant::now);
+        }
+        let known_count = self.undo_times.read().len();
+        snapshot.undone_indexes.iter().skip(known_count).for_each(|&index| self.record_undo(index));
+        self.snapshots.send_replace(snapshot);
+    }
+
+    pub fn subscribe_snapshots(&self) -> watch::Receiver<FaultSnapshot> {
+        self.snapshots.subscribe()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::Result;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use proofledger_client::{Client, ClientConfig, ClientError, ItemOutcome};
+use proofledger_client::{Client, ClientError, ItemOutcome};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::{
     Chain, ChallengeId, Evidence, Period, ProviderId, SlotId, SlotProof, Submission,
@@ -44,7 +44,7 @@ impl ExtraTraffic {
     pub fn new(scenario: &Scenario, chain: &Arc<Chain>, shard: Shard) -> Result<Self> {
         let commit_sample_fraction = COMMIT_SAMPLES_PER_SECOND / scenario.workload.get_peak_rate();
         Ok(Self {
-            client: Client::new(chain.clone(), ClientConfig::default())?,
+            client: Client::new(chain.clone(), scenario.build_client_config())?,
             commit_sample_fraction,
             rng: Mutex::new(
                 scenario.get_random_source("extras").create_rng(shard.get_stream_index()),

@@ -15,9 +15,15 @@ use proofledger_types::{
     ChunkOpening, Digest, Evidence, ProviderId, SecretSeed, SlotId, SlotProof, SubmissionBody,
     ValidatorIndex, encode,
 };
-use tokio::io::AsyncWriteExt;
+use rustls::crypto::aws_lc_rs::default_provider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, ServerName};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::broadcast;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_util::either::Either;
 
 use super::worker::Worker;
 use crate::monitor::wait_until;
@@ -33,6 +39,8 @@ const REQUESTS_PER_CONNECTION: usize = 8;
 const SIGNATURES_PER_REQUEST: u32 = 64;
 /// On loopback, stranger `i` has this address plus `i`.
 const FIRST_STRANGER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 1, 0, 1);
+
+type Stream = Either<TcpStream, TlsStream<TcpStream>>;
 
 /// The request bodies of each hostile provider, for its connection to each validator.
 pub(super) type HostileSenders = Mutex<HashMap<ProviderId, broadcast::Sender<Arc<[u8]>>>>;
@@ -78,8 +86,8 @@ impl Worker {
         loop {
             let Ok(body) = bodies.recv().await else { continue };
             if connection.is_none() {
-                connection = TcpStream::connect(address).await.ok().map(|stream| {
-                    let (mut reader, writer) = stream.into_split();
+                connection = self.open_stream(address, None).await.ok().map(|stream| {
+                    let (mut reader, writer) = tokio::io::split(stream);
                     tokio::spawn(async move {
                         tokio::io::copy(&mut reader, &mut tokio::io::sink()).await
                     });
@@ -90,7 +98,7 @@ impl Worker {
             let credential = Credential::sign(chain, id, account, &key, SystemTime::now());
             let header = format!("{CREDENTIAL_HEADER}: {}\r\n", credential.to_header());
             if let Some(writer) = &mut connection
-                && writer.write_all(&build_request(&header, &body)).await.is_err()
+                && send_bytes(writer, &build_request(&header, &body)).await.is_err()
             {
                 connection = None;
             }
@@ -110,7 +118,7 @@ impl Worker {
                 let validator = ValidatorIndex(rand::random_range(0..validator_count));
                 let address = get_api_address(&chain.get_addresses(validator).api_url);
                 let send_and_hold = async {
-                    let _connection = send_as_stranger(index, address, &bytes).await;
+                    let _connection = self.send_as_stranger(index, address, &bytes).await;
                     std::future::pending::<()>().await
                 };
                 _ = tokio::time::timeout(STRANGER_INTERVAL, send_and_hold).await;
@@ -134,21 +142,50 @@ impl Worker {
         bytes.truncate(bytes.len() - body.len() / 2);
         bytes
     }
+
+    async fn send_as_stranger(
+        &self,
+        index: u32,
+        address: &str,
+        bytes: &[u8],
+    ) -> io::Result<Stream> {
+        let source = Ipv4Addr::from_bits(FIRST_STRANGER_ADDRESS.to_bits() + index);
+        let mut stream = self.open_stream(address, Some(source)).await?;
+        send_bytes(&mut stream, bytes).await?;
+        Ok(stream)
+    }
+
+    /// `source` applies only on loopback, which alone offers a machine further source addresses.
+    async fn open_stream(&self, address: &str, source: Option<Ipv4Addr>) -> io::Result<Stream> {
+        let stream = match (address.parse(), source) {
+            (Ok(SocketAddr::V4(target)), Some(source)) if target.ip().is_loopback() => {
+                let socket = TcpSocket::new_v4()?;
+                socket.bind((source, 0).into())?;
+                socket.connect(target.into()).await?
+            }
+            _ => TcpStream::connect(address).await?,
+        };
+        let Some(identity) = self.scenario().get_tls_identity() else {
+            return Ok(Either::Left(stream));
+        };
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(CertificateDer::from_pem_slice(
+            identity.certificate_pem.as_bytes(),
+        ));
+        let config = rustls::ClientConfig::builder_with_provider(default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        // Every validator's certificate has this name.
+        let name = ServerName::from(std::net::IpAddr::from(Ipv4Addr::LOCALHOST));
+        TlsConnector::from(Arc::new(config)).connect(name, stream).await.map(Either::Right)
+    }
 }
 
-/// Only loopback offers a machine further source addresses.
-async fn send_as_stranger(index: u32, address: &str, bytes: &[u8]) -> io::Result<TcpStream> {
-    let mut stream = match address.parse() {
-        Ok(SocketAddr::V4(target)) if target.ip().is_loopback() => {
-            let socket = TcpSocket::new_v4()?;
-            socket
-                .bind((Ipv4Addr::from_bits(FIRST_STRANGER_ADDRESS.to_bits() + index), 0).into())?;
-            socket.connect(target.into()).await?
-        }
-        _ => TcpStream::connect(address).await?,
-    };
-    stream.write_all(bytes).await?;
-    Ok(stream)
+async fn send_bytes(writer: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    writer.write_all(bytes).await?;
+    writer.flush().await
 }
 
 fn build_request(extra_header: &str, body: &[u8]) -> Vec<u8> {

@@ -149,6 +149,7 @@ impl Recorder {
 
     pub fn record_filing(&mut self, due: Instant) {
         self.open_filing_count += 1;
+        self.measurements.counts.offered_challenges += 1;
         self.measurements.generator_lag.record_latency(Some(due.elapsed()));
         self.measurements.counts.offered_in_stampede += self.count_if_stampede(1);
     }

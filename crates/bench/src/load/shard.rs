@@ -19,7 +19,7 @@ pub(crate) struct Shard {
 impl Shard {
     pub const WHOLE: Self = Self { region: None, index: 0, count: 1 };
 
-    pub(super) fn contains(self, scenario: &Scenario, provider: ProviderId) -> bool {
+    pub fn contains(self, scenario: &Scenario, provider: ProviderId) -> bool {
         provider.to_usize() % self.count == self.index
             && self.region.is_none_or(|region| scenario.get_client_region(provider) == Some(region))
     }
@@ -42,7 +42,7 @@ impl Shard {
         if self.region.is_some() || shards.is_empty() { vec![self] } else { shards }
     }
 
-    pub(super) fn split(self, part_count: usize) -> impl Iterator<Item = Self> {
+    pub fn split(self, part_count: usize) -> impl Iterator<Item = Self> {
         (0..part_count).map(move |part| Self {
             index: self.index + part * self.count,
             count: self.count * part_count,

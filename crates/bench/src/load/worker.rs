@@ -1,5 +1,6 @@
 //! One SDK client of the load generator, with its runtime and its provider sessions.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -22,11 +23,14 @@ use super::hostile::HostileSenders;
 use super::recorder::Recorder;
 use super::{LoadContext, Shard};
 use crate::history::ObligationFlags;
-use crate::proxy::delay_chain;
+use crate::proxy::{delay_chain, get_api_address};
 use crate::random::RandomSource;
 use crate::scenario::Scenario;
 use crate::slot_files::forge_evidence;
 use crate::workload::{IndexSampler, ValidatorChoice};
+
+/// On loopback, provider `i` has this address plus `i`.
+const FIRST_PROVIDER_ADDRESS: Ipv4Addr = Ipv4Addr::new(127, 16, 0, 1);
 
 pub(super) struct Worker {
     pub context: Arc<LoadContext>,
@@ -36,6 +40,7 @@ pub(super) struct Worker {
     /// The customers of the shard's region.
     pub customers: Vec<CustomerId>,
     pub client: Client,
+    pub separate_clients: HashMap<ProviderId, Client>,
     pub hostile_senders: HostileSenders,
     pub extras: ExtraTraffic,
     pub recorder: Mutex<Recorder>,
@@ -62,6 +67,26 @@ pub(super) fn apply_first_choice(client: &Client, first_choice: Option<Validator
     first_choice.map_or_else(|| client.clone(), |validator| client.with_first_choice(validator))
 }
 
+/// Only loopback offers a machine further source addresses.
+fn create_separate_client(
+    scenario: &Scenario,
+    shared: &Client,
+    provider: ProviderId,
+) -> Result<Client> {
+    let is_loopback = shared.chain().genesis().validators.iter().all(|entry| {
+        get_api_address(&entry.api_url)
+            .parse::<SocketAddrV4>()
+            .is_ok_and(|address| address.ip().is_loopback())
+    });
+    let address = Ipv4Addr::from_bits(FIRST_PROVIDER_ADDRESS.to_bits() + provider.0);
+    let source_address = is_loopback.then_some(address.into());
+    Ok(shared.create_sibling(ClientConfig {
+        source_address,
+        idle_timeout: std::time::Duration::from_secs(20),
+        ..scenario.build_client_config()
+    })?)
+}
+
 impl Worker {
     pub fn start(
         context: Arc<LoadContext>,
@@ -79,11 +104,17 @@ impl Worker {
         let providers = scenario.market.iter_providers().filter(|&id| !scenario.has_daemon(id));
         let providers: Vec<_> = providers.filter(|&id| shard.contains(scenario, id)).collect();
         let provider_count = providers.len();
+        let client = Client::new(chain.clone(), scenario.build_client_config())?;
+        let separate_providers = providers.iter().filter(|&&id| scenario.has_separate_client(id));
+        let separate_clients = separate_providers
+            .map(|&id| Ok((id, create_separate_client(scenario, &client, id)?)))
+            .collect::<Result<_>>()?;
         let worker = Arc::new(Self {
             shard,
             providers,
             customers: scenario.list_customers(shard.region),
-            client: Client::new(chain.clone(), ClientConfig::default())?,
+            client,
+            separate_clients,
             hostile_senders: HostileSenders::default(),
             extras: ExtraTraffic::new(scenario, chain, shard)?,
             recorder: Mutex::new(Recorder::new(context.clone(), shard.region)),
@@ -151,6 +182,7 @@ impl Worker {
         for period in 0..self.scenario().workload.load.periods {
             self.tasks.spawn(self.clone().offer_proofs(sessions.clone(), period));
         }
+        tokio::spawn(self.clone().record_status_waits(sessions));
         self.tasks.spawn(self.clone().offer_challenges());
         for fault_index in 0..self.scenario().workload.faults.len() {
             self.tasks.spawn(self.clone().offer_burst(fault_index));
@@ -168,7 +200,7 @@ impl Worker {
     fn start_session(self: &Arc<Self>, provider: ProviderId) -> ProviderSession {
         let key = self.scenario().seed.derive_provider_seed(provider).to_signing_key();
         let handler = Arc::new(SessionHandler(self.clone()));
-        self.client.start_session(SessionConfig {
+        self.separate_clients.get(&provider).unwrap_or(&self.client).start_session(SessionConfig {
             first_choice: self.get_first_choice(ClientRole::Provider, provider.0),
             proofs_per_submission: self.scenario().workload.load.proofs_per_submission,
             prove_automatically: false,

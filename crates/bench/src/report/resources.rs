@@ -14,6 +14,7 @@ pub struct ValidatorResources {
     pub cpu_cores_mean: f64,
     pub cpu_cores_max: f64,
     pub rss_mib_max: f64,
+    pub connections_max: u64,
     pub sent_bytes_per_second: f64,
     pub disk_bytes_per_second: f64,
     pub rss_mib_max_by_5s: Vec<f64>,
@@ -36,6 +37,12 @@ pub(super) fn summarize_resources(
         cpu_cores_mean: compute_mean(&cpu_rates),
         cpu_cores_max: cpu_rates.into_iter().fold(0.0, f64::max),
         rss_mib_max: rss_mib_max_by_5s.iter().copied().fold(0.0, f64::max),
+        connections_max: samples
+            .iter()
+            .flatten()
+            .map(|sample| sample.connection_count)
+            .max()
+            .unwrap_or(0),
         sent_bytes_per_second: compute_mean(&list_rates(|sample| sample.sent_bytes)),
         disk_bytes_per_second: compute_mean(&list_rates(|sample| sample.written_bytes)),
         rss_mib_max_by_5s,

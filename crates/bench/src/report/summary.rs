@@ -55,9 +55,10 @@ impl Display for Report {
             (
                 "validator",
                 format!(
-                    "{:.2} cores, {:.0} MiB, {:.2} MB/s sent, {:.1} s to catch up",
+                    "{:.2} cores, {:.0} MiB, {} connections, {:.2} MB/s sent, {:.1} s to catch up",
                     validator.cpu_cores_mean,
                     validator.rss_mib_max,
+                    validator.connections_max,
                     validator.sent_bytes_per_second / 1e6,
                     self.catch_up_seconds_max
                 ),

@@ -69,6 +69,7 @@ pub(crate) struct LoadSection {
     pub validator_distribution: ValidatorChoice,
     pub duplicate_fraction: f64,
     pub invalid_fraction: f64,
+    pub separate_client_fraction: f64,
     pub(super) timeout_seconds: Option<f64>,
 }
 
@@ -90,6 +91,7 @@ pub(crate) struct NetworkSection {
     pub jitter_ms: f64,
     /// A weight per region, or empty.
     pub client_regions: Vec<f64>,
+    pub api_tls: bool,
 }
 
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -146,6 +148,7 @@ impl Default for LoadSection {
             validator_distribution: ValidatorChoice::Drawn(Distribution::UNIFORM),
             duplicate_fraction: 0.0,
             invalid_fraction: 0.0,
+            separate_client_fraction: 0.0,
             timeout_seconds: None,
         }
     }
@@ -170,6 +173,7 @@ impl Default for NetworkSection {
             round_trip_ms: RoundTripSetting::Constant(0.0),
             jitter_ms: 0.0,
             client_regions: Vec::new(),
+            api_tls: false,
         }
     }
 }

@@ -30,7 +30,7 @@ fn error_names_the_key() {
         ("committee.stake = 'even'", "stake must be"),
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
         ("protocol = { proof_scheme = 'compact', upgrade_period = 2 }", "protocol.proof_scheme"),
-        ("protocol = { version = 4, upgrade_period = 2 }", "protocol.version"),
+        ("protocol = { version = 5, upgrade_period = 2 }", "protocol.version"),
         ("market.daemons = 400", "market.daemons is 400"),
         ("market.daemons = 1", "market.daemons needs files"),
         ("market.slot_bytes = 0", "market.slot_bytes"),
@@ -45,6 +45,14 @@ fn error_names_the_key() {
         ("fault = [{ kind = 'kill', validators = [4] }]", "validators is 4"),
         ("fault = [{ kind = 'kill' }]", "validators or stake_fraction"),
         ("fault = [{ kind = 'slow', validators = [0] }]", "needs delay_ms"),
+        ("fault = [{ kind = 'slow_disk', validators = [0] }]", "needs delay_ms"),
+        ("fault = [{ kind = 'slow_cpu', validators = [0] }]", "needs cpu_fraction"),
+        (
+            "fault = [{ kind = 'slow_cpu', validators = [0], cpu_fraction = 0 }]",
+            "cpu_fraction is 0",
+        ),
+        ("fault = [{ kind = 'api_outage', validators = [0], delay_ms = 1 }]", "delay_ms does not"),
+        ("load.separate_client_fraction = 1.5", "load.separate_client_fraction"),
         ("fault = [{ kind = 'pause', validators = [0], one_way = true }]", "one_way"),
         ("fault = [{ kind = 'challenge_burst', provider = 0 }]", "needs challenges"),
         ("fault = [{ kind = 'challenge_burst', challenges = 1, provider = 400 }]", "provider is"),
@@ -58,7 +66,7 @@ fn error_names_the_key() {
 fn upgrades_continue_every_second_period_while_the_load_lasts() {
     for (text, expected) in [
         ("protocol.upgrade_period = 2\nload.periods = 3", &[(2, 2)][..]),
-        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4), (4, 6)]),
+        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4), (4, 6), (5, 8)]),
         ("protocol = { version = 2, upgrade_period = 2 }", &[(3, 2)]),
     ] {
         let upgrades = Workload::parse(text).unwrap().list_upgrades();
