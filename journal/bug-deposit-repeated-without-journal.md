@@ -1,4 +1,4 @@
-# A deposit file that was repeated without the journal paid twice (partly open)
+# A deposit file that was repeated without the journal paid twice
 
 **Found by** a model that wrote none of the product, after the [journal](bug-resume-deposits-twice.md) had made resuming safe on one machine.
 
@@ -17,7 +17,7 @@ large deposit file. They now have their own queue, which only a credited deposit
 
 **Cost.** 32 bytes per deposit, and up to 8 MiB per snapshot. A repeated row uses a sequence number.
 
-**Still open.** The rules of earlier versions cannot change (`deposit_file_is_paid_once_without_its_journal_in_version_3`), and the ledger forgets a reference after 524,288 deposits. Bounded state must forget at some count, or refuse all further deposits. A file that was edited is another file, unless it has a name.
+**Superseded** by [the identity of a deposit](deposit-identity.md). This design forgot a reference after 524,288 deposits, and took an edited file for another one.
 
 **Rejected.** Numbering equal rows, in place of their position, would survive a deleted row. But correcting a rejected row to equal a later, applied one would then pay nothing. A hash chain over the earlier rows
 would survive later edits, but two months' files that start alike would share references. Refusing every file when the journal lacks some sequence numbers would break each script after a deposit by the SDK.

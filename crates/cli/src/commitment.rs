@@ -42,7 +42,7 @@ impl CommitmentArguments {
             "size_bytes",
             "file",
             "mask_key",
-            "unkeyed_commitment",
+            crate::rows::UNKEYED_COLUMN,
         ])?;
         let compute_content = |path: &PathBuf| {
             File::open(path)

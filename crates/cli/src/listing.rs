@@ -145,7 +145,7 @@ impl ListWriter<'_> {
 }
 
 /// `None` gives the empty cell.
-fn format_cell(value: impl Serialize) -> String {
+pub fn format_cell(value: impl Serialize) -> String {
     let text = serde_json::to_string(&value).expect("numbers, Booleans and names serialize");
     if text == "null" { String::new() } else { text.replace('"', "") }
 }

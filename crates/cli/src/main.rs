@@ -2,6 +2,8 @@
 
 #[macro_use]
 mod output;
+#[macro_use]
+mod error;
 
 mod challenge;
 mod commitment;
@@ -30,6 +32,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 
+use crate::error::ErrorCode;
 use crate::network::run_async;
 
 #[global_allocator]
@@ -118,11 +121,26 @@ fn delay_memory_purges() {
 
 fn main() -> ExitCode {
     delay_memory_purges();
-    match run_command(Arguments::parse().command) {
+    // Invalid arguments have no parsed form.
+    let mut options = std::env::args_os().take_while(|argument| argument != "--");
+    let is_json = options.any(|argument| argument == "--json");
+    let arguments = match Arguments::try_parse() {
+        Ok(arguments) => arguments,
+        Err(error) if is_json && error.use_stderr() => {
+            let text = error.to_string();
+            ErrorCode::InvalidArguments.print_json(text.trim_start_matches("error: "));
+            return ExitCode::from(2);
+        }
+        Err(error) => error.exit(),
+    };
+    match run_command(arguments.command) {
         Ok(exit_code) => exit_code,
         Err(_) if output::is_pipe_closed() => ExitCode::from(output::CLOSED_PIPE_EXIT_CODE),
         Err(error) => {
-            print_diagnostic!("error: {error:#}");
+            match is_json {
+                true => ErrorCode::classify_error(&error).print_json(&format!("{error:#}")),
+                false => print_diagnostic!("error: {error:#}"),
+            }
             ExitCode::FAILURE
         }
     }

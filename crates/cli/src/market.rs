@@ -3,11 +3,15 @@
 mod apply;
 mod assigned;
 mod batch;
+mod existing_slots;
 mod grace;
 mod journal;
+mod payments;
 mod plan;
 mod preconditions;
+mod reference;
 mod request;
+mod results;
 mod scheme;
 mod send_window;
 mod session;
@@ -18,16 +22,22 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProviderId, ProviderRecord,
-    PublicKey, SlotContent, SlotId, SlotRecord,
+    Amount, CustomerId, CustomerRecord, Digest, LATEST_PROTOCOL_VERSION, MarketOperation,
+    ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent, SlotId, SlotRecord,
 };
 
-pub use self::assigned::AssignedContents;
+pub use self::assigned::{AssignedContents, find_first_compact_slot};
+use self::payments::REFERENCE_COLUMN;
+use self::reference::{DepositReference, parse_reference};
+use self::request::RequestRow;
 use self::upgrade::ScheduleUpgrade;
 pub use self::upgrade::describe_protocol;
 use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
-use crate::rows::{CsvRecord, parse_public_key, parse_slot_row};
+use crate::rows::{
+    CsvRecord, check_slot_size, list_commitment_columns, parse_public_key, parse_slot_details,
+    parse_slot_row,
+};
 use crate::table::Row;
 
 /// Change the market's providers, customers, collateral and slots
@@ -40,8 +50,8 @@ use crate::table::Row;
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
-  proofledger market add-collateral --provider 2 --amount 1000
-  proofledger market assign --from-csv new-slots.csv
+  proofledger market add-collateral --provider 2 --amount 1000 --reference INV-2027-0042
+  proofledger market assign --from-csv new-slots.csv --csv > assigned-slots.csv
   proofledger market schedule-upgrade --protocol-version 4 --first-period 900
   proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
 pub struct MarketArguments {
@@ -55,8 +65,8 @@ pub struct MarketArguments {
     /// with `.journal` appended]
     #[arg(long, value_name = "DIRECTORY", env = "PROOFLEDGER_MARKET_JOURNAL", global = true)]
     journal_directory: Option<PathBuf>,
-    /// A name for this command, such as an invoice number. All commands with one name apply their
-    /// operations once in total, and a new name applies a deposit file again
+    /// A name for this command, such as `payouts-2027-01`. All commands with one name apply their
+    /// operations once in total. A deposit file needs one unless every row has a deposit_reference
     #[arg(long, value_name = "TEXT", global = true, value_parser = journal::parse_idempotency_key)]
     idempotency_key: Option<String>,
     /// Print JSON
@@ -72,9 +82,10 @@ enum MarketCommand {
     RegisterProvider(Input<RegisterProvider>),
     /// Register a customer (CSV columns: customer, public_key, challenge_quota)
     RegisterCustomer(Input<RegisterCustomer>),
-    /// Add to a provider's collateral (CSV columns: provider, amount)
+    /// Add to a provider's collateral (CSV columns: provider, amount, deposit_reference)
     AddCollateral(Input<AddCollateral>),
-    /// Offer a new slot to a provider (CSV columns: provider, commitment, size_bytes; optionally slot)
+    /// Offer a new slot to a provider (CSV columns: provider, commitment, size_bytes; optionally slot,
+    /// copy_number)
     Assign(Input<AssignSlot>),
     /// Offer a slot to another provider (CSV columns: slot, provider)
     Move(Input<MoveSlot>),
@@ -134,16 +145,21 @@ struct Input<T: OperationOptions> {
     /// Skip the rows before this one. Resuming does not need it
     #[arg(long, value_name = "ROW", requires = "from_csv")]
     first_row: Option<u64>,
+    /// Print the result of each row as CSV
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
 }
 
 /// The two ways to state one kind of operation.
 trait OperationOptions: Args {
     const COLUMNS: &[&str];
+    /// The fields that the result of a row has beside `row` and `result`.
+    const RESULT_COLUMNS: &[&str];
 
     /// A new provider, customer or slot has the identifier 0, which the plan replaces.
-    fn build_operation(&self) -> MarketOperation;
+    fn build_row(&self) -> RequestRow;
 
-    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<MarketOperation>;
+    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<RequestRow>;
 }
 
 #[derive(Args)]
@@ -158,15 +174,20 @@ struct RegisterProvider {
 
 impl OperationOptions for RegisterProvider {
     const COLUMNS: &[&str] = ProviderRecord::COLUMNS;
+    const RESULT_COLUMNS: &[&str] = &["provider"];
 
-    fn build_operation(&self) -> MarketOperation {
+    fn build_row(&self) -> RequestRow {
         let record = ProviderRecord { public_key: self.public_key, collateral: self.collateral };
-        MarketOperation::RegisterProvider { provider: ProviderId(0), record }
+        RequestRow::new(MarketOperation::RegisterProvider { provider: ProviderId(0), record })
     }
 
-    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
         let provider = ProviderId(row.parse_integer("provider")?);
-        Ok(MarketOperation::RegisterProvider { provider, record: CsvRecord::parse_row(row)? })
+        Ok(RequestRow::from_csv(
+            row,
+            MarketOperation::RegisterProvider { provider, record: CsvRecord::parse_row(row)? },
+            true,
+        ))
     }
 }
 
@@ -182,16 +203,21 @@ struct RegisterCustomer {
 
 impl OperationOptions for RegisterCustomer {
     const COLUMNS: &[&str] = CustomerRecord::COLUMNS;
+    const RESULT_COLUMNS: &[&str] = &["customer"];
 
-    fn build_operation(&self) -> MarketOperation {
+    fn build_row(&self) -> RequestRow {
         let Self { public_key, challenge_quota } = *self;
         let record = CustomerRecord { public_key, challenge_quota };
-        MarketOperation::RegisterCustomer { customer: CustomerId(0), record }
+        RequestRow::new(MarketOperation::RegisterCustomer { customer: CustomerId(0), record })
     }
 
-    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
         let customer = CustomerId(row.parse_integer("customer")?);
-        Ok(MarketOperation::RegisterCustomer { customer, record: CsvRecord::parse_row(row)? })
+        Ok(RequestRow::from_csv(
+            row,
+            MarketOperation::RegisterCustomer { customer, record: CsvRecord::parse_row(row)? },
+            true,
+        ))
     }
 }
 
@@ -203,18 +229,32 @@ struct AddCollateral {
     /// The amount to add
     #[arg(long)]
     amount: Amount,
+    /// The identifier of the payment, such as an invoice number. The ledger credits it once
+    #[arg(long, value_name = "TEXT", value_parser = parse_reference)]
+    reference: Option<DepositReference>,
 }
 
 impl OperationOptions for AddCollateral {
     const COLUMNS: &[&str] = &["provider", "amount"];
+    const RESULT_COLUMNS: &[&str] = &["provider", "amount"];
 
-    fn build_operation(&self) -> MarketOperation {
-        MarketOperation::AddCollateral { provider: self.provider, amount: self.amount }
+    fn build_row(&self) -> RequestRow {
+        let operation =
+            MarketOperation::AddCollateral { provider: self.provider, amount: self.amount };
+        RequestRow { reference: self.reference.clone(), ..RequestRow::new(operation) }
     }
 
-    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
         let provider = ProviderId(row.parse_integer("provider")?);
-        Ok(MarketOperation::AddCollateral { provider, amount: row.parse_integer("amount")? })
+        let operation =
+            MarketOperation::AddCollateral { provider, amount: row.parse_integer("amount")? };
+        let reference = row
+            .has_value(REFERENCE_COLUMN)
+            .then(|| row.parse_field(REFERENCE_COLUMN, parse_reference));
+        Ok(RequestRow {
+            reference: reference.transpose()?,
+            ..RequestRow::from_csv(row, operation, true)
+        })
     }
 }
 
@@ -227,22 +267,34 @@ struct AssignSlot {
     #[arg(long, value_name = "HEX")]
     commitment: Digest,
     /// The size of the file
-    #[arg(long, value_name = "BYTES")]
+    #[arg(long, value_name = "BYTES", value_parser = |text: &str| check_slot_size(text.parse()?))]
     size_bytes: u64,
 }
 
 impl OperationOptions for AssignSlot {
     const COLUMNS: &[&str] = SlotRecord::COLUMNS.split_at(1).1;
+    const RESULT_COLUMNS: &[&str] = &["slot", "provider", "needs_acceptance"];
 
-    fn build_operation(&self) -> MarketOperation {
+    fn build_row(&self) -> RequestRow {
         let Self { provider, commitment, size_bytes } = *self;
         let record = SlotRecord { provider, content: SlotContent { commitment, size_bytes } };
-        MarketOperation::AssignSlot { slot: SlotId(0), record }
+        RequestRow::new(MarketOperation::AssignSlot { slot: SlotId(0), record })
     }
 
-    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<RequestRow> {
         let slot = SlotId(if row.has_value("slot") { row.parse_integer("slot")? } else { 0 });
-        Ok(MarketOperation::AssignSlot { slot, record: parse_slot_row(row, commitment_columns)? })
+        let build_row = |columns| -> Result<_> {
+            let operation =
+                MarketOperation::AssignSlot { slot, record: parse_slot_row(row, columns)? };
+            Ok(RequestRow::from_csv(row, operation, row.has_value("slot")))
+        };
+        let mut request_row = build_row(commitment_columns)?;
+        // The row stays the same one when the network's scheme selects another of its commitments.
+        let latest_columns = list_commitment_columns(ProofScheme::Compact, LATEST_PROTOCOL_VERSION);
+        request_row.digest =
+            build_row(latest_columns).map_or(request_row.digest, |latest| latest.digest);
+        request_row.slot_details = Some(Box::new(parse_slot_details(row, commitment_columns)?));
+        Ok(request_row)
     }
 }
 
@@ -258,14 +310,22 @@ struct MoveSlot {
 
 impl OperationOptions for MoveSlot {
     const COLUMNS: &[&str] = &["slot", "provider"];
+    const RESULT_COLUMNS: &[&str] = &["slot", "provider", "needs_acceptance"];
 
-    fn build_operation(&self) -> MarketOperation {
-        MarketOperation::MoveSlot { slot: self.slot, provider: self.provider }
+    fn build_row(&self) -> RequestRow {
+        RequestRow::new(MarketOperation::MoveSlot { slot: self.slot, provider: self.provider })
     }
 
-    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
         let slot = SlotId(row.parse_integer("slot")?);
-        Ok(MarketOperation::MoveSlot { slot, provider: ProviderId(row.parse_integer("provider")?) })
+        Ok(RequestRow::from_csv(
+            row,
+            MarketOperation::MoveSlot {
+                slot,
+                provider: ProviderId(row.parse_integer("provider")?),
+            },
+            true,
+        ))
     }
 }
 
@@ -278,12 +338,17 @@ struct ReleaseSlot {
 
 impl OperationOptions for ReleaseSlot {
     const COLUMNS: &[&str] = &["slot"];
+    const RESULT_COLUMNS: &[&str] = &["slot"];
 
-    fn build_operation(&self) -> MarketOperation {
-        MarketOperation::ReleaseSlot { slot: self.slot }
+    fn build_row(&self) -> RequestRow {
+        RequestRow::new(MarketOperation::ReleaseSlot { slot: self.slot })
     }
 
-    fn parse_row(row: &Row, _: &[&str]) -> Result<MarketOperation> {
-        Ok(MarketOperation::ReleaseSlot { slot: SlotId(row.parse_integer("slot")?) })
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
+        Ok(RequestRow::from_csv(
+            row,
+            MarketOperation::ReleaseSlot { slot: SlotId(row.parse_integer("slot")?) },
+            true,
+        ))
     }
 }

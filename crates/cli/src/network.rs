@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_client::{Client, ClientConfig};
 use proofledger_types::{Chain, ValidatorIndex, files};
@@ -44,7 +44,11 @@ impl NetworkOptions {
         if let Some(validator) = self.validator {
             let last_index = chain.latest_epoch().committee().size() - 1;
             let is_member = chain.latest_epoch().committee().contains(validator);
-            ensure!(is_member, "--validator is {validator}, but must be from 0 to {last_index}");
+            ensure_coded!(
+                is_member,
+                InvalidInput,
+                "--validator is {validator}, but must be from 0 to {last_index}"
+            );
         }
         let root_certificate_pem = self.root_certificate.as_ref().map(|path| {
             std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))

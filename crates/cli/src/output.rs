@@ -28,9 +28,12 @@ macro_rules! print_diagnostic {
 }
 
 /// Escapes control characters, because a message may quote a file.
+pub fn escape_lines(text: &str) -> String {
+    Vec::from_iter(text.lines().map(proofledger_client::escape_foreign_text)).join("\n")
+}
+
 pub fn write_diagnostic(text: &str) {
-    let lines: Vec<_> = text.lines().map(proofledger_client::escape_foreign_text).collect();
-    let _ = writeln!(io::stderr(), "{}", lines.join("\n"));
+    let _ = writeln!(io::stderr(), "{}", escape_lines(text));
 }
 
 /// Standard output. It records a closed pipe, to distinguish that from a closed socket.

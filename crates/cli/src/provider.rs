@@ -7,6 +7,7 @@ mod scrub;
 mod status;
 
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::{Arc, Barrier};
 use std::time::Duration;
@@ -16,9 +17,11 @@ use clap::Subcommand;
 use proofledger_client::Client;
 use proofledger_provider::DirectoryEntry;
 use proofledger_types::ProviderId;
+use proofledger_types::api::SlotInfo;
 
 use crate::listing::ListOptions;
 use crate::network::{NetworkOptions, run_async};
+use crate::rows::read_unkeyed_contents;
 
 /// Worker processes do the hashing, so a few threads suffice for the rest.
 const RUNTIME_THREADS: usize = 4;
@@ -44,6 +47,10 @@ pub enum ProviderCommand {
         /// Only the slots without a counted proof
         #[arg(long)]
         due: bool,
+        /// Only the slots that need replacing, because they have an unkeyed commitment of this table,
+        /// which `commitment` or `provider index --all` has printed
+        #[arg(long, value_name = "FILE")]
+        unkeyed: Option<PathBuf>,
         #[command(flatten)]
         list: ListOptions,
         #[command(flatten)]
@@ -67,9 +74,14 @@ impl ProviderCommand {
             Self::Index(arguments) => run_disk_command(arguments.run()),
             Self::Scrub(arguments) => run_disk_command(arguments.run()),
             Self::Workers => Ok(proofledger_provider::serve_workers()?),
-            Self::Slots { provider, due, list, network } => run_async(async {
+            Self::Slots { provider, due, unkeyed, list, network } => run_async(async {
+                let contents = unkeyed.as_deref().map(read_unkeyed_contents).transpose()?;
+                let is_selected = |info: &SlotInfo| {
+                    contents.as_ref().is_none_or(|contents| contents.contains(&info.content))
+                };
                 let list_slots = |client: &Client| client.list_owed_slots(provider, due);
-                list.print_list(&network.connect().await?, list_slots).await
+                list.print_selected(&network.connect().await?, list_slots, list.cursor, is_selected)
+                    .await
             }),
             Self::List { list, network } => run_async(async {
                 list.print_list(&network.connect().await?, Client::list_providers).await

@@ -1,5 +1,8 @@
 //! The provider, customer and slot rows that `genesis` and `market` read.
 
+use std::collections::HashSet;
+use std::path::Path;
+
 use anyhow::{Result, ensure};
 use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::{
@@ -7,11 +10,17 @@ use proofledger_types::{
     SlotContent, SlotRecord,
 };
 
+use crate::error::ErrorCode;
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
-use crate::table::Row;
+use crate::table::{Row, Table};
 
 /// If it is 1, `market assign` also applies a row whose file has a slot with another commitment.
 pub const REPLACEMENT_COLUMN: &str = "replaces_slot";
+/// With n in it, `market assign` applies a row unless its provider has n slots with that content.
+pub const COPY_NUMBER_COLUMN: &str = "copy_number";
+pub const UNKEYED_COLUMN: &str = "unkeyed_commitment";
+/// No provider could hash a larger file in order to accept its slot.
+const MAX_SLOT_BYTES: u64 = 1 << 50;
 
 /// A registry record with a CSV form.
 pub trait CsvRecord: Sized {
@@ -51,7 +60,7 @@ impl CsvRecord for SlotRecord {
             provider: ProviderId(row.parse_integer("provider")?),
             content: SlotContent {
                 commitment: Digest(row.parse_field("commitment", parse_hex)?),
-                size_bytes: row.parse_integer("size_bytes")?,
+                size_bytes: check_slot_size(row.parse_integer("size_bytes")?)?,
             },
         })
     }
@@ -79,27 +88,50 @@ pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotReco
     Ok(record)
 }
 
-/// The slots that the file of a row may have, beside the one that the row would assign.
-#[derive(Default)]
-pub struct OtherRecords {
-    /// With the `compact` commitment of the other protocol versions.
-    pub compact: Option<SlotRecord>,
-    /// With the commitment from before the adoption of `compact`.
+pub fn check_slot_size(size_bytes: u64) -> Result<u64> {
+    ensure!(
+        size_bytes <= MAX_SLOT_BYTES,
+        "size_bytes is {size_bytes}, but a slot has at most {MAX_SLOT_BYTES} bytes (1 PiB)"
+    );
+    Ok(size_bytes)
+}
+
+/// What decides whether the file of a row has a slot already.
+pub struct SlotDetails {
+    /// Counted from 1.
+    pub copy_number: usize,
+    /// The row replaces a slot with another commitment, whose identifier it may have.
+    pub is_replacement: bool,
+    /// The slot with the `compact` commitment of the other protocol versions.
+    pub other_compact: Option<SlotRecord>,
+    /// The slot with the commitment from before the adoption of `compact`.
     pub earlier_scheme: Option<SlotRecord>,
 }
 
-/// Returns none if `row` is meant to replace such slots.
-pub fn parse_other_records(row: &Row, commitment_columns: &[&str]) -> Result<OtherRecords> {
-    let is_replacement =
-        row.has_value(REPLACEMENT_COLUMN) && row.parse_integer::<u64>(REPLACEMENT_COLUMN)? != 0;
-    if is_replacement || !commitment_columns.iter().any(|column| row.has_value(column)) {
-        return Ok(OtherRecords::default());
+pub fn parse_slot_details(row: &Row, commitment_columns: &[&str]) -> Result<SlotDetails> {
+    let parse_number = |column| row.has_value(column).then(|| row.parse_integer::<u32>(column));
+    let copy_number = parse_number(COPY_NUMBER_COLUMN).unwrap_or(Ok(1))? as usize;
+    ensure!(copy_number > 0, "{COPY_NUMBER_COLUMN} is 0, but counts from 1");
+    let is_replacement = parse_number(REPLACEMENT_COLUMN).unwrap_or(Ok(0))? != 0;
+    let mut details =
+        SlotDetails { copy_number, is_replacement, other_compact: None, earlier_scheme: None };
+    if !is_replacement && commitment_columns.iter().any(|column| row.has_value(column)) {
+        let has_both = commitment_columns.iter().all(|column| row.has_value(column));
+        details.other_compact =
+            parse_slot_row(row, &commitment_columns[1..]).ok().filter(|_| has_both);
+        details.earlier_scheme = parse_slot_row(row, &[]).ok();
     }
-    let has_both = commitment_columns.iter().all(|column| row.has_value(column));
-    Ok(OtherRecords {
-        compact: parse_slot_row(row, &commitment_columns[1..]).ok().filter(|_| has_both),
-        earlier_scheme: parse_slot_row(row, &[]).ok(),
-    })
+    Ok(details)
+}
+
+/// Reads the unkeyed commitments in the output of `commitment` or `provider index --all`.
+pub fn read_unkeyed_contents(path: &Path) -> Result<HashSet<SlotContent>> {
+    let contents = Table::read_file(path)?.parse_rows(&["size_bytes"], |row| {
+        let column = if row.has_value(COMPACT_COLUMN) { COMPACT_COLUMN } else { UNKEYED_COLUMN };
+        let commitment = Digest(row.parse_field(column, parse_hex)?);
+        Ok(SlotContent { commitment, size_bytes: row.parse_integer("size_bytes")? })
+    });
+    Ok(contents.map_err(|error| ErrorCode::InvalidInput.attach_to(error))?.into_iter().collect())
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

@@ -23,7 +23,7 @@ pub struct CustomerRecord {
 
 /// What a slot stores. It never changes.
 #[apply(wire_type)]
-#[derive(Copy)]
+#[derive(Copy, Hash)]
 pub struct SlotContent {
     /// The file's `compact` commitment, or under the other schemes its BLAKE3 digest.
     pub commitment: Digest,
@@ -31,7 +31,7 @@ pub struct SlotContent {
 }
 
 #[apply(wire_type)]
-#[derive(Copy)]
+#[derive(Copy, Hash)]
 pub struct SlotRecord {
     pub provider: ProviderId,
     pub content: SlotContent,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::{StakeTally, ValidatorIndex};
@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Connection;
 use super::survey::{compute_poll_delay, fetch_status};
+use crate::error::ErrorCode;
 
 /// Validators whose answers differ are asked again for this long.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,8 +46,8 @@ impl Connection {
     ) -> Result<T> {
         match self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await {
             Agreement::Reached(answer) => Ok(answer),
-            Agreement::Failed(answer) => answer.and(Err(anyhow!(
-                "validators with more than 1/3 of stake do not give the same answer"
+            Agreement::Failed(answer) => answer.and(Err(ErrorCode::Unavailable.attach_to(
+                anyhow!("validators with more than 1/3 of stake do not give the same answer"),
             ))),
         }
     }
@@ -162,8 +163,9 @@ impl Connection {
         let started_at = Instant::now();
         while !self.lock_statuses().get(&validator).is_some_and(|last| self.barrier.is_passed(last))
         {
-            ensure!(
+            ensure_coded!(
                 started_at.elapsed() < AGREEMENT_TIMEOUT,
+                Unavailable,
                 "validator {validator} is behind the others"
             );
             let status = fetch_status(&self.client, validator).await?;

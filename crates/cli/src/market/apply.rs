@@ -1,85 +1,87 @@
 //! The operations that come from options or from a CSV file.
 
+use std::collections::{BTreeSet, HashSet};
+
 use anyhow::{Context, Result};
 use proofledger_client::Client;
 use proofledger_types::{MarketOperation, ProviderId, SlotId};
-use serde_json::json;
+use serde::{Serialize, Serializer};
 
-use super::request::{Request, RequestRow};
+use super::assigned::fetch_offers;
+use super::journal::OperationKind;
+use super::request::Request;
+use super::results::{Outcome, RowResult, format_table};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
-use crate::rows::{OtherRecords, list_commitment_columns, parse_other_records};
+use crate::error::ErrorCode;
+use crate::rows::{COPY_NUMBER_COLUMN, list_commitment_columns};
 use crate::table::Table;
 
+#[derive(Serialize)]
+struct Summary<'a> {
+    applied_count: usize,
+    first_sequence: Option<u64>,
+    last_operation: Option<&'a MarketOperation>,
+    needs_acceptance: bool,
+    #[serde(serialize_with = "serialize_rows")]
+    rows: &'a [RowResult],
+}
+
+fn serialize_rows<S: Serializer>(rows: &&[RowResult], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.collect_seq(rows.iter().map(RowResult::to_document))
+}
+
 impl MarketArguments {
-    pub(super) async fn apply_input(&self, input: &Input<impl OperationOptions>) -> Result<()> {
+    pub(super) async fn apply_input<T: OperationOptions>(&self, input: &Input<T>) -> Result<()> {
         let mut session = self.open_session().await?;
         let state = session.fetch_state().await?;
         let columns = list_commitment_columns(state.proof_scheme, state.version);
-        session.apply_request(input.read_request(columns).context("nothing was applied")?).await?;
+        let request = input.read_request(columns, self.idempotency_key.clone());
+        let request = request.map_err(|error| ErrorCode::InvalidInput.attach_to(error));
+        let request = request.context("nothing was applied")?;
+        let mut results = match request.source.kind {
+            OperationKind::Payment => session.apply_payments(&request).await?,
+            _ => session.apply_request(&request, Some(state.proof_scheme)).await?,
+        };
+        drop(request);
+        report_existing_slots(&results);
+        mark_offers(&session.connection, &mut results).await?;
 
-        let run = session.journal.get_newest_run();
-        let (applied_count, first_sequence) = (run.count_applied_rows(), run.first_sequence);
-        let last_operation = run.last_applied.as_ref().map(|planned| match planned.operation {
-            // The output is the same in every protocol version.
-            MarketOperation::Deposit { provider, amount, .. } => {
-                MarketOperation::AddCollateral { provider, amount }
-            }
-            ref operation => operation.clone(),
-        });
-        let connection = &session.connection;
-        let assignment = last_operation.as_ref().and_then(get_assigned_slot);
-        // Verifying a certificate follows the handovers up to the active protocol version.
-        let makes_offers = assignment.is_some() && {
-            drop(connection.fetch_head().await);
-            connection.client.chain().latest_epoch().config().requires_acceptance
+        let applied = results.iter().filter(|result| result.outcome != Outcome::ExistingSlot);
+        let summary = Summary {
+            applied_count: applied.clone().count(),
+            first_sequence: session.journal.get_newest_run().first_sequence,
+            last_operation: applied.clone().next_back().map(|result| &result.operation),
+            needs_acceptance: results.iter().any(|result| result.needs_acceptance == Some(true)),
+            rows: &results,
         };
-        if self.json {
-            let result = json!({
-                "applied_count": applied_count,
-                "needs_acceptance": makes_offers,
-                "first_sequence": first_sequence,
-                "last_operation": last_operation,
-            });
-            return session.report_success(&format!("{result:#}"));
-        }
-        let summary = match &last_operation {
-            Some(operation) if applied_count == 1 => describe_operation(operation),
-            _ => format!("Applied {applied_count} operations"),
+        let format_rows = |is_csv| format_table(T::RESULT_COLUMNS, &results, is_csv);
+        let text = if self.json {
+            serde_json::to_string_pretty(&summary)?
+        } else if input.csv {
+            format_rows(true)
+        } else {
+            let table = input.from_csv.as_ref().map(|_| format_rows(false) + "\n");
+            table.unwrap_or_default() + &summary.describe_results(&session.connection).await
         };
-        let effect = match makes_offers {
-            true => {
-                describe_pending_offers(connection, assignment.filter(|_| applied_count == 1)).await
-            }
-            false => "with effect from the next period".into(),
-        };
-        session.report_success(&format!("{summary}, {effect}."))
+        session.report_success(&text)
     }
 }
 
 impl<T: OperationOptions> Input<T> {
-    fn read_request(&self, commitment_columns: &[&str]) -> Result<Request> {
+    fn read_request(&self, commitment_columns: &[&str], name: Option<String>) -> Result<Request> {
         let Some(path) = &self.from_csv else {
             let options = self.options.as_ref().expect("clap requires the options or the file");
-            return Ok(Request::from_operation(options.build_operation()));
+            return Ok(Request::new(vec![options.build_row()], None, name));
         };
         let table = Table::read_file(path)?;
-        let rows = table.parse_rows(T::COLUMNS, |row| {
-            let operation = match T::parse_row(row, commitment_columns) {
-                Err(_) if Some(row.number) < self.first_row => return Ok(None),
-                result => result?,
-            };
-            let has_identifier =
-                !matches!(operation, MarketOperation::AssignSlot { .. }) || row.has_value("slot");
-            let other_records = match operation {
-                MarketOperation::AssignSlot { .. } => parse_other_records(row, commitment_columns)?,
-                _ => OtherRecords::default(),
-            };
-            let number = Some(row.number);
-            Ok(Some(RequestRow { operation, number, has_identifier, other_records }))
-        })?;
+        let rows =
+            table.parse_rows(T::COLUMNS, |row| match T::parse_row(row, commitment_columns) {
+                Err(_) if Some(row.number) < self.first_row => Ok(None),
+                result => result.map(Some),
+            })?;
         let rows = rows.into_iter().flatten().collect();
-        let request = Request::new(rows, Some((path, table.compute_digest())));
+        let request = Request::new(rows, Some((path, table.compute_digest())), name);
         Ok(Request { first_row: self.first_row, ..request })
     }
 }
@@ -93,24 +95,108 @@ pub(super) fn get_assigned_slot(operation: &MarketOperation) -> Option<(SlotId, 
     }
 }
 
+/// The marketplace may have meant such a row for another customer's copy of the file.
+fn report_existing_slots(results: &[RowResult]) {
+    let count = results.iter().filter(|result| result.outcome == Outcome::ExistingSlot).count();
+    if count > 0 {
+        print_diagnostic!(
+            "Skipping {count} rows whose provider has a slot for that content (existing_slot). A \
+             further copy, as for another customer, gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 \
+             and so on"
+        );
+    }
+}
+
+/// Sets `needs_acceptance` of each `assign` and `move`. A move to the slot's owner makes no offer.
+async fn mark_offers(connection: &Connection, results: &mut [RowResult]) -> Result<()> {
+    let Some(first) = results.first().filter(|first| get_assigned_slot(&first.operation).is_some())
+    else {
+        return Ok(());
+    };
+    // Verifying a certificate follows the handovers up to the active protocol version.
+    drop(connection.fetch_head().await);
+    let has_offers = connection.client.chain().latest_epoch().config().requires_acceptance;
+    let mut offers = None;
+    if has_offers && matches!(first.operation, MarketOperation::MoveSlot { .. }) {
+        let moves = results.iter().filter_map(|result| get_assigned_slot(&result.operation));
+        let moves = HashSet::<_>::from_iter(moves);
+        let providers = BTreeSet::from_iter(moves.iter().map(|&(_, provider)| provider));
+        let fetch_offers = async |client: Client| {
+            let offers = fetch_offers(&client, &providers).await?.into_iter();
+            let offers = offers.map(|offer| (offer.slot, offer.provider));
+            Ok(HashSet::<_>::from_iter(offers.filter(|offer| moves.contains(offer))))
+        };
+        let answer = connection.fetch_confirmed(fetch_offers).await;
+        offers = Some(answer.context(
+            "every row is applied, but its offer is unknown; run the same command again",
+        )?);
+    }
+    for result in results {
+        let assignment = get_assigned_slot(&result.operation).expect("all rows have one kind");
+        let is_offer = match &offers {
+            Some(offers) => offers.contains(&assignment),
+            None => has_offers && result.outcome != Outcome::ExistingSlot,
+        };
+        result.needs_acceptance = Some(is_offer);
+    }
+    Ok(())
+}
+
+impl Summary<'_> {
+    async fn describe_results(&self, connection: &Connection) -> String {
+        let count_rows = |outcome| self.rows.iter().filter(|row| row.outcome == outcome).count();
+        let single_operation = self.last_operation.filter(|_| self.applied_count == 1);
+        let mut text = match single_operation {
+            Some(operation) => describe_operation(operation),
+            None => format!("Applied {} operations", self.applied_count),
+        };
+        let unoffered_move_count = (self.rows.iter())
+            .filter(|row| matches!(row.operation, MarketOperation::MoveSlot { .. }))
+            .filter(|row| row.needs_acceptance == Some(false))
+            .count();
+        let has_offers = connection.client.chain().latest_epoch().config().requires_acceptance;
+        text += &if self.needs_acceptance {
+            describe_pending_offers(connection, single_operation.and_then(get_assigned_slot)).await
+        } else if has_offers && unoffered_move_count == 1 {
+            ", which owes it already; any offer of it is withdrawn.".into()
+        } else if count_rows(Outcome::Applied) == 0 || has_offers && unoffered_move_count > 0 {
+            ".".into()
+        } else {
+            ", with effect from the next period.".into()
+        };
+        if has_offers && unoffered_move_count > 0 && single_operation.is_none() {
+            text += &format!(
+                " {unoffered_move_count} rows make no offer, because their provider owes the slot \
+                 already."
+            );
+        }
+        text += &match count_rows(Outcome::AppliedEarlier) {
+            0 => String::new(),
+            _ if single_operation.is_some() => " It was applied earlier, and not again.".into(),
+            count => format!(" {count} of these rows were applied earlier, and not again."),
+        };
+        if let count @ 1.. = count_rows(Outcome::ExistingSlot) {
+            text += &format!(" {count} rows got no new slot.");
+        }
+        text
+    }
+}
+
 async fn describe_pending_offers(
     connection: &Connection,
     single_assignment: Option<(SlotId, ProviderId)>,
 ) -> String {
     let mut interim = "its present provider, if any, owes it".to_owned();
-    if let Some((slot, provider)) = single_assignment
+    if let Some((slot, _)) = single_assignment
         && let Ok(info) =
             connection.fetch_agreed(async |client: Client| Ok(client.get_slot(slot).await?)).await
     {
-        if [info.provider, info.next_provider] == [Some(provider); 2] {
-            return "which owes it already; any offer of it is withdrawn".into();
-        }
         interim =
             info.provider.map_or("nobody owes it".into(), |id| format!("provider {id} owes it"));
     }
     format!(
-        "pending acceptance. A provider owes a slot from the period after it accepts it; until then \
-         {interim}. `proofledger market offers` lists the pending offers"
+        ", pending acceptance. A provider owes a slot from the period after it accepts it; until \
+         then {interim}. `proofledger market offers` lists the pending offers."
     )
 }
 

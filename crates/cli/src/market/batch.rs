@@ -6,12 +6,13 @@
 use std::ops::Range;
 use std::time::Instant;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, anyhow};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{MarketOperation, SubmissionBody};
 
 use super::journal::{PlannedOperation, Run};
 use super::session::{OPERATIONS_PER_BATCH, Session};
+use crate::error::ErrorCode;
 
 const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
 /// Another command has credited this row, so it counts as applied. It uses its sequence number too.
@@ -34,11 +35,11 @@ fn report_unknown_result(
     planned: &PlannedOperation,
     cause: impl std::fmt::Display,
 ) -> anyhow::Error {
-    anyhow!(
+    ErrorCode::UnknownResult.attach_to(anyhow!(
         "at {}, the result is unknown ({cause}); run the same command again, which applies nothing \
          twice",
         format_position(planned)
-    )
+    ))
 }
 
 /// Returns the index and the reason of the first rejection that is not `expected`.
@@ -132,7 +133,10 @@ impl Session {
             true => format!("was rejected: {reason}"),
             false => "was cancelled, because an earlier one was refused at first".into(),
         };
-        ensure!(batch[0].row_number.is_some(), "the operation at {position} {cause}");
+        let code = ErrorCode::Rejected { reason };
+        if batch[0].row_number.is_none() {
+            return Err(code.attach_to(anyhow!("the operation at {position} {cause}")));
+        }
         let is_faulty = first_index == index && !is_taken;
         // The journal recognizes an applied row by its position.
         let advice = match results[first_index..].iter().copied().any(has_taken_effect) {
@@ -142,11 +146,12 @@ impl Session {
             }
             false => "correct or delete that row, and ",
         };
-        bail!(
+        let run = self.journal.get_newest_run();
+        Err(code.attach_to(anyhow!(
             "the operation at {position} {cause}. {} rows of the file are applied; {advice}run the same \
              command again for the others",
-            self.journal.get_newest_run().count_applied_rows(),
-        )
+            run.credited_count + run.count_applied_rows(),
+        )))
     }
 
     /// Uses up `sequences`, whose operations `recover` has discarded. The journal's batch follows
@@ -199,12 +204,13 @@ impl Session {
         Ok(results)
     }
 
-    fn record_results(&mut self, results: &[ItemResult]) {
+    pub fn record_results(&mut self, results: &[ItemResult]) {
         for (planned, result) in std::mem::take(&mut self.journal.state.batch).iter().zip(results) {
             if has_taken_effect(*result) {
-                let run = self.journal.get_newest_run();
-                run.record_applied(planned);
-                run.duplicate_count += usize::from(*result == DUPLICATE_DEPOSIT);
+                self.journal.get_newest_run().record_applied(planned);
+                if *result == DUPLICATE_DEPOSIT {
+                    self.duplicate_indexes.push(planned.row_index);
+                }
                 self.connection.require_market_sequence(planned.sequence + 1);
             }
         }

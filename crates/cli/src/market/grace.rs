@@ -5,12 +5,11 @@ use proofledger_types::MarketOperation;
 use serde_json::json;
 
 use super::MarketArguments;
-use super::request::Request;
 
 impl MarketArguments {
     pub(super) async fn end_grace(&self) -> Result<()> {
         let mut session = self.open_session().await?;
-        session.apply_request(Request::from_operation(MarketOperation::EndGrace)).await?;
+        session.apply_operation(MarketOperation::EndGrace).await?;
         let sequence = session.journal.get_newest_run().first_sequence;
         session.report_success(&if self.json {
             format!("{:#}", json!({ "sequence": sequence }))

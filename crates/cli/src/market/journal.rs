@@ -3,12 +3,13 @@
 //! A batch is synced to disk before it is signed, and stays there until the fate of each of its
 //! operations is known. So a row never has two sequence numbers that could both still apply.
 
-use std::fs::{self, File, TryLockError};
-use std::io::{ErrorKind, Write};
+use std::collections::HashSet;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofledger_directory::{LockedDirectory, create_directory, replace_file};
 use proofledger_types::{Digest, MarketOperation, files};
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +22,10 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum OperationKind {
-    /// It pays again, unless the ledger still has its reference.
+    /// It pays again. Releases before 0.5.0 gave this kind to files and named deposits too.
     Deposit,
+    /// Nothing, because the ledger has its reference.
+    Payment,
     /// It needs a new identifier.
     Creation,
     /// It sets the same state, or undoes what another command has set since.
@@ -49,9 +52,12 @@ pub struct Run {
     pub applied_ranges: Vec<Range<usize>>,
     /// The hash chain over the digests of those rows.
     pub applied_digest: Digest,
-    /// Those of them that the ledger had credited for a command with another journal.
+    /// The identifiers that those rows created, in the same order. Releases before 0.5.0 omit them.
     #[serde(default)]
-    pub duplicate_count: usize,
+    pub identifier_ranges: Vec<Range<usize>>,
+    /// The payments of the input that were credited before this run.
+    #[serde(default)]
+    pub credited_count: usize,
     pub first_sequence: Option<u64>,
     pub last_applied: Option<PlannedOperation>,
     /// A command has printed its success.
@@ -80,9 +86,12 @@ pub struct JournalState {
 
 /// Holds the lock that serializes the market commands of one key.
 pub struct Journal {
+    /// For messages. Another file can take this path.
     pub path: PathBuf,
     pub state: JournalState,
-    directory: File,
+    directory: LockedDirectory,
+    /// The file in `directory`, wherever that moves.
+    locked_path: PathBuf,
 }
 
 /// An empty name is refused, because an unset shell variable would give it to every command.
@@ -99,13 +108,31 @@ pub fn extend_hash_chain(chain: Digest, row_digest: Digest) -> Digest {
     Digest::hash_value("proofledger/v1/market-journal", &(chain, row_digest))
 }
 
+fn push_value(ranges: &mut Vec<Range<usize>>, value: usize) {
+    match ranges.last_mut() {
+        Some(range) if range.end == value => range.end += 1,
+        _ => ranges.push(value..value + 1),
+    }
+}
+
+/// Returns the identifier of the provider, customer or slot that `operation` creates.
+pub fn get_new_identifier(operation: &mut MarketOperation) -> Option<&mut u32> {
+    match operation {
+        MarketOperation::RegisterProvider { provider, .. } => Some(&mut provider.0),
+        MarketOperation::RegisterCustomer { customer, .. } => Some(&mut customer.0),
+        MarketOperation::AssignSlot { slot, .. } => Some(&mut slot.0),
+        _ => None,
+    }
+}
+
 impl Run {
     pub fn new(source: Source) -> Self {
         Self {
             source,
             applied_ranges: Vec::new(),
             applied_digest: Digest::default(),
-            duplicate_count: 0,
+            identifier_ranges: Vec::new(),
+            credited_count: 0,
             first_sequence: None,
             last_applied: None,
             is_reported: false,
@@ -121,9 +148,9 @@ impl Run {
     }
 
     pub fn record_applied(&mut self, planned: &PlannedOperation) {
-        match self.applied_ranges.last_mut() {
-            Some(range) if range.end == planned.row_index => range.end += 1,
-            _ => self.applied_ranges.push(planned.row_index..planned.row_index + 1),
+        push_value(&mut self.applied_ranges, planned.row_index);
+        if let Some(identifier) = get_new_identifier(&mut planned.operation.clone()) {
+            push_value(&mut self.identifier_ranges, *identifier as usize);
         }
         self.applied_digest = extend_hash_chain(self.applied_digest, planned.row_digest);
         self.first_sequence.get_or_insert(planned.sequence);
@@ -133,10 +160,13 @@ impl Run {
     /// Returns whether the record must outlast other commands, to prevent a second application.
     fn is_needed(&self) -> bool {
         let Source { kind, idempotency_key, file_digest, .. } = &self.source;
-        let is_guarded = match self.is_reported {
-            true => *kind == OperationKind::Deposit && file_digest.is_some(),
+        let is_guarded = match kind {
+            OperationKind::Payment => false,
+            // Only the journal may know which rows of a file an earlier release has credited.
+            OperationKind::Deposit => !self.is_reported || file_digest.is_some(),
+            OperationKind::Creation => !self.is_reported,
             // After another command, the same options are a deliberate update.
-            false => *kind != OperationKind::Update || file_digest.is_some(),
+            OperationKind::Update => !self.is_reported && file_digest.is_some(),
         };
         self.last_applied.is_some() && (is_guarded || idempotency_key.is_some())
     }
@@ -146,22 +176,26 @@ impl Journal {
     /// Creates `directory` if needed, and waits until no other command uses it.
     pub fn open(directory: &Path, chain_id: Digest) -> Result<Self> {
         let lock_directory = || {
-            fs::create_dir_all(directory)?;
-            File::open(directory.join(".."))?.sync_all()?;
-            let handle = File::open(directory)?;
-            if let Err(TryLockError::WouldBlock) = handle.try_lock() {
+            create_directory(directory)?;
+            LockedDirectory::try_lock(directory).or_else(|error| {
+                if error.kind() != ErrorKind::WouldBlock {
+                    return Err(error);
+                }
                 print_diagnostic!("Waiting for another market command to end");
-            }
-            handle.lock().map(|()| handle)
+                LockedDirectory::lock(directory)
+            })
         };
-        let handle = lock_directory()
+        let locked_directory = lock_directory()
             .with_context(|| format!("cannot use {} (--journal-directory)", directory.display()))?;
-        let path = directory.join(format!("{chain_id}.json"));
-        let state: JournalState = match files::read_json(&path) {
+        let file_name = format!("{chain_id}.json");
+        let (path, locked_path) =
+            (directory.join(&file_name), locked_directory.path().join(file_name));
+        let state: JournalState = match files::read_json(&locked_path) {
             Err(error) if error.cause.kind() == ErrorKind::NotFound => {
                 JournalState { version: FORMAT_VERSION, ..Default::default() }
             }
-            result => result.context("cannot read the journal")?,
+            result => (result.map_err(|error| error.cause))
+                .with_context(|| format!("cannot read the journal {}", path.display()))?,
         };
         let (version, name) = (state.version, path.display());
         ensure!(
@@ -172,7 +206,7 @@ impl Journal {
             state.batch.is_empty() || !state.runs.is_empty(),
             "{name} has a batch without a run"
         );
-        Ok(Self { path, state, directory: handle })
+        Ok(Self { path, state, directory: locked_directory, locked_path })
     }
 
     /// Returns the run that the command is working on.
@@ -180,31 +214,40 @@ impl Journal {
         self.state.runs.last_mut().expect("a run has started")
     }
 
+    /// Keeps only the newest run of payments with each name, which counts those of the older ones.
+    fn remove_unneeded_runs(&mut self) {
+        let (runs, mut names) = (&mut self.state.runs, HashSet::new());
+        runs.reverse();
+        runs.retain(|run| {
+            run.is_needed()
+                && (run.source.kind != OperationKind::Payment
+                    || names.insert(run.source.idempotency_key.clone()))
+        });
+        runs.reverse();
+    }
+
     /// Makes `run` the newest one.
     pub fn push_run(&mut self, run: Run) {
+        self.remove_unneeded_runs();
         let runs = &mut self.state.runs;
-        runs.retain(Run::is_needed);
         runs.drain(..(runs.len() + 1).saturating_sub(MAX_RUN_COUNT));
         runs.push(run);
     }
 
     pub fn record_report(&mut self) -> Result<()> {
         self.get_newest_run().is_reported = true;
-        self.state.runs.retain(Run::is_needed);
+        self.remove_unneeded_runs();
         self.write_state()
     }
 
-    /// Replaces the file atomically and durably.
+    /// Replaces the file atomically and durably. Fails unless the next command will find it.
     pub fn write_state(&self) -> Result<()> {
-        let replace_file = || {
-            let temporary_path = self.path.with_extension("tmp");
-            let mut file = File::create(&temporary_path)?;
-            file.write_all(&serde_json::to_vec(&self.state)?)?;
-            file.sync_all()?;
-            fs::rename(temporary_path, &self.path)?;
-            self.directory.sync_all()
+        let write_file = || {
+            self.directory.verify_location()?;
+            replace_file(&self.locked_path, &serde_json::to_vec(&self.state)?)?;
+            self.directory.verify_location()
         };
-        replace_file().with_context(|| format!("cannot write {}", self.path.display()))
+        write_file().with_context(|| format!("cannot write {}", self.path.display()))
     }
 }
 
@@ -238,7 +281,7 @@ mod tests {
         let mut journal = Journal::open(directory.path(), Digest::default()).unwrap();
         for sequence in 0..MAX_RUN_COUNT as u64 + 10 {
             journal.push_run(Run::new(Source {
-                kind: OperationKind::Deposit,
+                kind: OperationKind::Payment,
                 idempotency_key: Some(format!("{sequence:MAX_IDEMPOTENCY_KEY_BYTES$}")),
                 file_digest: Some(Digest::default()),
                 path: Some("x".repeat(4096)),

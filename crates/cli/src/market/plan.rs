@@ -1,42 +1,54 @@
 //! Gives the remaining rows of a request their identifiers and sequence numbers, and checks all of
 //! them before the first is signed.
 
-use std::collections::BTreeSet;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use proofledger_client::MarketStatus;
-use proofledger_types::{Limits, MarketOperation, ProtocolConfig};
+use proofledger_types::{Digest, Limits, MarketOperation, ProtocolConfig};
 
-use super::assigned::AssignedContents;
-use super::journal::{PlannedOperation, Run};
+use super::journal::PlannedOperation;
 use super::preconditions::{check_deposits, check_new_keys, check_offers};
 use super::request::{Request, RequestRow};
 use super::session::MarketState;
 use crate::connection::Connection;
-use crate::rows::OtherRecords;
+use crate::error::ErrorCode;
 
+/// Plans the rows at `row_indexes`. `choose_reference` gets the index of each deposit among them.
 pub async fn plan_operations(
     connection: &Connection,
     request: &Request,
-    run: &Run,
-    state: MarketState,
+    row_indexes: &[usize],
+    state: &MarketState,
+    choose_reference: impl Fn(usize) -> Digest,
+) -> Result<Vec<PlannedOperation>> {
+    let plan = build_checked_plan(connection, request, row_indexes, state).await;
+    let mut plan = plan.map_err(|error| ErrorCode::InvalidInput.attach_to(error))?;
+    let parameters = connection.client.chain().genesis().parameters.clone();
+    if ProtocolConfig::new(state.version, parameters, Limits::default()).has_deposit_references {
+        for planned in &mut plan {
+            if let MarketOperation::AddCollateral { provider, amount } = planned.operation {
+                let reference = choose_reference(planned.row_index);
+                planned.operation = MarketOperation::Deposit { provider, amount, reference };
+            }
+        }
+    }
+    Ok(plan)
+}
+
+async fn build_checked_plan(
+    connection: &Connection,
+    request: &Request,
+    row_indexes: &[usize],
+    state: &MarketState,
 ) -> Result<Vec<PlannedOperation>> {
     let mut status = state.status;
-    let mut is_pending: Vec<_> = request.rows.iter().map(|row| request.is_selected(row)).collect();
-    run.iter_applied_indexes().for_each(|index| is_pending[index] = false);
-    skip_assigned_rows(connection, &request.rows, &mut is_pending, status.slot_count).await?;
-    let rows = request.rows.iter().enumerate().filter(|&(index, _)| is_pending[index]);
-    let plan = rows.map(|(row_index, row)| {
-        let sequence = status.market_sequence;
-        let operation = plan_operation(row, &mut status);
-        let operation = match request.source.path.as_ref().zip(row.number) {
-            Some((path, number)) => operation.with_context(|| format!("{path}: row {number}")),
-            None => operation,
-        }?;
-        let (row_number, row_digest) = (row.number, row.compute_digest());
+    let plan = row_indexes.iter().map(|&row_index| {
+        let (row, sequence) = (&request.rows[row_index], status.market_sequence);
+        let operation = plan_operation(row, &mut status)
+            .map_err(|error| anyhow!("{}{error}", request.format_position(row)))?;
+        let (row_number, row_digest) = (row.number, row.digest);
         Ok(PlannedOperation { operation, sequence, row_number, row_index, row_digest })
     });
-    let mut plan = plan.collect::<Result<Vec<_>>>()?;
+    let plan = plan.collect::<Result<Vec<_>>>()?;
     for planned in &plan {
         if let MarketOperation::ScheduleUpgrade { protocol_version, .. } = planned.operation {
             ensure!(
@@ -48,69 +60,8 @@ pub async fn plan_operations(
     }
     check_new_keys(connection, &plan).await?;
     check_deposits(connection, &plan).await?;
-    check_offers(connection, &plan, &state).await?;
-    let parameters = connection.client.chain().genesis().parameters.clone();
-    if ProtocolConfig::new(state.version, parameters, Limits::default()).has_deposit_references {
-        for planned in &mut plan {
-            if let MarketOperation::AddCollateral { provider, amount } = planned.operation {
-                let reference = request.derive_reference(planned);
-                planned.operation = MarketOperation::Deposit { provider, amount, reference };
-            }
-        }
-    }
+    check_offers(connection, &plan, state).await?;
     Ok(plan)
-}
-
-/// Skips each CSV row without an identifier whose provider has a slot for that content. So a file
-/// can be applied again.
-async fn skip_assigned_rows(
-    connection: &Connection,
-    rows: &[RequestRow],
-    is_pending: &mut [bool],
-    slot_count: u32,
-) -> Result<()> {
-    let records = rows.iter().enumerate().filter_map(|(index, row)| match &row.operation {
-        MarketOperation::AssignSlot { record, .. }
-            if !row.has_identifier && row.number.is_some() =>
-        {
-            Some((index, record))
-        }
-        _ => None,
-    });
-    let pending = records.clone().filter(|&(index, _)| is_pending[index]);
-    let providers: BTreeSet<_> = pending.map(|(_, record)| record.provider).collect();
-    if providers.is_empty() {
-        return Ok(());
-    }
-    let find_assigned_rows = async |client| {
-        let (mut assigned, mut indexes) = (AssignedContents::new(&client, slot_count), Vec::new());
-        assigned.fetch_providers(providers.clone()).await?;
-        // An applied row takes its slot first, so that a second row with that content gets its own.
-        for (index, record) in records.clone() {
-            if !providers.contains(&record.provider) {
-                continue;
-            }
-            let OtherRecords { compact, earlier_scheme } = &rows[index].other_records;
-            let mut is_assigned = assigned.match_slot(record).await?;
-            if let Some(record) = compact {
-                is_assigned = is_assigned || assigned.match_slot(record).await?;
-            }
-            if let Some(record) = earlier_scheme {
-                is_assigned = is_assigned || assigned.match_earlier_slot(record).await?;
-            }
-            indexes.extend(is_assigned.then_some(index));
-        }
-        Ok(indexes)
-    };
-    let indexes = connection.fetch_agreed(find_assigned_rows).await;
-    let indexes = indexes.context("cannot list the providers' slots")?.into_iter();
-    let skipped_count = indexes.filter(|&index| std::mem::take(&mut is_pending[index])).count();
-    if skipped_count > 0 {
-        print_diagnostic!(
-            "Skipping {skipped_count} rows whose provider has a slot for that content"
-        );
-    }
-    Ok(())
 }
 
 /// Checks the identifiers in `row` against `status`, then advances `status` past it.
@@ -137,6 +88,10 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
             check_identifier("provider", provider.0, *provider_count)
         }
         MarketOperation::AssignSlot { slot, record } => {
+            // `provider index` takes the identifier from the file's name, which is that of its old slot.
+            if row.slot_details.as_ref().is_some_and(|details| details.is_replacement) {
+                slot.0 = slot.0.max(*slot_count);
+            }
             allocate_identifier("slot", &mut slot.0, slot_count)?;
             check_identifier("provider", record.provider.0, *provider_count)
         }

@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use proofledger_types::{Digest, MarketOperation};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
-use crate::rows::OtherRecords;
+use super::reference::DepositReference;
+use crate::rows::SlotDetails;
+use crate::table::Row;
 
 pub struct RequestRow {
     pub operation: MarketOperation,
@@ -14,13 +16,25 @@ pub struct RequestRow {
     pub number: Option<u64>,
     /// If false, the plan replaces the identifier that `operation` creates, which is 0.
     pub has_identifier: bool,
-    /// The slots that an `assign` row gives under other schemes and protocol versions.
-    pub other_records: OtherRecords,
+    /// What the journal recognizes the row by.
+    pub digest: Digest,
+    pub reference: Option<DepositReference>,
+    /// Set for the rows of an `assign` file.
+    pub slot_details: Option<Box<SlotDetails>>,
 }
 
 impl RequestRow {
-    pub fn compute_digest(&self) -> Digest {
-        Digest::hash_value("proofledger/v1/market-row", &(&self.operation, self.has_identifier))
+    pub fn new(operation: MarketOperation) -> Self {
+        Self::build_row(operation, None, false)
+    }
+
+    pub fn from_csv(row: &Row, operation: MarketOperation, has_identifier: bool) -> Self {
+        Self::build_row(operation, Some(row.number), has_identifier)
+    }
+
+    fn build_row(operation: MarketOperation, number: Option<u64>, has_identifier: bool) -> Self {
+        let digest = Digest::hash_value("proofledger/v1/market-row", &(&operation, has_identifier));
+        Self { operation, number, has_identifier, digest, reference: None, slot_details: None }
     }
 }
 
@@ -40,34 +54,35 @@ enum Match {
 }
 
 impl Request {
-    pub fn new(rows: Vec<RequestRow>, file: Option<(&Path, Digest)>) -> Self {
+    pub fn new(
+        rows: Vec<RequestRow>,
+        file: Option<(&Path, Digest)>,
+        idempotency_key: Option<String>,
+    ) -> Self {
         use MarketOperation::*;
-        let kind = match rows.first().map(|row| &row.operation) {
-            Some(AddCollateral { .. }) => OperationKind::Deposit,
-            Some(RegisterProvider { .. } | RegisterCustomer { .. } | AssignSlot { .. }) => {
+        let kind = match rows.first().map(|row| (&row.operation, &row.reference)) {
+            Some((AddCollateral { .. }, None)) if file.is_none() && idempotency_key.is_none() => {
+                OperationKind::Deposit
+            }
+            Some((AddCollateral { .. }, _)) => OperationKind::Payment,
+            Some((RegisterProvider { .. } | RegisterCustomer { .. } | AssignSlot { .. }, _)) => {
                 OperationKind::Creation
             }
             _ => OperationKind::Update,
         };
         let rows_digest =
-            rows.iter().map(RequestRow::compute_digest).fold(Digest::default(), extend_hash_chain);
+            rows.iter().map(|row| row.digest).fold(Digest::default(), extend_hash_chain);
         let (path, file_digest) = file.unzip();
         let path = path
             .map(|path| path.canonicalize().unwrap_or_else(|_| path.into()).display().to_string());
-        let source = Source { kind, idempotency_key: None, file_digest, path, rows_digest };
+        let source = Source { kind, idempotency_key, file_digest, path, rows_digest };
         Self { rows, source, first_row: None }
     }
 
-    pub fn from_operation(operation: MarketOperation) -> Self {
-        Self::new(
-            vec![RequestRow {
-                operation,
-                number: None,
-                has_identifier: false,
-                other_records: OtherRecords::default(),
-            }],
-            None,
-        )
+    /// Returns the prefix of a message about `row`.
+    pub fn format_position(&self, row: &RequestRow) -> String {
+        let position = self.source.path.as_ref().zip(row.number);
+        position.map(|(path, number)| format!("{path}: row {number}: ")).unwrap_or_default()
     }
 
     fn match_run(&self, run: &Run) -> Option<Match> {
@@ -76,10 +91,10 @@ impl Request {
             return (own.idempotency_key == other.idempotency_key).then_some(Match::IdempotencyKey);
         }
         let is_open = !run.is_reported && other.idempotency_key.is_none() && own.kind == other.kind;
-        if self.has_same_file(run) && (is_open || own.kind == OperationKind::Deposit) {
-            Some(Match::FileContents)
-        } else if !is_open || own.file_digest.is_some() != other.file_digest.is_some() {
+        if !is_open || own.file_digest.is_some() != other.file_digest.is_some() {
             None
+        } else if self.has_same_file(run) {
+            Some(Match::FileContents)
         } else if own.rows_digest == other.rows_digest {
             Some(Match::Rows)
         } else {
@@ -101,11 +116,11 @@ impl Request {
     }
 
     fn get_row_digest(&self, index: usize) -> Option<Digest> {
-        self.rows.get(index).map(RequestRow::compute_digest)
+        self.rows.get(index).map(|row| row.digest)
     }
 
     /// Returns whether every row that `run` has applied is unchanged and at its position.
-    fn has_applied_rows_of(&self, run: &Run) -> bool {
+    pub fn has_applied_rows_of(&self, run: &Run) -> bool {
         let digest = run.iter_applied_indexes().try_fold(Digest::default(), |chain, index| {
             Some(extend_hash_chain(chain, self.get_row_digest(index)?))
         });
@@ -115,27 +130,21 @@ impl Request {
     /// Returns whether the journal's batch consists of rows that this request applies. It may skip
     /// those below `next_sequence`, which a resubmission cannot apply.
     pub fn owns_batch(&self, journal: &Journal, next_sequence: u64) -> bool {
+        use MarketOperation::AssignSlot;
         let has_row = |planned: &PlannedOperation| {
-            self.get_row_digest(planned.row_index) == Some(planned.row_digest)
-                && (planned.sequence < next_sequence
-                    || self.is_selected(&self.rows[planned.row_index]))
+            let Some(row) = self.rows.get(planned.row_index) else { return false };
+            // The adoption of `compact` selects another commitment of the same row.
+            let has_same_content = match (&planned.operation, &row.operation) {
+                (AssignSlot { record: signed, .. }, AssignSlot { record, .. }) => signed == record,
+                _ => true,
+            };
+            row.digest == planned.row_digest
+                && (planned.sequence < next_sequence || self.is_selected(row) && has_same_content)
         };
         let runs = &journal.state.runs;
         let is_own =
             |index: usize| index + 1 == runs.len() && self.has_applied_rows_of(&runs[index]);
         self.find_run(runs).is_some_and(is_own) && journal.state.batch.iter().all(has_row)
-    }
-
-    /// Returns the reference of a deposit. It is the same on every machine if the command has a name or
-    /// a file, so that the ledger credits the row once.
-    pub fn derive_reference(&self, planned: &PlannedOperation) -> Digest {
-        let Source { idempotency_key, file_digest, .. } = &self.source;
-        let file_digest = match idempotency_key {
-            Some(_) => None,
-            None => Some(file_digest.unwrap_or_else(|| Digest(rand::random()))),
-        };
-        let identity = (idempotency_key, file_digest, planned.row_index as u64, planned.row_digest);
-        Digest::hash_value("proofledger/v1/market-deposit", &identity)
     }
 
     pub fn is_selected(&self, row: &RequestRow) -> bool {
@@ -146,10 +155,20 @@ impl Request {
     pub fn start_run(&self, journal: &mut Journal) -> Result<()> {
         let runs = &mut journal.state.runs;
         runs.retain(|run| run.last_applied.is_some());
-        let mut run = match self.find_run(runs) {
-            Some(index) if self.has_applied_rows_of(&runs[index]) => runs.remove(index),
+        let run_index = self.find_run(runs);
+        let is_continued = run_index.is_some_and(|index| {
+            let run = &runs[index];
+            self.has_applied_rows_of(run)
+                && (!run.is_reported || run.source.rows_digest == self.source.rows_digest)
+        });
+        let mut run = match run_index {
+            Some(index) if is_continued => runs.remove(index),
             Some(index) => {
-                self.check_replacement(&runs[index])?;
+                ensure_coded!(
+                    self.source.idempotency_key.is_none(),
+                    IdempotencyKeyReused,
+                    "--idempotency-key has been used for other operations"
+                );
                 runs[index].source.path = None;
                 Run::new(self.source.clone())
             }
@@ -159,58 +178,17 @@ impl Request {
                         && run.source.idempotency_key.is_none()
                         && self.has_same_file(run)
                 };
-                ensure!(
+                ensure_coded!(
                     !runs.iter().any(is_unfinished),
+                    AmbiguousRepetition,
                     "an unfinished command without --idempotency-key has applied rows of this file; \
                      run that one again first"
                 );
-                self.check_named_runs(runs)?;
                 Run::new(self.source.clone())
             }
         };
-        ensure!(
-            !run.is_reported || run.source.rows_digest == self.source.rows_digest,
-            "--idempotency-key has been used for other operations"
-        );
-        run.source = Source { idempotency_key: run.source.idempotency_key, ..self.source.clone() };
+        run.source = self.source.clone();
         journal.push_run(run);
-        Ok(())
-    }
-
-    /// Fails if this is a deposit file without a name, which an unfinished command with one was applying.
-    fn check_named_runs(&self, runs: &[Run]) -> Result<()> {
-        let own = &self.source;
-        if own.kind != OperationKind::Deposit || own.path.is_none() || own.idempotency_key.is_some()
-        {
-            return Ok(());
-        }
-        for Run { source: other, .. } in runs.iter().filter(|run| !run.is_reported) {
-            if let Some(name) = &other.idempotency_key {
-                ensure!(
-                    own.path != other.path && own.rows_digest != other.rows_digest,
-                    "an unfinished command with --idempotency-key {name:?} has applied rows of this \
-                     file; repeat that option, or give a new name to deposit every row"
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Fails if the rows that `run` has applied could be among those that this request applies.
-    fn check_replacement(&self, run: &Run) -> Result<()> {
-        ensure!(
-            self.source.idempotency_key.is_none(),
-            "--idempotency-key has been used for other operations"
-        );
-        let last_number = run.last_applied.as_ref().and_then(|last| last.row_number);
-        ensure!(
-            self.source.kind != OperationKind::Deposit || self.first_row > last_number,
-            "an unfinished command has applied {} rows of this file, up to row {}, and the file \
-             has changed above or in those rows; restore it, or save the rows to apply under \
-             another name. If it is an unrelated file, add a new --idempotency-key",
-            run.count_applied_rows(),
-            last_number.unwrap_or_default()
-        );
         Ok(())
     }
 }

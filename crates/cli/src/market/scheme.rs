@@ -6,7 +6,6 @@ use proofledger_types::{CompactAdoption, MAX_SAMPLE_COUNT, MarketOperation, Peri
 use serde_json::json;
 
 use super::MarketArguments;
-use super::request::Request;
 
 #[derive(Args)]
 pub struct AdoptCompact {
@@ -29,7 +28,7 @@ impl MarketArguments {
         let adoption = CompactAdoption { first_period, proof_sample_count, response_sample_count };
         let mut session = self.open_session().await?;
         let operation = MarketOperation::AdoptCompactScheme(adoption);
-        session.apply_request(Request::from_operation(operation)).await?;
+        session.apply_operation(operation).await?;
         let state = session.fetch_state().await.ok();
         let state = state.filter(|state| {
             state.compact_adoption.is_some() || state.proof_scheme == ProofScheme::Compact

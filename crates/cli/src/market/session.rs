@@ -3,19 +3,22 @@
 use std::cell::Cell;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result};
 use proofledger_client::{Client, MarketStatus};
-use proofledger_types::api::{ItemResult, NodeStatus};
+use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
-    CompactAdoption, ProofScheme, ProtocolVersion, ScheduledUpgrade, SigningKey, ValidatorIndex,
-    files,
+    CompactAdoption, Digest, MarketOperation, Period, ProofScheme, ProtocolVersion,
+    ScheduledUpgrade, SigningKey, ValidatorIndex, files,
 };
 
 use super::MarketArguments;
 use super::batch::format_position;
+use super::existing_slots::match_existing_slots;
 use super::journal::{Journal, PlannedOperation, Run};
+use super::payments::{fetch_states, get_deposit};
 use super::plan::plan_operations;
-use super::request::Request;
+use super::request::{Request, RequestRow};
+use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
 use crate::connection::{Connection, SurveyTimeouts};
 use crate::output::is_pipe_closed;
@@ -29,6 +32,8 @@ pub struct Session {
     pub key: SigningKey,
     pub journal: Journal,
     pub send_window: Cell<SendWindow>,
+    /// The rows whose deposit another command credited first.
+    pub duplicate_indexes: Vec<usize>,
     idempotency_key: Option<String>,
 }
 
@@ -36,6 +41,8 @@ pub struct Session {
 #[derive(PartialEq)]
 pub struct MarketState {
     pub status: MarketStatus,
+    /// The open one.
+    pub period: Period,
     pub version: ProtocolVersion,
     /// The scheme of new slots.
     pub proof_scheme: ProofScheme,
@@ -50,8 +57,9 @@ impl MarketArguments {
         let key = seed.to_signing_key();
         let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());
         let path = self.key.display();
-        ensure!(
+        ensure_coded!(
             actual == expected,
+            InvalidInput,
             "{path} has public key {actual}, but the market's is {expected}"
         );
         let directory = self.journal_directory.clone().unwrap_or_else(|| {
@@ -69,6 +77,7 @@ impl MarketArguments {
             key,
             journal,
             send_window: Cell::default(),
+            duplicate_indexes: Vec::new(),
             idempotency_key: self.idempotency_key.clone(),
         })
     }
@@ -80,11 +89,14 @@ impl Session {
         first_choice: Option<ValidatorIndex>,
     ) -> Result<Connection> {
         let connection = Connection::open(client, first_choice, SurveyTimeouts::SIGNATURE).await?;
-        let Some(reason) = &connection.stale_reason else { return Ok(connection) };
-        bail!(
-            "validators with more than 2/3 of stake must be current, but {reason}; `proofledger \
-             validators` shows which ones answer"
-        )
+        ensure_coded!(
+            connection.stale_reason.is_none(),
+            Unavailable,
+            "validators with more than 2/3 of stake must be current, but {}; `proofledger \
+             validators` shows which ones answer",
+            connection.stale_reason.unwrap_or_default()
+        );
+        Ok(connection)
     }
 
     pub async fn fetch_state(&self) -> Result<MarketState> {
@@ -99,6 +111,7 @@ impl Session {
                     slot_count: ledger.slot_count,
                     market_sequence: ledger.market_sequence,
                 },
+                period: ledger.period,
                 version: protocol.map_or(1, |protocol| protocol.version),
                 proof_scheme: scheme.unwrap_or(genesis.parameters.proof_scheme),
                 scheduled_upgrade: protocol.and_then(|protocol| protocol.scheduled_upgrade),
@@ -108,77 +121,118 @@ impl Session {
         self.connection.fetch_agreed(fetch).await.context("cannot read the market's state")
     }
 
+    pub async fn apply_operation(&mut self, operation: MarketOperation) -> Result<()> {
+        let request =
+            Request::new(vec![RequestRow::new(operation)], None, self.idempotency_key.clone());
+        self.apply_request(&request, None).await.map(drop)
+    }
+
     /// Applies the rows of `request` that no earlier command has applied. Its run is then the
     /// journal's newest. Call [`Self::report_success`] last.
-    pub async fn apply_request(&mut self, mut request: Request) -> Result<()> {
-        request.source.idempotency_key = self.idempotency_key.clone();
-        self.settle_batch(&request).await?;
+    ///
+    /// `scheme` is the one for which the commitments of `request` were selected.
+    pub async fn apply_request(
+        &mut self,
+        request: &Request,
+        scheme: Option<ProofScheme>,
+    ) -> Result<Vec<RowResult>> {
+        self.settle_batch(|journal, next_sequence| request.owns_batch(journal, next_sequence))
+            .await?;
         let state = self.fetch_state().await?;
         let next_sequence = state.status.market_sequence;
         // `recover` can discard applied operations.
         self.journal.state.runs.retain(|run| run.first_sequence < Some(next_sequence));
         request.start_run(&mut self.journal).context("nothing was applied")?;
-        self.check_run(next_sequence).await?;
-        let run = self.journal.get_newest_run();
-        let applied_count = run.count_applied_rows();
-        let plan = plan_operations(&self.connection, &request, run, state).await;
-        let plan = plan.with_context(|| match applied_count {
+        self.check_run(self.journal.state.runs.len() - 1, next_sequence).await?;
+        let (connection, run) = (&self.connection, self.journal.get_newest_run());
+        let earlier_count = run.count_applied_rows();
+        let mut is_pending =
+            Vec::from_iter(request.rows.iter().map(|row| request.is_selected(row)));
+        run.iter_applied_indexes().for_each(|index| is_pending[index] = false);
+        let build_plan = async {
+            let slot_count = state.status.slot_count;
+            let existing =
+                match_existing_slots(connection, request, &is_pending, slot_count).await?;
+            let is_new = |index: &usize| is_pending[*index] && !existing.contains_key(index);
+            let indexes = Vec::from_iter((0..is_pending.len()).filter(is_new));
+            // Equal deposits of two machines must not pass for each other.
+            let draw_reference = |_| Digest(rand::random());
+            let plan =
+                plan_operations(connection, request, &indexes, &state, draw_reference).await?;
+            anyhow::Ok((plan, existing))
+        };
+        let (plan, existing_slots) = build_plan.await.with_context(|| match earlier_count {
             0 => "nothing was applied".into(),
             count => format!("{count} rows are applied, and nothing more was signed"),
         })?;
         if let Some(last) = &run.last_applied {
-            let position = format_position(last);
-            if run.is_reported && plan.is_empty() && self.idempotency_key.is_none() {
-                return Err(report_repeated_file(&format!("up to {position}")));
-            }
             print_diagnostic!(
-                "Resuming an earlier command, which has applied {applied_count} operations, up to \
-                 {position}"
+                "Resuming an earlier command, which has applied {earlier_count} operations, up to {}",
+                format_position(last)
             );
         }
         run.is_reported &= plan.is_empty();
+        self.apply_plan(&plan, scheme).await?;
+        Ok(collect_results(request, self.journal.get_newest_run(), earlier_count, existing_slots))
+    }
+
+    /// Records, signs and applies `plan` in batches, as part of the journal's newest run.
+    pub async fn apply_plan(
+        &mut self,
+        plan: &[PlannedOperation],
+        scheme: Option<ProofScheme>,
+    ) -> Result<()> {
         for batch in plan.chunks(OPERATIONS_PER_BATCH) {
+            if let (MarketOperation::AssignSlot { .. }, Some(scheme)) =
+                (&batch[0].operation, scheme)
+            {
+                self.check_scheme(scheme).await?;
+            }
             self.journal.state.batch = batch.to_vec();
             self.journal.write_state().context("the next operations were not signed")?;
             report_batch(batch);
             self.apply_batch(false).await?;
         }
-        self.report_duplicates()
+        Ok(())
     }
 
-    /// Fails if the ledger had credited every row of a file without a name, as the journal would.
-    fn report_duplicates(&mut self) -> Result<()> {
-        let run = self.journal.get_newest_run();
-        let (duplicate_count, applied_count) = (run.duplicate_count, run.count_applied_rows());
-        if duplicate_count == 0 {
+    /// Fails unless new slots have `scheme` for a whole further period, in which a batch commits.
+    /// Nobody could accept a `compact` slot with a commitment of the earlier scheme.
+    async fn check_scheme(&self, scheme: ProofScheme) -> Result<()> {
+        if scheme == ProofScheme::Compact {
             return Ok(());
-        } else if duplicate_count == applied_count && self.idempotency_key.is_none() {
-            self.journal.record_report()?;
-            return Err(report_repeated_file("with another journal"));
         }
-        print_diagnostic!(
-            "A command with another journal had applied {duplicate_count} of these {applied_count} \
-             deposits, which were not paid again"
+        let MarketState { period, proof_scheme, compact_adoption, .. } = self.fetch_state().await?;
+        let first_period = compact_adoption.map(|adoption| adoption.first_period);
+        ensure_coded!(
+            proof_scheme == scheme && first_period.is_none_or(|first| first > period + 1),
+            AdoptionPending,
+            "the remaining rows were not signed, because their slots could become `compact` ones, \
+             which start by period {}; run the same command again then, with `compact` commitments",
+            first_period.unwrap_or(period)
         );
         Ok(())
     }
 
-    /// Restarts the newest run, or fails, if the chain no longer contains its last operation.
-    async fn check_run(&mut self, next_sequence: u64) -> Result<()> {
-        let Some(last) = self.journal.get_newest_run().last_applied.clone() else { return Ok(()) };
+    /// Restarts the run at `run_index`, or fails, if the chain no longer contains its last operation.
+    pub async fn check_run(&mut self, run_index: usize, next_sequence: u64) -> Result<()> {
+        let Some(last) = self.journal.state.runs[run_index].last_applied.clone() else {
+            return Ok(());
+        };
         if last.sequence < next_sequence
             && (!self.is_retained(&last, next_sequence) || self.is_applied(&last).await?)
         {
             return Ok(());
         }
-        let (path, run) = (self.journal.path.clone(), self.journal.get_newest_run());
-        ensure!(
+        let run = &mut self.journal.state.runs[run_index];
+        ensure_coded!(
             run.count_applied_rows() == 1,
+            AmbiguousRepetition,
             "nothing was applied: an earlier command has applied this file up to {}, which the chain \
-             no longer contains, as after `recover`; find the missing rows from the balances, and \
-             save them under another name. {} has the record",
+             no longer contains, as after `recover`; find the missing rows, and save them under \
+             another name. {} has the record",
             format_position(&last),
-            path.display()
+            self.journal.path.display()
         );
         *run = Run::new(run.source.clone());
         Ok(())
@@ -191,24 +245,19 @@ impl Session {
         distance.is_some_and(|distance| distance <= config.retained_operation_count as u64)
     }
 
-    /// Completes the batch that an interrupted command has left if it is of `request`, and cancels
-    /// it otherwise.
-    async fn settle_batch(&mut self, request: &Request) -> Result<()> {
+    /// Completes the batch that an interrupted command has left if `owns_batch` holds for the journal
+    /// and the next sequence number, and cancels it otherwise.
+    pub async fn settle_batch(&mut self, owns_batch: impl Fn(&Journal, u64) -> bool) -> Result<()> {
         let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(()) };
         let next_sequence = self.fetch_state().await?.status.market_sequence;
         let follows_gap = first.sequence > next_sequence;
         if follows_gap {
             self.skip_discarded_sequences(next_sequence..first.sequence).await?;
         }
-        ensure!(
-            follows_gap || self.is_retained(&first, next_sequence),
-            "an interrupted command has signed operations from {}, whose results validators no \
-             longer know, because their market sequence is {next_sequence}; compare the balances \
-             with {}, and delete that file",
-            format_position(&first),
-            self.journal.path.display()
-        );
-        if !follows_gap && request.owns_batch(&self.journal, next_sequence) {
+        if !follows_gap && !self.is_retained(&first, next_sequence) {
+            return self.settle_old_batch(next_sequence).await;
+        }
+        if !follows_gap && owns_batch(&self.journal, next_sequence) {
             report_batch(&self.journal.state.batch);
             return self.apply_batch(true).await;
         }
@@ -225,6 +274,29 @@ impl Session {
         Ok(())
     }
 
+    /// Records the results of a batch whose sequence numbers were used too long ago for validators to
+    /// retain them. That is possible only for deposits, by their references.
+    async fn settle_old_batch(&mut self, next_sequence: u64) -> Result<()> {
+        let batch = &self.journal.state.batch;
+        let deposits = Vec::from_iter(batch.iter().filter_map(get_deposit));
+        ensure_coded!(
+            deposits.len() == batch.len(),
+            UnknownResult,
+            "an interrupted command has signed operations from {}, whose results validators no \
+             longer know, because their market sequence is {next_sequence}; compare the ledger with \
+             the `batch` in {}, and set that to []",
+            format_position(&batch[0]),
+            self.journal.path.display()
+        );
+        let states = fetch_states(&self.connection, &deposits).await?;
+        let results = states.into_iter().map(|state| match state {
+            DepositState::Credited => ItemResult::Applied,
+            _ => ItemResult::Rejected { reason: Rejection::SequenceUsed },
+        });
+        self.record_results(&Vec::from_iter(results));
+        self.journal.write_state()
+    }
+
     /// Prints `text`. Once that is recorded, the same options are a new operation.
     pub fn report_success(mut self, text: &str) -> Result<()> {
         match print_line!("{text}") {
@@ -239,13 +311,6 @@ impl Session {
         }
         Ok(())
     }
-}
-
-fn report_repeated_file(detail: &str) -> anyhow::Error {
-    anyhow!(
-        "nothing was applied, because an earlier command has applied all of this file, {detail}; to \
-         deposit the same amounts again, add a new --idempotency-key"
-    )
 }
 
 fn report_batch(batch: &[PlannedOperation]) {

@@ -14,9 +14,8 @@ use proofledger_types::{
 use serde::Serialize;
 use serde_json::json;
 
-use super::request::Request;
+use super::MarketArguments;
 use super::session::MarketState;
-use super::{AssignedContents, MarketArguments};
 
 const CONCURRENT_QUERIES: usize = 8;
 const MAX_PRINTED_SHORTFALLS: usize = 20;
@@ -46,6 +45,20 @@ struct Shortfall {
     missing_collateral: Amount,
 }
 
+/// Returns at least the slots that protocol version 1 created in the open period. No list endpoint
+/// has them.
+async fn fetch_new_slots(client: &Client, slot_count: u32) -> Result<Vec<SlotInfo>> {
+    let queries =
+        (0..slot_count).rev().map(|slot| client.get_slot(proofledger_types::SlotId(slot)));
+    let is_new =
+        |info: &SlotInfo| std::future::ready(Ok(info.provider.is_none() && info.offer.is_none()));
+    Ok(stream::iter(queries)
+        .buffered(CONCURRENT_QUERIES)
+        .try_take_while(is_new)
+        .try_collect()
+        .await?)
+}
+
 /// Returns the providers that would lose slots if the active version ended with the open period.
 async fn list_shortfalls(client: &Client, state: &MarketState) -> Result<Vec<Shortfall>> {
     let parameters = client.chain().genesis().parameters.clone();
@@ -60,7 +73,7 @@ async fn list_shortfalls(client: &Client, state: &MarketState) -> Result<Vec<Sho
             *owed_counts.entry(provider).or_default() += 1;
         }
     };
-    count_slots(AssignedContents::new(client, state.status.slot_count).fetch_new_slots().await?);
+    count_slots(fetch_new_slots(client, state.status.slot_count).await?);
     let mut lists = stream::iter(accounts.iter().filter(|account| account.owed_count > 0))
         .map(async |account| client.list_owed_slots(account.provider, false).fetch_all().await)
         .buffer_unordered(CONCURRENT_QUERIES);
@@ -114,7 +127,7 @@ impl MarketArguments {
                 .await
                 .context("cannot check the providers' collateral")?,
         };
-        session.apply_request(Request::from_operation(operation)).await?;
+        session.apply_operation(operation).await?;
         let MarketState { scheduled_upgrade, version, .. } = session.fetch_state().await.context(
             "the operation was applied, but its schedule is unknown; see `proofledger status`",
         )?;

@@ -21,10 +21,10 @@ use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, Sl
 use serde_json::json;
 
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument};
-use crate::market::AssignedContents;
+use crate::market::{AssignedContents, find_first_compact_slot};
 use crate::network::NetworkOptions;
 use crate::output::{Stdout, format_path_field};
-use crate::rows::REPLACEMENT_COLUMN;
+use crate::rows::{COPY_NUMBER_COLUMN, REPLACEMENT_COLUMN};
 
 /// Hash files and print CSV rows for `genesis --slots` or `market assign --from-csv`
 ///
@@ -42,14 +42,14 @@ pub struct IndexArguments {
     #[arg(long)]
     provider: ProviderId,
     /// The scheme of new slots, on which their commitments depend. A file whose slot has another
-    /// scheme is listed [default: the network's; before there is a genesis file, all schemes]
+    /// scheme is listed [default: the network's; if that is unknown, all schemes]
     #[arg(long)]
     proof_scheme: Option<ProofSchemeArgument>,
     /// Store each file's location and tree here, so that neither `provider run` nor a later
     /// `provider index` reads it again. Damaged trees are rebuilt
     #[arg(long, value_name = "DIRECTORY")]
     state_directory: Option<PathBuf>,
-    /// List every file, without asking the network
+    /// List every file, also those that have a slot
     #[arg(long)]
     all: bool,
     /// Number the listed files from this identifier, in order of name
@@ -102,7 +102,9 @@ impl IndexArguments {
         super::print_failures(&failures);
         let file_count = files.len();
         ensure!(file_count > 0, "found no files to index in {:?}", self.directories);
-        let status = self.remove_assigned_files(&mut files, &unkeyed_commitments).await;
+        let mut slot_counts = HashMap::new();
+        let status =
+            self.remove_assigned_files(&mut files, &unkeyed_commitments, &mut slot_counts).await;
         let slot_count = status.as_ref().map(|status| status.ledger.slot_count);
         if let (Some(indexed), None) = (scheme, self.proof_scheme)
             && let Some(current) = status.and_then(|status| status.protocol?.proof_scheme)
@@ -121,7 +123,7 @@ impl IndexArguments {
         if scheme == Some(ProofScheme::Compact) && slot_count.is_none() && !replaces_slots {
             compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
         }
-        let slots = self.choose_slots(&mut files, slot_count)?;
+        let slots = self.choose_slots(&mut files, slot_count, replaces_slots)?;
         if let Some(directory) = &self.link_directory {
             let targets = files.iter().map(|(file, _)| &**file.path);
             links::update_links(directory, &slots.iter().copied().zip(targets).collect())
@@ -131,7 +133,7 @@ impl IndexArguments {
         if let Err(error) = link_slot_trees(build_source(), numbered.collect()).await {
             print_diagnostic!("warning: cannot link trees: {error:#}");
         }
-        self.print_rows(&files, &slots, compact_commitments.as_ref())?;
+        self.print_rows(&files, &slots, compact_commitments.as_ref(), slot_counts)?;
         if scheme.is_none() {
             print_diagnostic!(
                 "The network's scheme is unknown, so each file was indexed for all of them. \
@@ -154,19 +156,31 @@ impl IndexArguments {
         let get_scheme = |client: &Client| client.chain().latest_epoch().parameters().proof_scheme;
         let (mut scheme, mut commitments) =
             (self.network.create_client().as_ref().map(get_scheme).ok(), HashSet::new());
-        if !self.all
-            && self.proof_scheme.is_none()
+        // Only `compact` is certain to be the scheme still, because its adoption is irreversible.
+        let is_final = scheme == Some(ProofScheme::Compact);
+        if self.proof_scheme.is_none()
+            && !(self.all && is_final)
             && let Ok(connection) = self.network.connect().await
             && let Ok(status) = connection.fetch_status().await
         {
+            let current_scheme = status.protocol.and_then(|status| status.proof_scheme).or(scheme);
+            if self.all {
+                // After an adoption, `market assign` needs both commitments to recognize a file's slot.
+                return Ok((scheme.filter(|_| scheme == current_scheme), commitments));
+            }
             let list_commitments = async |client| {
-                let mut assigned = AssignedContents::new(&client, status.ledger.slot_count);
-                Ok(HashSet::from_iter(assigned.list_earlier_commitments(self.provider).await?))
+                let end = find_first_compact_slot(&client, status.ledger.slot_count).await?;
+                let (providers, is_earlier) = ([self.provider].into(), |slot, _: &_| slot < end);
+                let assigned =
+                    AssignedContents::fetch_slots(&client, &providers, is_earlier).await?;
+                Ok(HashSet::from_iter(
+                    assigned.iter_records().map(|record| record.content.commitment),
+                ))
             };
             let result = connection.fetch_confirmed(list_commitments).await;
             // A new client knows only the genesis epoch, and certificates lag behind a new one.
             let genesis_scheme = scheme;
-            scheme = status.protocol.and_then(|status| status.proof_scheme).or(scheme);
+            scheme = current_scheme;
             commitments = match result {
                 // Then no slot has another scheme.
                 Err(_) if scheme == genesis_scheme => HashSet::new(),
@@ -174,16 +188,20 @@ impl IndexArguments {
                     format!("cannot list the slots of provider {}", self.provider)
                 })?,
             };
+        } else if !is_final {
+            scheme = None;
         }
         Ok((self.proof_scheme.map(Into::into).or(scheme), commitments))
     }
 
     /// Returns the network's status, unless there is no answer. The remaining `files` get their
-    /// unkeyed commitments if the network's protocol version has no others.
+    /// unkeyed commitments if the network's protocol version has no others. `slot_counts` gets the
+    /// number of slots for each content that has any.
     async fn remove_assigned_files(
         &self,
         files: &mut Vec<(DirectoryEntry, SlotContent)>,
         unkeyed_commitments: &HashMap<Digest, Digest>,
+        slot_counts: &mut HashMap<SlotContent, usize>,
     ) -> Option<NodeStatus> {
         let find_unkeyed = |content: SlotContent| {
             Some(SlotContent {
@@ -194,22 +212,24 @@ impl IndexArguments {
         let fetch = async {
             let connection = self.network.connect().await?;
             let status = connection.fetch_status().await?;
-            let slot_count = status.ledger.slot_count;
-            let match_files = async |client| {
-                let (mut assigned, mut matches) =
-                    (AssignedContents::new(&client, slot_count), Vec::new());
-                for &(_, content) in files.iter() {
-                    let mut is_assigned = false;
-                    for content in [content].into_iter().chain(find_unkeyed(content)) {
-                        let record = SlotRecord { provider: self.provider, content };
-                        is_assigned = is_assigned || assigned.match_slot(&record).await?;
-                    }
-                    matches.push(is_assigned);
-                }
-                Ok(matches)
+            let count_slots = async |client| {
+                let providers = [self.provider].into();
+                let assigned =
+                    AssignedContents::fetch_slots(&client, &providers, |_, _| true).await?;
+                let counts = files.iter().map(|&(_, content)| {
+                    let contents = [content].into_iter().chain(find_unkeyed(content));
+                    let records =
+                        contents.map(|content| SlotRecord { provider: self.provider, content });
+                    (content, records.flat_map(|record| assigned.iter_slots(&record)).count())
+                });
+                Ok(HashMap::from_iter(counts.filter(|&(_, count)| count > 0)))
             };
-            let mut matches = connection.fetch_confirmed(match_files).await?.into_iter();
-            files.retain(|_| matches.next() == Some(false));
+            *slot_counts = connection.fetch_confirmed(count_slots).await?;
+            let mut unmatched_counts = slot_counts.clone();
+            files.retain(|(_, content)| {
+                let count = unmatched_counts.get_mut(content).filter(|count| **count > 0);
+                count.map(|count| *count -= 1).is_none()
+            });
             let version = status.protocol.as_ref().map_or(1, |status| status.version);
             if version < KEYED_COMMITMENT_VERSION {
                 for (_, content) in files.iter_mut() {
@@ -238,6 +258,7 @@ impl IndexArguments {
         &self,
         files: &mut [(DirectoryEntry, SlotContent)],
         slot_count: Option<u32>,
+        replaces_slots: bool,
     ) -> Result<Vec<SlotId>> {
         if let Some(SlotId(first)) = self.first_slot {
             let end = first.checked_add(files.len() as u32).context("--first-slot is too large")?;
@@ -247,7 +268,7 @@ impl IndexArguments {
         slots.sort_unstable();
         slots.dedup();
         let are_next = |count| slots.iter().zip(count..).all(|(slot, next)| slot.0 == next);
-        if slots.len() < files.len() || !slot_count.is_none_or(are_next) {
+        if replaces_slots || slots.len() < files.len() || !slot_count.is_none_or(are_next) {
             return Ok(Vec::new());
         }
         files.sort_unstable_by_key(|(file, _)| file.slot);
@@ -259,15 +280,23 @@ impl IndexArguments {
         files: &[(DirectoryEntry, SlotContent)],
         slots: &[SlotId],
         compact_commitments: Option<&HashMap<Arc<Path>, [Digest; 2]>>,
+        mut slot_counts: HashMap<SlotContent, usize>,
     ) -> Result<()> {
+        // Without its number, `market assign` would take a further copy for the one that has a slot.
+        let has_copies = files.iter().any(|(_, content)| slot_counts.contains_key(content));
         let mut writer = csv::Writer::from_writer(Stdout);
         let columns = ["slot", "provider", "commitment", "size_bytes", "file"].into_iter();
         let compact_columns = compact_commitments.map(|_| [COMPACT_COLUMN, KEYED_COLUMN]);
         let replaces_slots =
             compact_commitments.is_some() && self.all && self.proof_scheme.is_some();
         let columns = columns.chain(compact_columns.into_iter().flatten());
-        writer.write_record(columns.chain(replaces_slots.then_some(REPLACEMENT_COLUMN)))?;
-        for (index, (file, SlotContent { commitment, size_bytes })) in files.iter().enumerate() {
+        let columns = columns.chain(replaces_slots.then_some(REPLACEMENT_COLUMN));
+        writer.write_record(columns.chain(has_copies.then_some(COPY_NUMBER_COLUMN)))?;
+        for (index, (file, content @ SlotContent { commitment, size_bytes })) in
+            files.iter().enumerate()
+        {
+            let copy_number =
+                slot_counts.entry(*content).and_modify(|count| *count += 1).or_insert(1);
             let name = format_path_field(&file.name);
             let compact = compact_commitments.map_or(&[][..], |by_path| &by_path[&*file.path]);
             writer.serialize((
@@ -278,6 +307,7 @@ impl IndexArguments {
                 name,
                 compact,
                 replaces_slots.then_some(1).as_slice(),
+                has_copies.then_some(*copy_number).as_slice(),
             ))?;
         }
         Ok(writer.flush()?)

@@ -70,6 +70,15 @@ impl WorkingDirectory {
         serde_json::from_str(&self.run_command(&format!("{arguments} --json"))).unwrap()
     }
 
+    /// Returns the last line of standard error of a command that fails under `--json`.
+    #[track_caller]
+    pub fn query_error(&self, arguments: &str) -> Value {
+        let output = self.build_command(&format!("{arguments} --json")).output().unwrap();
+        assert!(!output.status.success() && output.stdout.is_empty(), "`{arguments}`: {output:?}");
+        let text = String::from_utf8(output.stderr).unwrap();
+        serde_json::from_str(text.lines().last().unwrap()).expect(&text)
+    }
+
     #[track_caller]
     pub fn assert_output(&self, arguments: &str, expected: &str) {
         assert_contains(&self.run_command(arguments), expected);

@@ -1,5 +1,7 @@
 //! Market operations.
 
+mod payments;
+mod results;
 mod resume;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
@@ -142,7 +144,7 @@ fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
     }
     network.directory.write_file("deposits.csv", "provider,amount\n0,1000\n");
     network.directory.assert_error(
-        "market add-collateral --from-csv deposits.csv",
+        "market add-collateral --from-csv deposits.csv --idempotency-key first",
         "nothing was applied: validators with more than 2/3 of stake",
     );
 }

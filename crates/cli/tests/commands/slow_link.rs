@@ -33,7 +33,7 @@ fn market_file_is_applied_over_a_slow_uplink() {
     let _runtime = start_proxies(&network, &vec![Link::new(200_000); 4]);
     let rows = "0,1\n".repeat(ROW_COUNT as usize);
     network.directory.write_file("deposits.csv", format!("provider,amount\n{rows}"));
-    let command = "market add-collateral --from-csv deposits.csv --genesis proxied.json";
+    let command = "market add-collateral --from-csv deposits.csv --idempotency-key first --genesis proxied.json";
     network.directory.run_command(command);
     let account = network.directory.query_json("provider list --limit 1");
     assert_eq!(account["pending_deposit"], ROW_COUNT);

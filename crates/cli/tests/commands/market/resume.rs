@@ -5,7 +5,6 @@ use std::sync::mpsc::channel;
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{
     Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorIndex,
@@ -19,14 +18,16 @@ use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::{Request, RewritingProxy, omit_items};
 
-const DEPOSIT_COMMAND: &str = "market add-collateral --from-csv deposits.csv";
+const UNNAMED_COMMAND: &str = "market add-collateral --from-csv deposits.csv";
+const DEPOSIT_COMMAND: &str =
+    "market add-collateral --from-csv deposits.csv --idempotency-key first";
 
 /// No period ends, so nothing is slashed.
-fn start_network(scheme: ProofScheme) -> Network {
+pub fn start_network(scheme: ProofScheme) -> Network {
     Network::start_with(scheme, |config| config.parameters.period_rounds = 72_000)
 }
 
-fn get_deposit(network: &Network, provider: u32) -> u64 {
+pub fn get_deposit(network: &Network, provider: u32) -> u64 {
     let command = format!("provider list --cursor {provider} --limit 1");
     let account = network.directory.query_json(&command);
     assert_eq!(account["collateral"], INITIAL_COLLATERAL.0);
@@ -94,12 +95,8 @@ fn files_that_are_interrupted_at_random_apply_exactly_once() {
         "slots.csv",
         format!("provider,commitment,size_bytes\n{}", String::from_iter(slots)),
     );
-    let commands = [
-        // The key makes a repetition succeed even if the last attempt did.
-        &format!("{DEPOSIT_COMMAND} --idempotency-key first"),
-        "market assign --from-csv slots.csv",
-    ]
-    .map(|command| format!("{command} --genesis proxied.json"));
+    let commands = [DEPOSIT_COMMAND, "market assign --from-csv slots.csv"]
+        .map(|command| format!("{command} --genesis proxied.json"));
 
     for _ in 0..12 {
         let command = &commands[rng.random_range(0..commands.len())];
@@ -185,7 +182,8 @@ fn signed_rows_that_were_not_applied_cannot_apply_later() {
     directory.assert_error(&command, "row 2 (sequence 4) was rejected");
     assert_eq!(get_deposit(&network, 0), 110);
     directory.write_file("deposits.csv", "provider,amount\n0,10\n0,100\n");
-    directory.assert_error(DEPOSIT_COMMAND, "has applied 2 rows of this file, up to row 4");
+    directory.assert_output(DEPOSIT_COMMAND, "2 of these rows were applied earlier");
+    assert_eq!(get_deposit(&network, 0), 110);
     directory.write_file("deposits.csv", "provider;amount\n0;2\n0;10\n0;100\n");
     directory.assert_output(DEPOSIT_COMMAND, "Applied 3 operations");
     assert_eq!(get_deposit(&network, 0), 112);
@@ -214,30 +212,31 @@ fn interrupted_command_does_not_change_the_meaning_of_another() {
             wait_until(|| request.forward().0 == 200 && get_sequence() > sequence);
         }
     };
-    let write_rows =
-        |rows: &str| directory.write_file("deposits.csv", format!("provider,amount\n{rows}"));
-    let from_row_3 = &format!("{DEPOSIT_COMMAND} --first-row 3");
+    let write_rows = |rows: &str| {
+        directory.write_file("deposits.csv", format!("provider,amount,deposit_reference\n{rows}"))
+    };
+    let from_row_3 = &format!("{UNNAMED_COMMAND} --first-row 3");
 
-    write_rows("0,1\n0,2\n");
-    interrupt_command(DEPOSIT_COMMAND, false);
+    write_rows("0,1,a\n0,2,b\n");
+    interrupt_command(UNNAMED_COMMAND, false);
     directory.run_command(from_row_3);
     assert_eq!(get_deposit(&network, 0), 2, "--first-row excludes a signed row");
 
-    write_rows("0,10\n0,20\n");
+    write_rows("0,10,c\n0,20,d\n");
     interrupt_command(from_row_3, false);
-    write_rows("0,1\n0,2\n");
-    directory.assert_error(from_row_3, "an earlier command has applied all of this file");
-    write_rows("0,30\n0,40\n");
+    write_rows("0,1,a\n0,2,b\n");
+    directory.run_command(from_row_3);
+    assert_eq!(get_deposit(&network, 0), 2, "the signed row of another file is cancelled");
+    write_rows("0,30,e\n0,40,f\n");
     interrupt_command(from_row_3, false);
-    directory.run_command(DEPOSIT_COMMAND);
+    directory.run_command(UNNAMED_COMMAND);
     assert_eq!(get_deposit(&network, 0), 72, "--first-row is not inherited");
 
-    write_rows("0,x\n0,100\n");
+    write_rows("0,x,g\n0,100,h\n");
     interrupt_command(from_row_3, true);
-    directory
-        .assert_error(&format!("{from_row_3} --idempotency-key late"), "run that one again first");
-    write_rows("0,5\n0,100\n");
-    directory.assert_error(from_row_3, "has applied 1 rows of this file");
+    directory.run_command(&format!("{from_row_3} --idempotency-key late"));
+    write_rows("0,5,g\n0,100,h\n");
+    directory.run_command(from_row_3);
     assert_eq!(get_deposit(&network, 0), 172);
 
     let unnamed = "market add-collateral --provider 1 --amount 1000";
@@ -282,9 +281,9 @@ fn only_a_deliberate_repetition_deposits_again() {
     let directory = &network.directory;
     directory.write_file("deposits.csv", "provider,amount\n0,1\n");
     directory.run_command(DEPOSIT_COMMAND);
-    directory.assert_error(DEPOSIT_COMMAND, "an earlier command has applied all of this file");
+    directory.assert_output(DEPOSIT_COMMAND, "It was applied earlier, and not again");
     for _ in 0..2 {
-        directory.run_command(&format!("{DEPOSIT_COMMAND} --idempotency-key second"));
+        directory.run_command(&format!("{UNNAMED_COMMAND} --idempotency-key second"));
     }
     let command = "market add-collateral --provider 0 --amount 10";
     directory
@@ -304,7 +303,8 @@ fn only_a_deliberate_repetition_deposits_again() {
     assert_eq!(get_deposit(&network, 0), 32);
 
     directory.write_file("deposits.csv", format!("provider,amount\n0,5\n0,{}\n", u64::MAX - 5));
-    directory.assert_error(DEPOSIT_COMMAND, "nothing was applied: deposits of");
+    let command = format!("{UNNAMED_COMMAND} --idempotency-key third");
+    directory.assert_error(&command, "nothing was applied: deposits of");
 }
 
 #[test]
@@ -346,7 +346,7 @@ fn assign_takes_the_keyed_commitment_only_if_the_protocol_version_has_it() {
 }
 
 /// Kills `command` once it has signed operations, which no validator receives.
-fn interrupt_after_signing(network: &Network, command: &str) {
+pub fn interrupt_after_signing(network: &Network, command: &str) {
     let proxy = RewritingProxy::start(network, &[0, 1, 2, 3]);
     let withheld = withhold_submissions(&proxy);
     let mut process = network.directory.spawn_command(&format!("{command} --genesis proxied.json"));
@@ -354,7 +354,7 @@ fn interrupt_after_signing(network: &Network, command: &str) {
     process.stop_with_signal(Signal::KILL);
 }
 
-fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Value)) {
+pub fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Value)) {
     let name = format!("market.key.journal/{}.json", network.devnet.chain().id());
     let mut state = serde_json::from_slice(&network.directory.read_file(&name)).unwrap();
     edit_state(&mut state);
@@ -365,7 +365,7 @@ fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Valu
 #[test]
 fn batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable() {
     let network = start_network(ProofScheme::Token);
-    let named_command = "market add-collateral --provider 1 --amount 5 --idempotency-key first";
+    let named_command = "market add-collateral --provider 1 --amount 5 --idempotency-key invoice";
     network.directory.run_command(named_command);
     network.directory.write_file("deposits.csv", "provider,amount\n0,7\n");
     interrupt_after_signing(&network, DEPOSIT_COMMAND);
@@ -376,17 +376,24 @@ fn batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable() 
     assert_eq!(network.directory.query_json("status")["ledger"]["market_sequence"], 6);
 }
 
+/// The command has locked and read its journal when it sends its first request.
 #[test]
-fn edited_file_of_an_unfinished_named_command_needs_that_name() {
+fn replaced_journal_directory_stops_the_command_before_it_writes_or_signs() {
     let network = start_network(ProofScheme::Token);
-    let named_command = format!("{DEPOSIT_COMMAND} --idempotency-key first");
-    network.directory.write_file("deposits.csv", "provider,amount\n0,7\n");
-    network.directory.run_command(&named_command);
-    edit_journal(&network, |state| state["runs"][0]["is_reported"] = false.into());
-    network.directory.write_file("deposits.csv", "provider,amount\n0,7\n0,10\n");
-    network.directory.assert_error(DEPOSIT_COMMAND, "--idempotency-key \"first\"");
-    network.directory.run_command(&named_command);
-    assert_eq!(get_deposit(&network, 0), 17);
+    let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
+    let [path, moved_path] = ["market.key.journal", "moved"].map(|name| directory.get_path(name));
+    let (replacement, paths) = (Once::new(), [path.clone(), moved_path.clone()]);
+    proxy.set_rewrite(move |request| {
+        replacement.call_once(|| {
+            std::fs::rename(&paths[0], &paths[1]).unwrap();
+            std::fs::create_dir(&paths[0]).unwrap();
+        });
+        request.forward()
+    });
+    let command = "market add-collateral --provider 0 --amount 5 --genesis proxied.json";
+    directory.assert_error(command, "the directory was replaced");
+    assert_eq!([path, moved_path].map(|path| path.read_dir().unwrap().count()), [0, 0]);
+    assert_eq!(get_deposit(&network, 0), 0);
 }
 
 /// Each `--journal-directory` stands for another machine.
@@ -399,11 +406,14 @@ fn deposits_are_paid_once_without_their_journal() {
     directory.run_command(&on_machine(&format!("{DEPOSIT_COMMAND} --first-row 4"), "a"));
     directory.assert_output(&on_machine(DEPOSIT_COMMAND, "b"), "Applied 4 operations");
     for _ in 0..2 {
-        directory.assert_error(&on_machine(DEPOSIT_COMMAND, "c"), "has applied all of this file");
+        directory.assert_output(
+            &on_machine(DEPOSIT_COMMAND, "c"),
+            "4 of these rows were applied earlier",
+        );
     }
     assert_eq!(get_deposit(&network, 0), 121);
     directory.write_file("deposits.csv", "provider,amount,month\n0,1,May\n");
-    directory.run_command(&on_machine(DEPOSIT_COMMAND, "c"));
+    directory.run_command(&on_machine(&format!("{UNNAMED_COMMAND} --idempotency-key may"), "c"));
     assert_eq!(get_deposit(&network, 0), 122);
 
     let unnamed = "market add-collateral --provider 1 --amount 1000";
@@ -439,17 +449,12 @@ fn deposits_are_paid_once_without_their_journal() {
     assert_eq!(get_deposit(&network, 1), 3000);
 }
 
-/// A known issue. Deposits have no reference in this version.
+/// This version has no references, so a repetition without the journal would pay twice.
 #[test]
-fn deposit_file_is_paid_once_without_its_journal_in_version_3() {
-    let network = Network::start_with(ProofScheme::Token, |config| {
-        (config.protocol_version, config.parameters.period_rounds) = (3, 72_000);
-    });
+fn deposit_file_is_refused_in_version_3() {
+    let network = Network::start_with(ProofScheme::Token, |config| config.protocol_version = 3);
     network.directory.write_file("deposits.csv", "provider,amount\n0,1\n");
-    network.directory.run_command(DEPOSIT_COMMAND);
-    let _ = network.directory.try_command(&format!("{DEPOSIT_COMMAND} --journal-directory other"));
-    let deposit = get_deposit(&network, 0);
-    expect_failure("the file is paid twice", || assert_eq!(deposit, 1, "the file is paid twice"));
+    network.directory.assert_error(DEPOSIT_COMMAND, "version 3 has no deposit references");
 }
 
 #[test]
@@ -521,8 +526,41 @@ fn commands_are_repeated_after_the_epoch_has_changed() {
     }
     assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 3);
     directory.assert_output("market assign --from-csv slots.csv", "Applied 0 operations");
-    // A known issue: the row now stands for another commitment.
-    proofledger_expected_failure::expect_failure("has been used for other operations", || {
-        directory.run_command(named_assignment);
+    // The row now stands for another commitment.
+    directory.assert_output(named_assignment, "applied_earlier  6");
+    assert_eq!(directory.query_json("status")["ledger"]["slot_count"], 7);
+}
+
+/// A slot that is created after the adoption needs a `compact` commitment.
+#[test]
+fn assignment_around_the_adoption_gets_the_commitment_of_its_scheme() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
+    let (directory, command) = (&network.directory, "market assign --from-csv slots.csv");
+    let [digest, keyed] = [1, 2].map(|byte| Digest([byte; 32]));
+    let header = "provider,commitment,size_bytes,keyed_commitment";
+    directory.write_file("slots.csv", format!("{header}\n0,{digest},9,{keyed}\n"));
+    interrupt_after_signing(&network, command);
+    // The status is that of the last period before an adoption.
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| {
+        let (status, body) = request.forward();
+        if request.path != "/v1/status" {
+            return (status, body);
+        }
+        let mut document: serde_json::Value = serde_json::from_slice(&body).unwrap();
+        document["ledger"]["period"] = 8.into();
+        document["protocol"]["compact_adoption"] =
+            json!({"first_period": 9, "proof_sample_count": 8, "response_sample_count": 1});
+        (status, document.to_string().into())
     });
+    let other_command = format!("{command} --genesis proxied.json --journal-directory other");
+    assert_eq!(directory.query_error(&other_command)["code"], "adoption_pending");
+
+    directory.run_command("market adopt-compact --journal-directory other");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    // As if the batch had been signed after `adopt-compact`, while new slots were still `merkle`.
+    edit_journal(&network, |state| state["batch"][0]["sequence"] = 1.into());
+    directory.assert_output(command, "Assigned slot 6");
+    assert_eq!(directory.query_json("slot 6")["content"]["commitment"], keyed.to_string());
 }

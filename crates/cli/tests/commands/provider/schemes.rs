@@ -200,24 +200,39 @@ fn index_fails_if_the_scheme_of_new_slots_changes_while_it_reads() {
     process.wait_for_output(r#"indexed for "merkle", but new slots are "compact""#);
 }
 
-/// An `assign` that is in flight at the adoption makes such an offer too.
 #[test]
-fn offer_with_a_commitment_of_the_earlier_scheme_is_not_the_slot_of_its_file() {
+fn index_without_the_network_gives_an_acceptable_commitment_after_the_adoption() {
     let network =
         Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
     let directory = &network.directory;
     directory.run_command("market adopt-compact");
     wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|_| (400, Vec::new()));
+    for (slot, options) in [(6, "--all"), (7, "--genesis proxied.json")] {
+        directory.write_file(&format!("slots-0/new-{slot}"), options);
+        let rows = directory.run_command(&format!("provider index slots-0 --provider 0 {options}"));
+        directory.write_file("rows.csv", rows);
+        directory
+            .assert_output("market assign --from-csv rows.csv", &format!("Assigned slot {slot}"));
+        let commitment =
+            directory.query_json(&format!("slot {slot}"))["content"]["commitment"].take();
+        directory
+            .assert_output(&format!("commitment slots-0/new-{slot}"), commitment.as_str().unwrap());
+    }
+}
+
+#[test]
+fn offer_with_a_commitment_of_the_earlier_scheme_is_not_the_slot_of_its_file() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
+    let directory = &network.directory;
     directory.write_file("slots-0/new", "new");
     let index_command = "provider index slots-0 --provider 0";
-    directory.write_file("rows.csv", directory.run_command(&format!("{index_command} --all")));
+    directory.write_file("rows.csv", directory.run_command(index_command));
+    directory.run_command("market adopt-compact");
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
     directory.assert_output("market assign --from-csv rows.csv", "Assigned slot 6");
-    // A known issue: `--all` takes the scheme of genesis.
-    let commitment = directory.query_json("slot 6")["content"]["commitment"].take();
-    let owner_table = directory.run_command("commitment slots-0/new");
-    proofledger_expected_failure::expect_failure("nobody can accept", || {
-        assert!(owner_table.contains(commitment.as_str().unwrap()), "nobody can accept the offer");
-    });
 
     assert_eq!(directory.run_command(index_command).matches("slots-0/").count(), 1);
     let rows = directory.run_command(&format!("{index_command} --genesis absent.json"));
@@ -227,11 +242,40 @@ fn offer_with_a_commitment_of_the_earlier_scheme_is_not_the_slot_of_its_file() {
 }
 
 #[test]
-fn known_issue_replacement_rows_of_numbered_files_have_no_used_identifier() {
+fn replacement_rows_of_numbered_files_get_new_identifiers() {
     let network = Network::start(ProofScheme::Compact);
-    let command = "provider index slots-0 --provider 0 --all --proof-scheme compact";
-    network.directory.write_file("rows.csv", network.directory.run_command(command));
-    proofledger_expected_failure::expect_failure("but the next unused one is 6", || {
-        network.directory.run_command("market assign --from-csv rows.csv");
-    });
+    let directory = &network.directory;
+    for (slot, options) in [(6, ""), (7, "--genesis absent.json")] {
+        // The file's content has no slot, as if the slot of its name had another commitment.
+        directory.write_file("slots-0/0", generate_contents(slot));
+        let command =
+            format!("provider index slots-0 --provider 0 --all --proof-scheme compact {options}");
+        directory.write_file("rows.csv", directory.run_command(&command));
+        directory
+            .assert_output("market assign --from-csv rows.csv", &format!("Assigned slot {slot}"));
+        directory.assert_output("market assign --from-csv rows.csv", "Applied 0 operations");
+    }
+}
+
+#[test]
+fn slots_lists_those_with_an_unkeyed_commitment() {
+    let network =
+        Network::start_with(ProofScheme::Compact, |config| config.parameters.period_rounds = 40);
+    let directory = &network.directory;
+    directory.write_file("slots-0/earlier", "old");
+    let owner_table = directory.run_command("commitment slots-0/0 slots-0/earlier");
+    let unkeyed = owner_table.trim().rsplit(',').next().unwrap();
+    directory
+        .run_command(&format!("market assign --provider 0 --commitment {unkeyed} --size-bytes 3"));
+    let _agent = network.start_agent(0, "");
+    wait_until(|| directory.query_json("slot 6")["provider"] == 0);
+    for table in
+        [owner_table.clone(), directory.run_command("provider index slots-0 --provider 0 --all")]
+    {
+        directory.write_file("table.csv", table);
+        assert_eq!(
+            directory.query_json("provider slots --provider 0 --unkeyed table.csv")["slot"],
+            6
+        );
+    }
 }

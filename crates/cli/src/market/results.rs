@@ -1,0 +1,149 @@
+//! The result of each row of a command, as text, CSV or JSON.
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+
+use proofledger_types::{Amount, CustomerId, MarketOperation, ProviderId, SlotId};
+use serde::Serialize;
+
+use super::journal::{Run, get_new_identifier};
+use super::request::{Request, RequestRow};
+use crate::listing::format_cell;
+
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Applied,
+    /// An earlier command, or an earlier row with the same reference, has applied the row.
+    AppliedEarlier,
+    /// An `assign` row got no new slot, because its provider has one for that content.
+    ExistingSlot,
+}
+
+pub struct RowResult {
+    pub row_number: Option<u64>,
+    pub outcome: Outcome,
+    /// With the identifier that the row got, unless `is_identified` is false.
+    pub operation: MarketOperation,
+    /// The journals of earlier releases lack the identifiers of applied rows.
+    pub is_identified: bool,
+    /// For `assign` and `move`: whether the row has made an offer.
+    pub needs_acceptance: Option<bool>,
+}
+
+/// The rows of one command have the same fields.
+#[derive(Default, Serialize)]
+pub struct RowDocument {
+    row: Option<u64>,
+    result: Option<Outcome>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slot: Option<Option<SlotId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    provider: Option<ProviderId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    customer: Option<CustomerId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    amount: Option<Amount>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    needs_acceptance: Option<bool>,
+}
+
+impl RowResult {
+    pub fn new(row: &RequestRow, outcome: Outcome) -> Self {
+        let (row_number, operation) = (row.number, row.operation.clone());
+        Self { row_number, outcome, operation, is_identified: true, needs_acceptance: None }
+    }
+
+    pub fn to_document(&self) -> RowDocument {
+        let mut document = RowDocument {
+            row: self.row_number,
+            result: Some(self.outcome),
+            needs_acceptance: self.needs_acceptance,
+            ..Default::default()
+        };
+        match self.operation {
+            MarketOperation::RegisterProvider { provider, .. } => {
+                document.provider = Some(provider)
+            }
+            MarketOperation::RegisterCustomer { customer, .. } => {
+                document.customer = Some(customer)
+            }
+            MarketOperation::AddCollateral { provider, amount } => {
+                (document.provider, document.amount) = (Some(provider), Some(amount));
+            }
+            MarketOperation::AssignSlot { slot, record } => {
+                document.slot = Some(self.is_identified.then_some(slot));
+                document.provider = Some(record.provider);
+            }
+            MarketOperation::MoveSlot { slot, provider } => {
+                (document.slot, document.provider) = (Some(Some(slot)), Some(provider));
+            }
+            MarketOperation::ReleaseSlot { slot } => document.slot = Some(Some(slot)),
+            _ => {}
+        }
+        document
+    }
+}
+
+/// Returns the results in row order. The first `earlier_count` rows of `run` were applied before.
+pub fn collect_results(
+    request: &Request,
+    run: &Run,
+    earlier_count: usize,
+    existing_slots: BTreeMap<usize, SlotId>,
+) -> Vec<RowResult> {
+    let identifiers = Vec::from_iter(run.identifier_ranges.iter().cloned().flatten());
+    let unrecorded_count = run.count_applied_rows() - identifiers.len();
+    let applied = run.iter_applied_indexes().enumerate().map(|(position, index)| {
+        let outcome =
+            if position < earlier_count { Outcome::AppliedEarlier } else { Outcome::Applied };
+        let offset = position.checked_sub(unrecorded_count);
+        (index, outcome, offset.map(|offset| identifiers[offset] as u32))
+    });
+    let existing =
+        existing_slots.iter().map(|(&index, slot)| (index, Outcome::ExistingSlot, Some(slot.0)));
+    let results = applied.chain(existing).map(|(index, outcome, identifier)| {
+        let mut result = RowResult::new(&request.rows[index], outcome);
+        let last_applied = run.last_applied.as_ref().filter(|last| last.row_index == index);
+        match (get_new_identifier(&mut result.operation), identifier, last_applied) {
+            (None, ..) => {}
+            (_, _, Some(last)) => result.operation = last.operation.clone(),
+            (Some(field), Some(identifier), _) => *field = identifier,
+            (Some(_), None, None) => result.is_identified = request.rows[index].has_identifier,
+        }
+        result
+    });
+    let mut results = Vec::from_iter(results);
+    results.sort_by_key(|result| result.row_number);
+    results
+}
+
+impl RowDocument {
+    fn list_cells(&self, columns: &[&str]) -> Vec<String> {
+        let fields = serde_json::json!(self);
+        columns.iter().map(|&column| format_cell(&fields[column])).collect()
+    }
+}
+
+/// Returns a header and one line per result. No cell needs quotes.
+pub fn format_table(columns: &[&str], results: &[RowResult], is_csv: bool) -> String {
+    let columns = [&["row", "result"], columns].concat();
+    let get_width = |column: &str| if column == "result" { "applied_earlier".len() } else { 8 };
+    let header = columns.iter().map(ToString::to_string).collect();
+    let rows = results.iter().map(|result| result.to_document().list_cells(&columns));
+    let mut table = String::new();
+    for cells in [header].into_iter().chain(rows) {
+        if is_csv {
+            table += &cells.join(",");
+        } else {
+            for (cell, column) in cells.iter().zip(&columns) {
+                let width = get_width(column).max(column.len());
+                write!(table, "{cell:width$}  ").expect("a String accepts every write");
+            }
+            table.truncate(table.trim_end().len());
+        }
+        table.push('\n');
+    }
+    table.pop();
+    table
+}

@@ -1,0 +1,267 @@
+//! A payment is credited once, however its file is edited, saved, split or repeated.
+
+use proofledger_types::{Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody};
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use super::resume::{edit_journal, get_deposit, interrupt_after_signing, start_network};
+use crate::harness::assert_contains;
+use crate::network::Network;
+use crate::rewriting_proxy::RewritingProxy;
+
+const COMMAND: &str = "market add-collateral --from-csv deposits.csv";
+const HEADER: &str = "provider,amount,deposit_reference\n";
+
+fn get_deposits(network: &Network) -> [u64; 2] {
+    [0, 1].map(|provider| get_deposit(network, provider))
+}
+
+fn get_sequence(network: &Network) -> Value {
+    network.directory.query_json("status")["ledger"]["market_sequence"].take()
+}
+
+/// Runs the commands at once, each until it succeeds. They may take each other's sequence numbers.
+fn run_concurrently(network: &Network, commands: &[String]) {
+    let directory = &network.directory;
+    std::thread::scope(|scope| {
+        for command in commands {
+            scope.spawn(move || {
+                for _ in 0..20 {
+                    let Err(error) = directory.try_command(command) else { return };
+                    assert_contains(&error, "run the same command again");
+                }
+                panic!("`{command}` never succeeded");
+            });
+        }
+    });
+}
+
+/// Each `--journal-directory` stands for another machine, or for a lost journal.
+#[test]
+fn edited_deposit_files_credit_each_reference_once() {
+    let (network, mut rng) = (start_network(ProofScheme::Token), StdRng::seed_from_u64(1));
+    let mut payments = Vec::<(usize, u64, usize)>::new();
+    for step in 0..8 {
+        for _ in 0..rng.random_range(0..60) {
+            payments.push((rng.random_range(0..2), rng.random_range(1..4), payments.len()));
+        }
+        payments.shuffle(&mut rng);
+        // The two parts overlap.
+        let end = rng.random_range(0..=payments.len());
+        let parts = [&payments[..end], &payments[rng.random_range(0..=end)..]];
+        let commands = parts.iter().enumerate().map(|(index, part)| {
+            let rows = part.iter().map(|&(provider, amount, number)| {
+                let spellings =
+                    [format!("{number:06}"), format!(" {number} "), format!("'{number}")];
+                format!("{provider},{amount},{}\n", spellings[rng.random_range(0..3)])
+            });
+            let name = format!("{step}-{index}.csv");
+            network.directory.write_file(&name, HEADER.to_owned() + &String::from_iter(rows));
+            let journal = rng.random_range(0..2 + step);
+            format!("market add-collateral --from-csv {name} --journal-directory {journal}")
+        });
+        run_concurrently(&network, &Vec::from_iter(commands));
+        let mut expected = [0; 2];
+        payments.iter().for_each(|&(provider, amount, _)| expected[provider] += amount);
+        assert_eq!(get_deposits(&network), expected, "step {step}");
+    }
+}
+
+/// Most rows have equal ones.
+#[test]
+fn edited_named_file_credits_each_row_once() {
+    let (network, mut rng) = (start_network(ProofScheme::Token), StdRng::seed_from_u64(2));
+    let (mut rows, mut expected) = (Vec::new(), [0; 2]);
+    for step in 0..8 {
+        for _ in 0..rng.random_range(0..30) {
+            let (provider, amount) = (rng.random_range(0..2), rng.random_range(1..4));
+            rows.push(format!("{provider},{amount}\n"));
+            expected[provider] += amount;
+        }
+        let commands = ["a.csv", "b.csv"].map(|name| {
+            rows.shuffle(&mut rng);
+            network.directory.write_file(name, format!("provider,amount\n{}", rows.concat()));
+            let journal = rng.random_range(0..2 + step);
+            format!(
+                "market add-collateral --from-csv {name} --idempotency-key payouts \
+                 --journal-directory {journal}"
+            )
+        });
+        run_concurrently(&network, &commands);
+        assert_eq!(get_deposits(&network), expected, "step {step}");
+    }
+}
+
+#[test]
+fn file_without_references_or_name_is_refused() {
+    let network = start_network(ProofScheme::Token);
+    for (table, row_number) in
+        [("provider,amount\n0,1\n", 2), (&format!("{HEADER}0,1,a\n0,1,\n"), 3)]
+    {
+        network.directory.write_file("deposits.csv", table);
+        let error = network.directory.query_error(COMMAND);
+        assert_eq!(error["code"], "missing_reference");
+        for expected in [&format!("row {row_number}:"), "deposit_reference", "--idempotency-key"] {
+            assert_contains(error["message"].as_str().unwrap(), expected);
+        }
+    }
+    assert_eq!(get_sequence(&network), 0);
+}
+
+#[test]
+fn changed_payment_is_refused_before_anything_is_signed() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    let single = "market add-collateral --provider 0 --amount 5 --reference INV-1";
+    directory.run_command(single);
+    directory.assert_output(single, "It was applied earlier, and not again");
+    for (rows, code, expected) in [
+        ("1,7,new\n0,6,inv-1", "conflicting_deposit", "row 3: an earlier deposit has"),
+        ("1,7,new\n1,5,inv-1", "conflicting_deposit", "row 3: an earlier deposit has"),
+        ("1,7,new\n1,8,new", "conflicting_deposit", "is that of row 2 too"),
+        ("1,7,aB\n1,7,ab", "conflicting_deposit", "is that of row 2 too"),
+        ("1,7,new\n1,8,1.2E+15", "invalid_input", "row 3: deposit_reference is"),
+    ] {
+        directory.write_file("deposits.csv", format!("{HEADER}{rows}\n"));
+        let error = directory.query_error(COMMAND);
+        assert_eq!(error["code"], code, "{rows}");
+        assert_contains(error["message"].as_str().unwrap(), expected);
+    }
+    directory.write_file("deposits.csv", format!("{HEADER}0,5,inv-1\n1,7,new\n1,7,new\n"));
+    assert_eq!(
+        directory.run_command(&format!("{COMMAND} --csv")),
+        "row,result,provider,amount\n2,applied_earlier,0,5\n3,applied,1,7\n4,applied_earlier,1,7\n"
+    );
+    assert_eq!((get_deposits(&network), get_sequence(&network)), ([5, 7], 2.into()));
+}
+
+/// The new rows could be corrections, or the credited payments under references.
+#[test]
+fn named_file_that_lacks_a_credited_row_is_refused() {
+    let network = start_network(ProofScheme::Token);
+    let (directory, command) = (&network.directory, &format!("{COMMAND} --idempotency-key may"));
+    for rows in ["0,1\n", "0,1\n0,10\n"] {
+        directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+        directory.run_command(command);
+    }
+    for rows in ["0,2\n0,10\n", "0,1\n0,20\n", "0,1,a\n0,10,b\n"] {
+        directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+        assert_eq!(directory.query_error(command)["code"], "idempotency_key_reused", "{rows}");
+    }
+    let release = "market release --slot 0 --idempotency-key";
+    assert_eq!(directory.query_error(&format!("{release} may"))["code"], "idempotency_key_reused");
+    directory.run_command(&format!("{release} june"));
+    let error = directory.query_error(&format!("{COMMAND} --idempotency-key june"));
+    assert_eq!(error["code"], "idempotency_key_reused");
+    assert_eq!(get_deposits(&network), [11, 0]);
+}
+
+#[test]
+fn validator_that_reports_a_payment_as_credited_cannot_suppress_it() {
+    let network = start_network(ProofScheme::Token);
+    let proxy = RewritingProxy::start(&network, &[0]);
+    proxy.set_rewrite(|request| match request.path.starts_with("/v1/deposits") {
+        true => (200, br#"["credited"]"#.into()),
+        false => request.forward(),
+    });
+    network.directory.write_file("deposits.csv", format!("{HEADER}0,5,a\n"));
+    network.directory.run_command(&format!("{COMMAND} --genesis proxied.json --validator 0"));
+    assert_eq!(get_deposits(&network), [5, 0]);
+}
+
+/// Credits `amounts` to provider 0 as release 0.4.0 did for the first rows of a file.
+fn credit_as_version_4(
+    network: &Network,
+    name: Option<&str>,
+    table: Option<&str>,
+    amounts: &[u64],
+) {
+    let file_digest = table.map(|table| Digest::hash_bytes(table.as_bytes()));
+    let (chain, key) = (network.devnet.chain(), network.seed.derive_market_seed().to_signing_key());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
+        for (index, &amount) in (0u64..).zip(amounts) {
+            let (provider, amount) = (ProviderId(0), Amount(amount));
+            let row = (MarketOperation::AddCollateral { provider, amount }, true);
+            let identity =
+                (name, file_digest, index, Digest::hash_value("proofledger/v1/market-row", &row));
+            let reference = Digest::hash_value("proofledger/v1/market-deposit", &identity);
+            let deposit = MarketOperation::Deposit { provider, amount, reference };
+            client.apply_market_operation(&key, deposit).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn rows_with_references_of_release_4_are_not_credited_again() {
+    let network = Network::start_with(ProofScheme::Token, |config| {
+        (config.protocol_version, config.parameters.period_rounds) = (4, 72_000);
+    });
+    let (directory, table) = (&network.directory, "provider,amount\n0,1\n0,10\n0,100\n");
+    directory.write_file("deposits.csv", table);
+    credit_as_version_4(&network, Some("may"), None, &[1, 10]);
+    directory.run_command(&format!("{COMMAND} --idempotency-key may"));
+    assert_eq!(get_deposits(&network), [111, 0]);
+
+    credit_as_version_4(&network, None, Some(table), &[1, 10]);
+    let command = format!("{COMMAND} --idempotency-key june");
+    directory.assert_error(&command, "If they are the same payments, add --first-row 4");
+    directory.run_command(&format!("{command} --first-row 4"));
+    assert_eq!(get_deposits(&network), [222, 0]);
+}
+
+/// Before protocol version 4, only the journal knows the credited rows.
+#[test]
+fn rows_in_the_journal_of_an_earlier_release_are_not_credited_again() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    let write_rows = |rows| directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+    write_rows("0,1\n");
+    // This run's references are not those of the name that it gets below.
+    directory.run_command(&format!("{COMMAND} --idempotency-key other"));
+    let rename_run = |name: Value| {
+        edit_journal(&network, |state| {
+            let source = &mut state["runs"][0]["source"];
+            (source["kind"], source["idempotency_key"]) = (json!("deposit"), name);
+        })
+    };
+    rename_run(json!("may"));
+    let named_command = &format!("{COMMAND} --idempotency-key may");
+    write_rows("0,10\n0,1\n");
+    directory.assert_error(named_command, "or for rows in another order");
+    write_rows("0,1\n0,10\n");
+    directory.run_command(named_command);
+    assert_eq!(get_deposits(&network), [11, 0]);
+
+    rename_run(Value::Null);
+    write_rows("0,1,a\n0,100,b\n");
+    directory.assert_error(COMMAND, "add --first-row 3");
+    directory.run_command(&format!("{COMMAND} --first-row 3"));
+    assert_eq!(get_deposits(&network), [111, 0]);
+}
+
+/// Another holder of the key uses more sequence numbers than validators retain results.
+#[test]
+fn interrupted_batch_is_settled_by_its_references_once_its_results_are_forgotten() {
+    let network = start_network(ProofScheme::Token);
+    network.directory.write_file("deposits.csv", format!("{HEADER}0,1,a\n0,10,b\n"));
+    interrupt_after_signing(&network, COMMAND);
+    network.directory.run_command(&format!("{COMMAND} --first-row 3 --journal-directory other"));
+    let (chain, key) = (network.devnet.chain(), network.seed.derive_market_seed().to_signing_key());
+    let retained_count = chain.latest_epoch().config().retained_operation_count as u64;
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
+        for sequences in Vec::from_iter(1..=retained_count).chunks(2048) {
+            let submissions = sequences.iter().map(|&sequence| {
+                SubmissionBody::Market { sequence, operation: MarketOperation::CANCELLATION }
+                    .sign(chain, &key)
+            });
+            client.submit(submissions.collect()).await.unwrap();
+        }
+    });
+    assert!(get_sequence(&network).as_u64() > Some(retained_count));
+    network.directory.run_command(COMMAND);
+    assert_eq!(get_deposits(&network), [11, 0]);
+}
