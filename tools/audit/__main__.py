@@ -23,7 +23,9 @@ def parse_arguments() -> argparse.Namespace:
 
     found = commands.add_parser("found", help="write genesis, keys and node settings")
     run = commands.add_parser("run", help="run a scenario and its faults on loopback")
-    run.add_argument("--old-binary", type=Path, help="runs until `replace_binary`")
+    run.add_argument(
+        "--old-binary", type=Path, help="an earlier release, which runs until `migrate`"
+    )
     for command in found, run:
         command.add_argument("scenario", type=Path)
         command.add_argument(

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import re
 import shutil
 import signal
 import subprocess
@@ -12,6 +13,7 @@ import aiohttp
 
 from .client.api import TRANSPORT_ERRORS, ValidatorClient
 from .client.chain import read_chain
+from .network import run_command
 from .scenario import Fault, Scenario
 
 logger = logging.getLogger(__name__)
@@ -96,6 +98,21 @@ class LocalNetwork:
                 ):
                     return
 
+    def _apply_manifest(self, action: str) -> None:
+        configs = [f"{self._directory}/{index}.toml" for index in self.indexes]
+        command = [str(self._binary), action, "--grace-rounds=0", "--config", *configs]
+        try:
+            run_command(*command)
+        except RuntimeError as error:
+            # `recover` first names its base, which the operator confirms.
+            if not (
+                confirmation := re.search(
+                    r"confirm with --checkpoint (\d+)", str(error)
+                )
+            ):
+                raise
+            run_command(*command, f"--checkpoint={confirmation[1]}")
+
     def _apply_fault(self, fault: Fault) -> None:
         indexes = self.indexes if fault.validators is None else fault.validators
         match fault.action:
@@ -107,11 +124,14 @@ class LocalNetwork:
                     shutil.rmtree(self._directory / f"{index}.data")
             case "start":
                 self.start_validators(*indexes)
-            case "restart" | "replace_binary":
+            case "restart":
                 self.kill_validators(*indexes)
-                if fault.action == "replace_binary":
-                    self._old_binary = None
                 self.start_validators(*indexes)
+            case "migrate" | "recover":
+                self.kill_validators(*self.indexes)
+                self._old_binary = None
+                self._apply_manifest(fault.action)
+                self.start_validators(*self.indexes)
             case "pause" | "resume":
                 number = signal.SIGSTOP if fault.action == "pause" else signal.SIGCONT
                 for index in indexes:

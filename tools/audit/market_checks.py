@@ -51,9 +51,12 @@ def check_debt(verdicts: Verdicts) -> Iterator[str]:
         closing = verdicts.closing_checkpoints.get(slash.period)
         if closing and cause.index > closing.index:
             providers_with_late_miss.add(slash.provider)
+        # A period that version 1 opened has no cover, even if a migration follows.
+        opening = verdicts.closing_checkpoints.get(slash.period - 1)
+        first = verdicts.checkpoints[opening.index if opening else 0]
         if (
             slash.amount < verdicts.parameters.slash_amount
-            and cause.get_extension().protocol_version > 1
+            and first.get_extension().protocol_version > 1
             and slash.provider not in providers_with_late_miss
         ):
             yield f"{slash} was not covered by collateral"

@@ -4,7 +4,8 @@ import asyncio
 from collections.abc import Iterator
 from itertools import count
 
-from .client.chain import Submission, verify_condition
+from .client.api import ItemResult, LedgerStatus
+from .client.formats import LATEST_VERSION
 from .client.operations import (
     AddCollateral,
     AdoptCompactScheme,
@@ -16,8 +17,11 @@ from .client.operations import (
     SlotRecord,
 )
 from .monitor import QUERY_TIMEOUT_SECONDS, Monitor
-from .record import Record, RejectedOperation, SentOperation
+from .record import RejectedOperation, SentOperation
 from .scenario import ADOPTED_SAMPLE_COUNTS, SLASH_AMOUNT
+
+# A recovery raises the next sequence number to its generation times this.
+SEQUENCES_PER_GENERATION = 2**32
 
 
 def generate_operations(
@@ -45,83 +49,80 @@ def generate_operations(
         yield ReleaseSlot(released)
 
 
-def get_next_sequence(record: Record) -> int:
-    used_count = sum(entry.is_sequence_used for entry in record.rejected_operations)
-    return len(record.operations) + used_count
+class MarketOperator:
+    def __init__(self, monitor: Monitor) -> None:
+        self._monitor = monitor
+        self._sequence = 0
 
+    async def _send_operation(
+        self, operation: Operation
+    ) -> tuple[ItemResult, LedgerStatus]:
+        """Returns the final result from an honest validator, with its later status."""
+        monitor, scenario = self._monitor, self._monitor.record.scenario
+        key = scenario.derive_key("market", 0)
+        while True:
+            submission = monitor.chain.sign_operation(key, self._sequence, operation)
+            client = monitor.choose_client(tuple(scenario.byzantine_validators))
+            async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
+                (result,), *_ = await client.submit_batch([submission])
+                if client.index in monitor.honest and not result.is_retryable():
+                    status = await client.get_status()
+                    sequence = status.ledger.market_sequence
+                    first_sequence = sequence - sequence % SEQUENCES_PER_GENERATION
+                    if (
+                        result.reason == "sequence_used"
+                        and self._sequence < first_sequence
+                    ):
+                        self._sequence = first_sequence
+                    elif status.consensus.phase == "ready":
+                        return result, status.ledger
+            await asyncio.sleep(0.1)
 
-def sign_next_operation(monitor: Monitor, operation: Operation) -> Submission:
-    key = monitor.record.scenario.derive_key("market", 0)
-    sequence = get_next_sequence(monitor.record)
-    return monitor.chain.sign_operation(key, sequence, operation)
+    async def send_premature_upgrade(self) -> None:
+        """Schedules a version that does not follow the active one, and records the rejection."""
+        operation = ScheduleUpgrade(LATEST_VERSION + 2, 0)
+        result, ledger = await self._send_operation(operation)
+        self._check_result(result.reason == "unexpected_version", result, operation)
+        is_used = ledger.market_sequence > self._sequence
+        self._monitor.record.rejected_operations.append(
+            RejectedOperation(str(result.reason), is_used)
+        )
+        self._sequence += is_used
 
+    async def apply_operation(self, operation: Operation) -> None:
+        sent = SentOperation(operation, self._monitor.certified_period)
+        self._monitor.record.operations.append(sent)
+        result, ledger = await self._send_operation(operation)
+        self._check_result(result.status == "applied", result, operation)
+        sent.latest_period = ledger.period
+        self._sequence += 1
 
-async def send_premature_upgrade(monitor: Monitor) -> None:
-    """Schedules a version that does not follow the active one, and records the rejection."""
-    record, version = monitor.record, monitor.active_version
-    submission = sign_next_operation(monitor, ScheduleUpgrade(version + 2, 0))
-    while not record.rejected_operations:
-        client = monitor.choose_client(tuple(record.scenario.byzantine_validators))
-        async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
-            (result,), *_ = await client.submit_batch([submission])
-            is_refused = version < 4 and result.reason == "undecided"
-            if client.index in monitor.honest and (
-                is_refused or not result.is_retryable()
-            ):
-                status = await client.get_status()
-                if status.consensus.phase == "ready":
-                    verify_condition(
-                        is_refused or result.reason == "unexpected_version",
-                        f"{result} for version {version + 2}",
-                    )
-                    is_used = status.ledger.market_sequence > get_next_sequence(record)
-                    rejected = RejectedOperation(str(result.reason), is_used)
-                    record.rejected_operations.append(rejected)
-        await asyncio.sleep(0.1)
-
-
-async def apply_operation(monitor: Monitor, operation: Operation) -> None:
-    """Sends `operation` until an honest validator has acknowledged it."""
-    record = monitor.record
-    submission = sign_next_operation(monitor, operation)
-    sent = SentOperation(operation, monitor.certified_period)
-    record.operations.append(sent)
-    while sent.latest_period is None:
-        client = monitor.choose_client(tuple(record.scenario.byzantine_validators))
-        async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
-            (result,), *_ = await client.submit_batch([submission])
-            if client.index in monitor.honest and not result.is_retryable():
-                verify_condition(
-                    result.status == "applied", f"{result} for {operation}"
-                )
-                status = await client.get_status()
-                if status.consensus.phase == "ready":
-                    sent.latest_period = status.ledger.period
-        await asyncio.sleep(0.1)
+    def _check_result(
+        self, is_expected: bool, result: ItemResult, operation: Operation
+    ) -> None:
+        if not is_expected:
+            self._monitor.record.invalid_answers.append(f"{result} for {operation}")
 
 
 async def operate_market(monitor: Monitor, genesis_owners: dict[int, int]) -> None:
-    """Runs until the last deadline, and schedules each upgrade once a quorum supports it."""
+    """Runs until the last deadline."""
     record, scenario = monitor.record, monitor.record.scenario
+    operator = MarketOperator(monitor)
     operations = generate_operations(monitor, genesis_owners)
     operations_per_round = (
         scenario.operations_per_period / monitor.chain.parameters.period_rounds
     )
-    upgrades = dict(enumerate(scenario.upgrade_periods, scenario.protocol_version + 1))
     adoption_period = scenario.adoption_period
-    last_version = scenario.protocol_version + len(upgrades)
     while monitor.round < monitor.get_deadline(scenario.period_count - 1):
-        if (version := monitor.supported_version) in upgrades:
-            await apply_operation(
-                monitor, ScheduleUpgrade(version, upgrades.pop(version))
-            )
-        elif adoption_period is not None and monitor.active_version >= 3:
+        if adoption_period is not None and monitor.active_version >= 3:
             adoption = AdoptCompactScheme(adoption_period, *ADOPTED_SAMPLE_COUNTS)
-            await apply_operation(monitor, adoption)
+            await operator.apply_operation(adoption)
             adoption_period = None
-        elif not record.rejected_operations and monitor.active_version == last_version:
-            await send_premature_upgrade(monitor)
+        elif (
+            not record.rejected_operations and monitor.active_version == LATEST_VERSION
+        ):
+            await operator.send_premature_upgrade()
         elif len(record.operations) < monitor.round * operations_per_round:
-            await apply_operation(monitor, next(operations))
+            await operator.apply_operation(next(operations))
         else:
             await asyncio.sleep(0.1)

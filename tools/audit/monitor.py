@@ -49,8 +49,7 @@ class Monitor:
         self.certified_index = 0
         self.certified_period = 0
         self.postponed_rounds = {0: 0}
-        # The newest version that is active, and the newest that a quorum supports.
-        self.active_version = self.supported_version = record.scenario.protocol_version
+        self.active_version = chain.genesis_version
         self.proof_terms: dict[int, set[CoverageTerms]] = defaultdict(set)
         self.period_seeds = {0: chain.chain_id}
         self.random = random.Random(record.scenario.derive_bytes("shard", record.shard))
@@ -139,14 +138,6 @@ class Monitor:
                 is_saturated = status.consensus.queue_delay >= SATURATED_QUEUE_DELAY
                 if client.index in self.honest:
                     self._advance_round(status.consensus.round)
-                    protocol = status.protocol
-                    if (
-                        protocol
-                        and 3 * protocol.supporting_stake > 2 * protocol.total_stake
-                    ):
-                        self.supported_version = max(
-                            self.supported_version, protocol.version + 1
-                        )
                 if phase == "ready" and last_refusal:
                     seconds = round(time.monotonic() - last_refusal[1], 1)
                     self.record.restarts.append(

@@ -101,8 +101,3 @@ def found_network(
             "--validators",
             *public_files,
         )
-    genesis_file = directory / "genesis.json"
-    genesis = json.loads(genesis_file.read_text())
-    genesis_file.write_text(
-        json.dumps(genesis | {"version": scenario.protocol_version})
-    )

@@ -69,13 +69,16 @@ class Offers:
         while acceptance.evidence != "none" and acceptance.result is None:
             client = monitor.choose_client()
             async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
-                sent_at = time.monotonic()
+                sent_at, version = time.monotonic(), monitor.active_version
                 (result,), *_ = await client.submit_batch([submission])
                 if client.index in monitor.honest:
-                    acceptance.refusal_count += (
-                        result.reason == "undecided"
-                        and time.monotonic() - sent_at < MAX_REFUSAL_SECONDS
+                    # Before version 4, this reason was not final either.
+                    is_refused = result.reason == "undecided" or (
+                        result.reason == "insufficient_collateral" and version < 4
                     )
-                    if not result.is_retryable():
+                    acceptance.refusal_count += (
+                        is_refused and time.monotonic() - sent_at < MAX_REFUSAL_SECONDS
+                    )
+                    if not (is_refused or result.is_retryable()):
                         acceptance.result = result.reason or result.status
             await asyncio.sleep(0.5)

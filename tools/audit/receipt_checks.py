@@ -42,7 +42,9 @@ def check_promises(verdicts: Verdicts) -> Iterator[str]:
     epoch_ends = {
         checkpoint.get_extension().epoch: checkpoint.get_timing().closed_round
         for checkpoint in verdicts.checkpoints
+        # A restart ends an epoch early, and applies the promised evidence itself.
         if checkpoint.get_extension().next_epoch
+        and not checkpoint.get_extension().restart
     }
     for obligation, header, is_covering in iterate_fragments(verdicts):
         if header.due_round - header.round not in PROMISE_DISTANCES:

@@ -6,6 +6,7 @@ from msgspec import Struct
 
 from .client.chain import Chain
 from .client.formats import ProofId
+from .epoch_checks import EPOCH_CHECKS
 from .history_checks import HISTORY_CHECKS, measure_certificate_lags
 from .market_checks import MARKET_CHECKS
 from .market_model import OwnershipModel
@@ -16,7 +17,7 @@ from .schedule_checks import SCHEDULE_CHECKS, get_closed_deadline
 from .verdict_checks import VERDICT_CHECKS
 from .verdicts import Verdicts
 
-RECORD_CHECKS = HISTORY_CHECKS | SCHEDULE_CHECKS
+RECORD_CHECKS = HISTORY_CHECKS | SCHEDULE_CHECKS | EPOCH_CHECKS
 INDEXED_CHECKS = VERDICT_CHECKS | RECEIPT_CHECKS | OPENING_CHECKS | MARKET_CHECKS
 MAX_EXAMPLE_COUNT = 5
 RATE_WINDOW_SECONDS = 10

@@ -40,7 +40,8 @@ class Fault(msgspec.Struct, forbid_unknown_fields=True):
         "resume",
         "partition",
         "delay_links",
-        "replace_binary",
+        "migrate",
+        "recover",
     ]
     validators: list[int] | None = None
     round: int | None = None
@@ -68,9 +69,7 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
     cheater_fraction: float
     byzantine_validators: list[int] = []
     operations_per_period: int = 0
-    protocol_version: int = 5
     proof_scheme: Literal["token", "compact"] = "token"
-    upgrade_periods: list[int] = []
     adoption_period: int | None = None
     is_delay_reported: bool = False
     byzantine_behaviors: list[list[str]] = []
@@ -88,6 +87,10 @@ class Scenario(msgspec.Struct, forbid_unknown_fields=True):
         return sorted(
             {honest[(shard * count + offset) % len(honest)] for offset in range(count)}
         )
+
+    def list_restart_kinds(self) -> list[str]:
+        kinds = {"migrate": "migration", "recover": "recovery"}
+        return [kinds[fault.action] for fault in self.faults if fault.action in kinds]
 
     def list_providers(self, shard: int) -> list[int]:
         return list(range(shard, self.provider_count, self.shard_count))

@@ -4,18 +4,11 @@ import math
 from collections.abc import Iterator
 from itertools import pairwise
 
-from msgspec.structs import replace
-
-from .client.chain import Chain, VerificationError
+from .client.chain import Chain
 from .client.formats import (
     Checkpoint,
-    EpochDescriptor,
-    EpochIdentity,
-    Member,
-    SchemeRange,
 )
 from .record import History, Record
-from .scenario import ADOPTED_SAMPLE_COUNTS
 
 ANNOUNCEMENT_ALLOWANCE_ROUNDS = 32
 OVERLOAD_BALANCE_ROUNDS = 96
@@ -42,6 +35,15 @@ def check_deadlines(record: Record, chain: Chain) -> Iterator[str]:
         for checkpoint in list_checkpoints(history):
             closed, timing = checkpoint.closed_period, checkpoint.get_timing()
             next_deadline = checkpoint.compute_deadline(chain.parameters)
+            if checkpoint.get_extension().restart:
+                if (
+                    closed
+                    or checkpoint.missed_challenge_count
+                    or next_deadline < deadline
+                ):
+                    yield f"the restart at checkpoint {checkpoint.index} passes or advances a deadline"
+                deadline = next_deadline
+                continue
             # From version 3, a deadline can move in the commit that would have reached it.
             if checkpoint.get_extension().timing:
                 moved = get_closed_deadline(checkpoint) if closed else next_deadline
@@ -172,7 +174,7 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                 extension.postponed_rounds - previous.get_extension().postponed_rounds
             )
             if change < 0 or (
-                change and extension.protocol_version == 1 and not extension.next_epoch
+                change and extension.protocol_version == 1 and not extension.restart
             ):
                 yield f"checkpoint {checkpoint.index} changes postponed_rounds by {change}"
         closings = [
@@ -182,6 +184,11 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
             if closing.get_extension().protocol_version == 1:
                 continue
             earliest, latest = bound_announcement(history, opening)
+            for checkpoint in checkpoints[opening.index : closing.index - 1]:
+                # A restart revokes the announcement, and its first commit repeats it.
+                if checkpoint.get_extension().restart:
+                    earliest = checkpoint.commit_round + 1
+                    latest = checkpoints[checkpoint.index].commit_round
             limit = max(opening.round + period_rounds, latest + window)
             limit += bound_overload_rounds(record, chain, opening, closing)
             deadline = get_closed_deadline(closing)
@@ -189,90 +196,9 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                 yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"
 
 
-def predict_epoch(
-    record: Record, epoch: EpochDescriptor, closing: Checkpoint
-) -> EpochDescriptor:
-    successor = replace(
-        epoch,
-        index=epoch.index + 1,
-        first_round=closing.commit_round + 1,
-        first_checkpoint=closing.index + 1,
-    )
-    scenario = record.scenario
-    successor.protocol_version += closing.period in scenario.upgrade_periods
-    if closing.period == scenario.adoption_period:
-        successor.earlier_schemes = [
-            SchemeRange(scenario.slot_count, scenario.proof_scheme)
-        ]
-        successor.parameters = replace(
-            epoch.parameters,
-            proof_scheme="compact",
-            proof_sample_count=ADOPTED_SAMPLE_COUNTS[0],
-            response_sample_count=ADOPTED_SAMPLE_COUNTS[1],
-        )
-    return successor
-
-
-def check_handover(
-    history: History, closing: Checkpoint, expected: EpochDescriptor, chain: Chain
-) -> Iterator[str]:
-    for handover in history.handovers[expected.index - 1 : expected.index]:
-        try:
-            chain.verify_handover(handover)
-        except VerificationError as error:
-            yield str(error)
-        if (handover.certified.checkpoint, handover.next_epoch.compute_digest()) != (
-            closing,
-            expected.compute_digest(),
-        ):
-            yield f"validator {history.validator}: unexpected handover for checkpoint {closing.index}"
-    if closing.snapshot is None:
-        yield f"the closing checkpoint {closing.index} has no snapshot"
-    if (
-        history.checkpoints[closing.index].checkpoint.commit_index
-        <= closing.commit_index
-    ):
-        yield f"the closing commit {closing.commit_index} emitted a further checkpoint"
-
-
-def check_epochs(record: Record, chain: Chain) -> Iterator[str]:
-    """The version or scheme changes with each scheduled period, by one certified handover."""
-    scenario = record.scenario
-    first_periods = *scenario.upgrade_periods, scenario.adoption_period
-    members = [Member(*member) for member in enumerate(chain.validators)]
-    for history in record.histories:
-        epoch = EpochDescriptor(
-            0, scenario.protocol_version, 0, 0, chain.parameters, members, []
-        )
-        for checkpoint in list_checkpoints(history):
-            extension, version = checkpoint.get_extension(), epoch.protocol_version
-            identity = EpochIdentity(
-                epoch.index, 0, chain.chain_id, chain.committee_digest
-            )
-            is_closing = (
-                bool(checkpoint.closed_period) and checkpoint.period in first_periods
-            )
-            if (
-                (extension.epoch, extension.protocol_version) != (epoch.index, version)
-                or (extension.next_epoch is not None) != is_closing
-                or (extension.details_root is not None) != (version > 1)
-                or (extension.timing is not None) != (version > 2)
-                or extension.identity != (identity if version > 4 else None)
-                # Release 0.1.0 cannot verify a checkpoint with an extension.
-                or (checkpoint.extension is not None) != (version > 1 or is_closing)
-            ):
-                yield f"checkpoint {checkpoint.index} of epoch {epoch.index} has {checkpoint.extension}"
-            if is_closing:
-                epoch = predict_epoch(record, epoch, checkpoint)
-                yield from check_handover(history, checkpoint, epoch, chain)
-        if len(history.handovers) != epoch.index:
-            yield f"validator {history.validator} serves {len(history.handovers)} handovers in epoch {epoch.index}"
-
-
 SCHEDULE_CHECKS = {
     "deadlines": check_deadlines,
     "close_delay": check_close_delay,
     "seeds": check_seeds,
     "postponement": check_postponement,
-    "epochs": check_epochs,
 }

@@ -31,6 +31,7 @@ class ItemResult(Struct):
             "unknown_challenge",
             "expiry_too_far",
             "future_sequence",
+            "in_grace",
         }
 
 
@@ -56,18 +57,10 @@ class LedgerStatus(Struct):
     postponed_rounds: int = 0
 
 
-class ProtocolStatus(Struct):
-    version: int
-    supporting_stake: int
-    total_stake: int
-
-
 class NodeStatus(Struct):
     certified_checkpoint_index: int
     consensus: ConsensusStatus
     ledger: LedgerStatus
-    # Release 0.1.0 lacks this field.
-    protocol: ProtocolStatus | None = None
 
 
 class PeerStatus(Struct):

@@ -103,6 +103,7 @@ class Chain:
     """A network with real signatures and the committee of genesis."""
 
     def __init__(self, genesis: formats.Genesis) -> None:
+        self.genesis_version = genesis.version
         self.parameters = genesis.parameters
         self.validators = genesis.validators
         self.chain_id = hash_tagged("genesis", genesis.encode())

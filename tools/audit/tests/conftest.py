@@ -15,7 +15,7 @@ from ..report import Report
 from ..scenario import read_scenario
 
 BINARY = Path(os.environ.get("PROOFLEDGER", "target/release/proofledger")).absolute()
-SCENARIO_NAMES = "local", "local-upgrade"
+SCENARIO_NAMES = "local", "local-epochs"
 
 
 class Run(NamedTuple):

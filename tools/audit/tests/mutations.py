@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ..client.formats import Opening, ProofId, ResponseId
+from ..client.formats import ProofId, ResponseId
 from ..client.operations import AddCollateral, MoveSlot, ReleaseSlot
 from ..client.receipts import CoverageTerms
 from ..record import Attempt, SentOperation
@@ -241,9 +241,9 @@ def withdraw_postponement(record):
     find_closing(record, 0).extension.postponed_rounds += 1000
 
 
-@register_mutation("postponement", "local-upgrade")
+@register_mutation("postponement", "local-epochs")
 def postpone_without_cause(record):
-    find_closing(record, 2).round += 20
+    find_closing(record, 4).extension.timing.closed_period_deadline += 200
 
 
 @register_mutation("postponement")
@@ -281,9 +281,9 @@ def postpone_for_outage_without_quorum(record):
     insert_outage(record, [1, 2, 3], 10_000, 32 * 100)
 
 
-@register_mutation("postponement", "local-upgrade")
+@register_mutation("postponement", "local-epochs")
 def announce_late_without_postponement(record):
-    opening = find_closing(record, 2)
+    opening = find_closing(record, 4)
     for checkpoint in list_checkpoints(record)[opening.index :][:10]:
         checkpoint.slash_count = opening.slash_count
 
@@ -313,7 +313,7 @@ def close_long_after_deadline(record):
     find_closing(record, 1).extension.timing.closed_period_deadline -= 50
 
 
-@register_mutation("close_delay", "local-upgrade")
+@register_mutation("close_delay", "local-epochs")
 def close_late_without_fault(record):
     record.rounds_with_fault.clear()
     find_closing(record, 4).round += 1
@@ -386,10 +386,12 @@ def promise_too_close_to_due_round(record):
     shift_fragment(find_promised(record, ResponseId)[1], 30, 0)
 
 
-@register_mutation("promises", "local-upgrade")
+@register_mutation("promises", "local-epochs")
 def promise_beyond_epoch(record):
     attempt = find_promised(record, ResponseId)[1]
-    attempt.fragments = (replace(attempt.fragments[0], epoch=1),)
+    header = attempt.fragments[0]
+    attempt.fragments = (replace(header, identity=replace(header.identity, epoch=0)),)
+    shift_fragment(attempt, 1000, 1000)
 
 
 @register_mutation("answers")
@@ -429,9 +431,30 @@ def change_generation(record):
     extension.identity = replace(extension.identity, generation=1)
 
 
-@register_mutation("epochs", "local-upgrade")
-def skip_version_3(record):
-    record.histories[0].handovers[1].next_epoch.protocol_version = 2
+@register_mutation("epochs", "local-epochs")
+def keep_incarnation_at_restart(record):
+    record.histories[0].handovers[1].next_epoch.incarnation = None
+
+
+def find_manifest(record):
+    return next(entry for entry in list_checkpoints(record) if entry.extension.restart)
+
+
+@register_mutation("epochs", "local-epochs")
+def restart_without_operators(record):
+    record.scenario.faults.clear()
+
+
+@register_mutation("deadlines", "local-epochs")
+def miss_challenge_at_restart(record):
+    find_manifest(record).missed_challenge_count = 1
+
+
+@register_mutation("postponement", "local-epochs")
+def shorten_window_after_restart(record):
+    manifest = find_manifest(record)
+    timing = find_closing(record, manifest.period).extension.timing
+    timing.closed_period_deadline = manifest.commit_round + 60
 
 
 @register_mutation("receipts")
@@ -474,9 +497,9 @@ def omit_first_challenges(record):
     misses[:] = [replace(miss, first_challenge=None) for miss in misses]
 
 
-@register_mutation("openings", "local-upgrade")
-def add_opening_in_version_1(record):
-    record.responses[0].opening = Opening(0, 0, 1, 10**9)
+@register_mutation("openings")
+def omit_opening(record):
+    next(iter(record.responses.values())).opening = None
 
 
 @register_mutation("response_load")
@@ -496,10 +519,10 @@ def backdate_slash(record):
     slashes[0] = replace(slashes[0], time_ms=list_checkpoints(record)[0].commit_time_ms)
 
 
-@register_mutation("slash_times", "local-upgrade")
-def date_slash_in_version_1(record):
+@register_mutation("slash_times")
+def omit_slash_time(record):
     slashes = record.histories[0].slashes
-    slashes[0] = replace(slashes[0], time_ms=1)
+    slashes[0] = replace(slashes[0], time_ms=None)
 
 
 @register_mutation("verdicts")
@@ -595,8 +618,8 @@ def invent_offer(record):
     record.offers[1][10**9] = replace(find_uncovered_offer(record, 1), slot=10**9)
 
 
-@register_mutation("offers", "local-upgrade")
-def lose_move_at_upgrade(record):
+@register_mutation("offers", "local-epochs")
+def lose_move_at_handover(record):
     slot, provider = find_unchanged_slot(record)
     record.operations.append(SentOperation(MoveSlot(slot, provider + 1), 1, 1))
 
@@ -611,29 +634,29 @@ def reject_valid_acceptance(record):
     find_effective_acceptance(record).result = "invalid_evidence"
 
 
-@register_mutation("epochs", "local-upgrade")
-def upgrade_before_schedule(record):
-    record.scenario.upgrade_periods[0] += 1
+@register_mutation("epochs", "local-epochs")
+def adopt_before_schedule(record):
+    record.scenario.adoption_period += 1
 
 
-@register_mutation("epochs", "local-upgrade")
+@register_mutation("epochs", "local-epochs")
 def change_next_epoch(record):
     record.histories[0].handovers[0].next_epoch.validators[0].entry.stake += 1
 
 
-@register_mutation("epochs", "local-upgrade")
+@register_mutation("epochs", "local-epochs")
 def forge_handover_signature(record):
     certified = record.histories[0].handovers[0].certified
     signature = list_certified(record)[0].certificate.signature
     certified.certificate = replace(certified.certificate, signature=signature)
 
 
-@register_mutation("epochs", "local-upgrade")
+@register_mutation("epochs", "local-epochs")
 def drop_handover(record):
     record.histories[-1].handovers.clear()
 
 
-@register_mutation("epochs", "local-upgrade")
+@register_mutation("epochs", "local-epochs")
 def continue_closing_commit(record):
     closing = find_closing(record, 1)
     list_checkpoints(record)[closing.index].commit_index = closing.commit_index
@@ -651,7 +674,7 @@ def reject_counted_acceptance(record):
             acceptance.result = "too_late"
 
 
-@register_mutation("acceptances", "local-upgrade")
+@register_mutation("acceptances", "local-epochs")
 def reject_acceptance_that_counts_after_a_deposit(record):
     acceptance = next(
         entry

@@ -45,8 +45,8 @@ COMMON_CASES = [
             {1, 2},
         ),
         (
-            "local-upgrade",
-            ["handovers", "partial_slashes", "shared_misses", "verdicts_not_missing"],
+            "local-epochs",
+            ["handovers", "shared_misses"],
             {1, 2, 3},
         ),
     ],
