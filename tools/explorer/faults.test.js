@@ -59,6 +59,13 @@ describe("after every slot is evicted", () => {
     await getPanel("Validators").getByText("450 ms").first().waitFor();
   });
 
+  test("the overview shows a pause for missing heartbeats", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    json.ledger.is_paused = json.consensus.heartbeats.is_outage = true;
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.getByText("Deadlines are paused, because sampled providers").waitFor();
+  });
+
   test("the overview shows refusals", async () => {
     const json = await (await devnet.waitForResponse("v1/status")).json();
     json.overloaded_item_count = 1200;

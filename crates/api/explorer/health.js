@@ -152,16 +152,25 @@ export function renderQueueDelay(queueDelay) {
 }
 
 /**
- * Explains why deadlines move, while more than 1/3 of stake is saturated.
+ * Explains why deadlines move, while they are paused or more than 1/3 of stake is saturated.
  * @param {Network} network
  */
-export function renderSaturation({ genesis, peers }) {
+export function renderSaturation({ genesis, peers, status }) {
   const totalStake = sumStake(genesis);
   const stake = sumStake(
     genesis,
     (index) => (peers[index].queue_delay ?? 0) >= SATURATED_QUEUE_DELAY,
   );
-  if (3 * stake <= totalStake) return "";
+  if (3 * stake <= totalStake) {
+    if (!status.ledger.is_paused) return "";
+    const cause = status.consensus.heartbeats?.is_outage
+      ? "sampled providers send this validator no heartbeats"
+      : "validators have recently reported an overload or an outage";
+    return createBlock(
+      "message warning",
+      `Deadlines are paused, because ${cause}. New challenges may be refused.`,
+    );
+  }
   return createBlock(
     "message warning",
     `The network is saturated: evidence waits at validators with ${formatPercentage(stake, totalStake)} ` +

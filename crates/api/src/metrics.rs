@@ -150,8 +150,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
     let saturated = peers.iter().filter(|peer| peer.queue_delay >= Some(QueueDelay::SATURATED));
     let saturated_stake =
         StakeTally::from_validators(committee, saturated.map(|peer| peer.validator)).stake();
-    let (heartbeats, is_paused) =
-        (consensus.heartbeats, state.context.ledger.read().is_saturated());
+    let heartbeats = consensus.heartbeats;
     for (name, help, value) in [
         (
             "ready",
@@ -175,10 +174,10 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ("closed_round", "Round through which deadlines have closed", ledger.closed_round.0),
         (
             "saturated_rounds",
-            "Rounds by which saturation has moved challenges",
+            "Rounds by which pauses have moved challenges",
             ledger.saturated_rounds,
         ),
-        ("paused", "1 while deadlines are paused", is_paused.into()),
+        ("paused", "1 while deadlines are paused", ledger.is_paused.into()),
         ("heartbeat_sample_size", "Weight of a whole sample", heartbeats.sample_size.into()),
         ("heartbeat_weight", "Sampled weight with a recent heartbeat", heartbeats.weight.into()),
         (

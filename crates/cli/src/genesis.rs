@@ -14,7 +14,9 @@ use proofledger_types::{
 };
 
 use self::input::{Identifiers, read_records, read_validators};
-use self::market_checks::{check_unique_keys, warn_about_uncovered_slots};
+use self::market_checks::{
+    check_unique_keys, warn_about_dominant_provider, warn_about_uncovered_slots,
+};
 use crate::parameters;
 use crate::rows::{CsvRecord, list_commitment_columns, parse_public_key, parse_slot_row};
 
@@ -119,6 +121,7 @@ impl GenesisArguments {
         print_diagnostic!("Wrote {} and {}.", genesis_file.display(), registry_file.display());
         print_warnings(&chain);
         warn_about_repeated_slots(&registry.slots);
+        warn_about_dominant_provider(chain.genesis_epoch().config(), &registry);
         warn_about_uncovered_slots(chain.genesis_epoch().config(), &registry);
         print_summary(&chain, &registry)
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use proofledger_client::Client;
-use proofledger_types::api::{NodePhase, NodeStatus, PeerStatus, RecoveryWait};
+use proofledger_types::api::{HeartbeatStatus, NodePhase, NodeStatus, PeerStatus, RecoveryWait};
 use proofledger_types::{
     CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, QueueDelay, SlotId, ValidatorEntry,
 };
@@ -133,10 +133,14 @@ pub fn describe_deadline(status: &NodeStatus) -> String {
 
 fn describe_load(status: &NodeStatus) -> String {
     let queue_delay = status.consensus.get_evidence_delay();
+    let HeartbeatStatus { weight, expected_weight, is_outage, .. } = status.consensus.heartbeats;
     format!(
-        "evidence waits {} ms here{}; the network has been saturated for {} rounds in total",
+        "evidence waits {} ms here{}; heartbeats have weight {weight} of {expected_weight} expected{}; \
+         deadlines {}have been paused for {} rounds in total",
         queue_delay.to_duration().as_millis(),
         if queue_delay >= QueueDelay::SATURATED { " (SATURATED)" } else { "" },
+        if is_outage { " (OUTAGE)" } else { "" },
+        if status.ledger.is_paused { "are PAUSED, and " } else { "" },
         status.ledger.saturated_rounds
     )
 }

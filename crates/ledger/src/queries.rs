@@ -24,6 +24,7 @@ impl Ledger {
             closed_round: self.get_closed_round(),
             saturated_rounds: state.overload.saturated_rounds,
             grace_end_round: self.get_grace_end_round(),
+            is_paused: self.is_saturated(),
             owed_count: self.accounts.owed_count(),
             proved_count: self.accounts.proved_count(),
             provider_count: state.market.count_providers(),

@@ -21,10 +21,29 @@ pub fn check_unique_keys(role: &str, public_keys: impl Iterator<Item = PublicKey
     Ok(())
 }
 
-pub fn warn_about_uncovered_slots(config: &ProtocolConfig, registry: &Registry) {
+/// Returns the number of slots of each provider.
+fn count_slots(registry: &Registry) -> Vec<u64> {
     let mut slot_counts = vec![0; registry.providers.len()];
     registry.slots.iter().for_each(|slot| slot_counts[slot.provider.to_usize()] += 1);
-    let providers = registry.providers.iter().zip(slot_counts).enumerate();
+    slot_counts
+}
+
+pub fn warn_about_dominant_provider(config: &ProtocolConfig, registry: &Registry) {
+    let is_dominant = |&slot_count: &u64| 2 * slot_count > registry.slots.len() as u64;
+    if config.heartbeat_sample_size > 0
+        && let Some(provider) = count_slots(registry).iter().position(is_dominant)
+    {
+        print_diagnostic!(
+            "warning: provider {provider} has more than half of the slots, so a crash of its daemon \
+             looks like an outage, and pauses deadlines by up to {} rounds; heartbeat_sample_size=0 \
+             prevents that, but leaves providers unprotected in an outage of the validators' APIs",
+            config.max_pause_rounds
+        );
+    }
+}
+
+pub fn warn_about_uncovered_slots(config: &ProtocolConfig, registry: &Registry) {
+    let providers = registry.providers.iter().zip(count_slots(registry)).enumerate();
     let mut uncovered = providers
         .filter(|(_, (record, count))| config.count_covered_slots(record.collateral) < *count);
     for (provider, (record, slot_count)) in uncovered.by_ref().take(MAX_WARNING_COUNT) {

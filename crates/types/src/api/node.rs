@@ -169,7 +169,7 @@ pub struct LedgerStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub closed_round: Round,
-    /// The rounds since genesis in which the network was saturated. Only in JSON.
+    /// The rounds since genesis by which pauses have moved challenge deadlines. Only in JSON.
     #[borsh(skip)]
     #[serde(default)]
     pub saturated_rounds: u64,
@@ -178,6 +178,10 @@ pub struct LedgerStatus {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub grace_end_round: Option<Round>,
+    /// Deadlines are paused, and most new challenges are refused. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub is_paused: bool,
     pub owed_count: u32,
     pub proved_count: u32,
     /// Registered providers, including those that take effect in the next period.

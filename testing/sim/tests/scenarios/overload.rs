@@ -324,14 +324,15 @@ fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
     assert!(latest == 0 && released > 0, "{latest} are missed, and {released} in version 3");
 }
 
-/// The validator's blocks are too late to report its saturation.
+/// A validator whose blocks are ordered too late equals a crashed one, so it moves no deadline for the
+/// providers that reach only it. Syncs of 100 ms are within the bound, and those of 1 s are not.
 #[test]
-fn known_issue_slow_disk_at_a_quarter_of_stake_causes_misses() {
-    let missed_count =
-        count_misses_at_one_validator(4, FaultKind::SlowDisk(Duration::from_secs(1)));
-    expect_failure("challenges are missed", || {
-        assert!(missed_count == 0, "{missed_count} challenges are missed");
+fn slow_disk_at_a_quarter_of_stake_causes_misses_only_while_its_blocks_are_late() {
+    let [within, beyond] = [100, 1000].map(|sync_ms| {
+        let fault = FaultKind::SlowDisk(Duration::from_millis(sync_ms));
+        count_misses_at_one_validator(LATEST_PROTOCOL_VERSION, fault)
     });
+    assert!(within == 0 && beyond > 0, "{within} and {beyond} challenges are missed");
 }
 
 /// A smaller window cannot shorten a sync, so the sessions keep sending. The checker allows them no miss.
