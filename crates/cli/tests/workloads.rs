@@ -203,6 +203,12 @@ fn late_announcement_postpones_the_deadline_and_no_cheater_escapes() {
     assert_ne!(report["postponed_rounds"], 0, "{report:#}");
 }
 
+#[test]
+fn restart_of_all_validators_near_deadline_causes_no_slash() {
+    let report = run_repository_workload("restart-all", 4);
+    assert!(report["paused_rounds"].as_u64() > Some(96), "{report:#}");
+}
+
 /// How many challenges are refused depends on the speed of the validators' core.
 #[test]
 fn challenges_beyond_the_capacity_are_refused_and_slash_no_honest_provider() {

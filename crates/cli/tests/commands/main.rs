@@ -9,6 +9,7 @@ mod lying_validator;
 mod market;
 mod network;
 mod node;
+mod outages;
 mod provider;
 mod queries;
 mod recover;
