@@ -215,6 +215,12 @@ pub enum FaultKind {
     SplitVotes,
     /// The validators' consensus messages are dropped, as by overloaded peers. Their fragments arrive.
     LostBlocks,
+    /// Packets between the SDK and the validators' APIs are lost, and TCP sends them again. Peers still
+    /// reach each other.
+    ApiOutage {
+        direction: Direction,
+        loss_percent: u32,
+    },
     Byzantine(Attack),
 }
 

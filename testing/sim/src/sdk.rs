@@ -173,6 +173,11 @@ impl SdkClient {
         }
     }
 
+    /// Returns the validator of a call that is still open.
+    pub fn get_callee(&self, call_id: CallId) -> Option<ValidatorIndex> {
+        Some(self.calls.get(&call_id)?.validator)
+    }
+
     /// A restarted validator resets the connection, which fails its calls.
     pub fn handle_reset(&mut self, validator: ValidatorIndex) {
         let calls = self.calls.iter().filter(|(_, call)| call.validator == validator);

@@ -107,6 +107,14 @@ fn genesis_refuses_two_validators_with_one_address() {
 }
 
 #[test]
+fn genesis_warns_about_a_provider_that_can_pause_deadlines_alone() {
+    let (directory, command) = prepare_examples();
+    let slots = String::from_utf8(directory.read_file("slots.csv")).unwrap();
+    directory.write_file("slots.csv", Vec::from_iter(slots.lines().take(4)).join("\n"));
+    directory.spawn_command(&command).wait_for_output("provider 0 has more than half of the slots");
+}
+
+#[test]
 fn genesis_refuses_a_repeated_key_and_warns_about_uncovered_slots() {
     let (directory, command) = prepare_examples();
     for (role, identifier) in [("provider", 3), ("customer", 2)] {

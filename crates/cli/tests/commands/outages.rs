@@ -15,12 +15,15 @@ fn get_status(network: &Network, validator: usize) -> NodeStatus {
 
 /// Returns once every validator has had a heartbeat of the only provider, which owes two slots.
 fn start_sole_provider() -> (Network, Process) {
-    let files = (0..2).map(|slot| (ProviderId(0), format!("slots-0/{slot}"), generate_contents(slot)));
+    let files =
+        (0..2).map(|slot| (ProviderId(0), format!("slots-0/{slot}"), generate_contents(slot)));
     let network = Network::start_with_files(ProofScheme::Token, files, |config| {
         config.parameters.heartbeat_sample_size = None;
     });
     let agent = network.start_agent(0, "");
-    wait_until(|| (0..4).all(|index| get_status(&network, index).consensus.heartbeats.weight == 128));
+    wait_until(|| {
+        (0..4).all(|index| get_status(&network, index).consensus.heartbeats.weight == 128)
+    });
     (network, agent)
 }
 
@@ -37,7 +40,9 @@ fn api_outage_through_a_whole_period_causes_no_slash_of_the_only_provider() {
     agent.wait_for_output("confirms every proof period=0");
     set_api_outage(&mut network, true);
     let parameters = network.devnet.chain().latest_epoch().parameters().clone();
-    std::thread::sleep(parameters.min_round_interval() * (2 * parameters.period_rounds as u32 + 20));
+    std::thread::sleep(
+        parameters.min_round_interval() * (2 * parameters.period_rounds as u32 + 20),
+    );
     set_api_outage(&mut network, false);
     assert_eq!(network.collect_slashes(1), []);
     assert_ne!(get_status(&network, 0).ledger.saturated_rounds, 0);

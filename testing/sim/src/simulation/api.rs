@@ -21,9 +21,11 @@ use crate::sdk::{
     ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient,
     build_non_covering_receipt,
 };
-use crate::{Attack, Counter, Fault, FaultKind, Random, ReceiptDefect};
+use crate::{Attack, Counter, Direction, Fault, FaultKind, Random, ReceiptDefect};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest time after which a lost packet is sent again.
+const MAX_RETRANSMISSION_DELAY: Duration = Duration::from_secs(2);
 /// The probability per tick that the censors change their behavior.
 const BEHAVIOR_CHANGE_PROBABILITY: f64 = 0.01;
 
@@ -86,7 +88,31 @@ impl Simulation<'_> {
         self.schedule_within(self.schedule.delays.latency, Event::Api(event));
     }
 
+    /// Returns whether an active [`FaultKind::ApiOutage`] drops this transmission of `event`.
+    fn is_api_event_lost(&mut self, event: &ApiEvent) -> bool {
+        let get_callee = |call_id| self.api.as_ref()?.client.get_callee(call_id);
+        let (validator, own_direction) = match *event {
+            ApiEvent::Tick => return false,
+            ApiEvent::Request(_, validator, _) => (Some(validator), Direction::Inbound),
+            ApiEvent::Response(call_id, _) => (get_callee(call_id), Direction::Outbound),
+            ApiEvent::Challenge(validator, _) => (Some(validator), Direction::Outbound),
+        };
+        let loss_percent = self.iter_active_faults().find_map(|fault| match fault.kind {
+            FaultKind::ApiOutage { direction, loss_percent }
+                if [own_direction, Direction::Both].contains(&direction)
+                    && fault.validators.contains(&validator?) =>
+            {
+                Some(loss_percent)
+            }
+            _ => None,
+        });
+        loss_percent.is_some_and(|percent| self.random.random_ratio(percent, 100))
+    }
+
     pub(super) fn handle_api_event(&mut self, event: ApiEvent) {
+        if self.is_api_event_lost(&event) {
+            return self.schedule_within(MAX_RETRANSMISSION_DELAY, Event::Api(event));
+        }
         match event {
             ApiEvent::Tick => {
                 self.events.push(self.now + TICK_INTERVAL, Event::Api(ApiEvent::Tick));

@@ -246,7 +246,10 @@ impl<'a> Simulation<'a> {
                 FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
                 FaultKind::Byzantine(ref attack) => attacks.push(attack.clone()),
                 FaultKind::OldPromises => impairments.has_old_promises = true,
-                FaultKind::Partition { .. } | FaultKind::Reconnect | FaultKind::SplitVotes => {}
+                FaultKind::Partition { .. }
+                | FaultKind::ApiOutage { .. }
+                | FaultKind::Reconnect
+                | FaultKind::SplitVotes => {}
             }
         }
         impairments.is_down |=

@@ -5,6 +5,7 @@ mod byzantine;
 mod catch_up;
 mod certificates;
 mod epochs;
+mod outages;
 mod overload;
 mod postponement;
 mod promises;

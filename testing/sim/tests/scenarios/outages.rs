@@ -1,0 +1,146 @@
+//! Faults between the providers and the validators, while rounds advance. The checker allows the SDK's
+//! providers no miss.
+
+use proofledger_sim::*;
+use proofledger_types::{Round, ValidatorIndex};
+
+use crate::*;
+
+const PERIOD_ROUNDS: u64 = 300;
+const WINDOW_ROUNDS: u64 = 80;
+const HOLD_ROUNDS: u64 = 96;
+/// It begins 105 rounds before the deadline, and half of the proofs start 100 rounds before it.
+const OUTAGE_ROUND: Round = Round(PERIOD_ROUNDS - 105);
+const OUTAGE_MS: u64 = 25_000;
+
+/// Of ten providers with equal slots, the first `sdk_count` run the SDK and so send heartbeats.
+fn start_market(schedule: &mut Schedule, sdk_count: u32) {
+    let parameters = &mut schedule.parameters;
+    (parameters.period_rounds, parameters.response_window_rounds) = (PERIOD_ROUNDS, WINDOW_ROUNDS);
+    schedule.max_heap_bytes = 16 << 20;
+    let sdk = SdkLoad { provider_count: sdk_count, first_choice: None, lead_rounds: None };
+    let sdk = Some(sdk).filter(|_| sdk_count > 0);
+    schedule.load =
+        Load { period_count: 1, provider_count: 10, slot_count: 100, sdk, ..schedule.load };
+}
+
+fn build_outage(
+    direction: Direction,
+    loss_percent: u32,
+    validators: std::ops::Range<u16>,
+) -> Fault {
+    let kind = FaultKind::ApiOutage { direction, loss_percent };
+    Fault::new(kind, validators, OUTAGE_ROUND).with_duration_ms(OUTAGE_MS)
+}
+
+fn count_paused_rounds(report: &Report) -> u64 {
+    report.records.last().unwrap().checkpoint.get_saturated_rounds()
+}
+
+fn run_outage_with_restarts(
+    direction: Direction,
+    loss_percent: u32,
+    has_censor: bool,
+) -> Vec<Report> {
+    run_variants(2, |schedule| {
+        start_market(schedule, 9);
+        let first_honest = u16::from(has_censor);
+        schedule.faults = vec![
+            build_outage(direction, loss_percent, first_honest..4),
+            Fault::new(POWER_CUT, [1, 2], OUTAGE_ROUND + 120).with_duration_ms(500),
+        ];
+        let censor = Fault::new(FaultKind::Byzantine(Attack::Censor), [0], Round(1));
+        schedule.faults.extend(Some(censor).filter(|_| has_censor));
+    })
+}
+
+#[test]
+fn api_outage_with_validator_restarts_causes_no_slash() {
+    for (direction, loss_percent, has_censor) in [
+        (Direction::Both, 100, false),
+        (Direction::Inbound, 100, false),
+        (Direction::Outbound, 100, false),
+        (Direction::Both, 80, false),
+        (Direction::Both, 100, true),
+    ] {
+        for report in run_outage_with_restarts(direction, loss_percent, has_censor) {
+            assert!(count_paused_rounds(&report) > HOLD_ROUNDS);
+            assert_ne!(report.counters.get(Counter::Slashes), 0, "the cheater escaped");
+        }
+    }
+}
+
+/// This shows that the outage is long enough to matter.
+#[test]
+fn api_outage_causes_a_miss_without_heartbeats() {
+    let mut schedule = Schedule::new(0, 4);
+    start_market(&mut schedule, 9);
+    schedule.parameters.heartbeat_sample_size = Some(0);
+    schedule.faults = vec![build_outage(Direction::Both, 100, 0..4)];
+    let violation = run_schedule(&schedule).err().unwrap().to_string();
+    assert!(violation.contains("the SDK missed"), "{violation}");
+}
+
+/// The APIs return 12 s after the peer connections, and so after the original deadline.
+#[test]
+fn restart_of_all_validators_near_deadline_causes_no_slash() {
+    for report in run_variants(3, |schedule| {
+        start_market(schedule, 9);
+        schedule.faults = vec![
+            Fault::new(POWER_CUT, 0..4, OUTAGE_ROUND).with_duration_ms(2000),
+            build_outage(Direction::Both, 100, 0..4).with_duration_ms(14_000),
+        ];
+    }) {
+        assert!(count_paused_rounds(&report) > HOLD_ROUNDS);
+    }
+}
+
+/// The pause ends soon after the outage, so a cheater gains little more than its length.
+#[test]
+fn deadline_gets_its_unpaused_rounds() {
+    for report in run_variants(2, |schedule| {
+        start_market(schedule, 9);
+        schedule.faults = vec![build_outage(Direction::Both, 100, 0..4)];
+    }) {
+        let (outage_rounds, delay) =
+            (OUTAGE_MS / 100, get_first_close(&report).round.0 - PERIOD_ROUNDS);
+        let max_rounds = outage_rounds + 2 * HOLD_ROUNDS;
+        assert!((outage_rounds..=max_rounds).contains(&delay), "the close is {delay} rounds late");
+    }
+}
+
+/// Providers with 30% of the slots send no heartbeat, and one validator of four hears from none.
+#[test]
+fn silent_minority_moves_no_deadline() {
+    for report in run_variants(2, |schedule| {
+        start_market(schedule, 7);
+        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorIndex(0));
+        schedule.faults = vec![build_outage(Direction::Both, 100, 3..4)];
+    }) {
+        assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);
+        assert_eq!(get_first_close(&report).round, PERIOD_ROUNDS);
+    }
+}
+
+#[test]
+fn clients_without_heartbeats_cause_no_pause() {
+    for report in run_variants(1, |schedule| {
+        start_market(schedule, 0);
+        schedule.faults = vec![Fault::new(POWER_CUT, 0..4, Round(100)).with_duration_ms(500)];
+    }) {
+        assert_eq!(count_paused_rounds(&report), 0);
+    }
+}
+
+/// Each sample has 4 of 40 providers, so most of its members are new.
+#[test]
+fn sample_rotation_causes_no_pause() {
+    for report in run_variants(2, |schedule| {
+        start_market(schedule, 40);
+        (schedule.load.provider_count, schedule.load.period_count) = (40, 4);
+        schedule.parameters.period_rounds = 120;
+        schedule.parameters.heartbeat_sample_size = Some(4);
+    }) {
+        assert_eq!(count_paused_rounds(&report), 0);
+    }
+}
