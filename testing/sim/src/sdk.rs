@@ -37,6 +37,7 @@ pub enum ApiRequest {
     LatestCertificate,
     Load,
     Readiness,
+    Heartbeat(Vec<ProviderId>),
 }
 
 pub enum ApiResponse {
@@ -44,6 +45,7 @@ pub enum ApiResponse {
     Load(LoadTable),
     CertifiedStatus(Rc<CertifiedStatuses>),
     Ready,
+    HeartbeatAccepted,
     Failure,
 }
 
@@ -60,6 +62,7 @@ enum Purpose {
     Sync,
     Ping,
     Probe,
+    Heartbeat,
 }
 
 struct Call {
@@ -82,6 +85,7 @@ pub struct SdkClient {
     now: Duration,
     pub view: NetworkView,
     monitor: Monitor,
+    heartbeats: HeartbeatSchedule,
     providers: Vec<Provider>,
     /// The SDK verifies such a list against a certificate, so its download needs no model.
     owed_lists: BTreeMap<Digest, Arc<[OwedSlot]>>,
@@ -109,6 +113,7 @@ impl SdkClient {
             providers: providers.collect(),
             now: START_TIME,
             monitor: Monitor::default(),
+            heartbeats: HeartbeatSchedule::default(),
             owed_lists: BTreeMap::new(),
             planned_proofs: BTreeSet::new(),
             calls: BTreeMap::new(),
@@ -193,10 +198,29 @@ impl SdkClient {
             self.handle_response(call_id, ApiResponse::Failure);
         }
         self.monitor_validators();
+        self.send_heartbeats();
         for provider in (0..self.load.provider_count).map(ProviderId) {
             if self.now >= self.providers[provider.to_usize()].timeout_at {
                 self.update_session(provider, Session::handle_timeout);
             }
+        }
+    }
+
+    fn send_heartbeats(&mut self) {
+        if self.now < self.heartbeats.due_at() {
+            return;
+        }
+        let context = Context { now: self.now, view: &self.view };
+        let providers = (0..self.load.provider_count).map(ProviderId).filter(|provider| {
+            self.providers[provider.to_usize()].session.needs_heartbeat(context)
+        });
+        let providers = Vec::from_iter(providers);
+        for validator in self.heartbeats.start_round(context, providers.len()) {
+            self.start_call(
+                validator,
+                Purpose::Heartbeat,
+                ApiRequest::Heartbeat(providers.clone()),
+            );
         }
     }
 
@@ -230,6 +254,7 @@ impl SdkClient {
                     session.handle_status(context, call.validator, answer)
                 });
             }
+            (Purpose::Heartbeat, _) => self.heartbeats.handle_answer(call.validator),
             (Purpose::Load(_) | Purpose::Sync | Purpose::Ping | Purpose::Probe, _) => {}
         }
     }

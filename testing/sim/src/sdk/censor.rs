@@ -144,6 +144,7 @@ impl Censor {
                     status_delay,
                 )
             }
+            ApiRequest::Heartbeat(_) => (ApiResponse::HeartbeatAccepted, Duration::ZERO),
             ApiRequest::Readiness => (ApiResponse::Ready, Duration::ZERO),
         }
     }

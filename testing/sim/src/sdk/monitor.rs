@@ -69,6 +69,8 @@ impl SdkClient {
                 self.view.record_ping(validator, now - sent_at);
                 self.set_failing(validator, false);
             }
+            ApiResponse::HeartbeatAccepted => {}
+            ApiResponse::Failure if matches!(purpose, Purpose::Heartbeat) => {}
             ApiResponse::Failure => {
                 if let Purpose::Probe = purpose {
                     self.monitor.probe_times.insert(validator, now + PROBE_DELAY);

@@ -180,6 +180,10 @@ impl Simulation<'_> {
                     (process.sequencer.get_serving_status(), process.sequencer.get_peer_statuses());
                 ApiResponse::Load(LoadTable::new(validator, &status, &peers))
             }
+            (Some(_), ApiRequest::Heartbeat(providers)) => {
+                self.push_input(validator.into(), Input::Heartbeats(providers));
+                ApiResponse::HeartbeatAccepted
+            }
             (Some(process), ApiRequest::Readiness) if process.is_ready() => ApiResponse::Ready,
             _ => ApiResponse::Failure,
         };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Epoch, EpochIndex, ValidatorIndex, decode};
+use proofledger_types::{Epoch, EpochIndex, ProviderId, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
@@ -30,6 +30,7 @@ pub enum Input {
     Disconnected(ValidatorIndex),
     Message(ValidatorIndex, Rc<[u8]>),
     Request(Call),
+    Heartbeats(Vec<ProviderId>),
 }
 
 pub struct Process {
@@ -179,6 +180,9 @@ impl Simulation<'_> {
                 }
             }
             Input::Request(call) => self.receive_call(process, call),
+            Input::Heartbeats(providers) => {
+                providers.into_iter().for_each(|id| process.sequencer.handle_heartbeat(id, false));
+            }
         }
         Ok(())
     }
