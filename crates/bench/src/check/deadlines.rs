@@ -266,8 +266,8 @@ fn compute_latest_deadline(
     {
         // Once a pause has moved the deadline, every proof can extend it.
         Some(_) if config.version >= 5 => {
-            let drained =
-                (last_proof_round + HOLD_ROUNDS).min(announced + period_rounds + HOLD_ROUNDS);
+            let drained = (last_proof_round + HOLD_ROUNDS)
+                .min(announced + period_rounds + HOLD_ROUNDS + paused_rounds);
             return (announced.max(drained) + paused_rounds)
                 .min(announced.saturating_add(max_rounds));
         }

@@ -15,7 +15,7 @@ pub struct PeriodExtension {
     credited_round: Round,
     /// The proofs that have counted since the deadline first moved, and that have yet to add a round.
     unspent_proof_count: u64,
-    /// A delayed proof has counted close to the deadline.
+    /// A delayed proof has counted close to the deadline, outside a pause.
     has_late_backlog: bool,
 }
 
@@ -40,12 +40,13 @@ impl Ledger {
             self.extend_period(round_count, end_round + period_rounds.div_ceil(4));
         }
 
-        // A backlog at validators with at most 1/3 of stake, or at one provider, causes no pause.
+        // Delayed proofs keep the deadline a whole hold away during a pause. They do so once outside of
+        // one, because a backlog at a minority of stake, or at one provider, causes none.
         let is_near = leader_round + DELAY_MARGIN_ROUNDS > self.get_period_deadline();
         let extension = &mut self.state.version5.period_extension;
-        if is_near
-            && evidence.delayed_proof_count > 0
-            && !std::mem::replace(&mut extension.has_late_backlog, true)
+        if evidence.delayed_proof_count > 0
+            && (leader_round <= end_round
+                || is_near && !std::mem::replace(&mut extension.has_late_backlog, true))
         {
             self.extend_period(hold_rounds, leader_round + hold_rounds);
         }

@@ -126,6 +126,20 @@ fn period_stays_open_after_a_pause_while_proofs_count_at_its_mean_rate() {
     }
 }
 
+/// The pause ends at round 286, and the proofs are far slower than the period's mean rate.
+#[test]
+fn delayed_proofs_keep_the_deadline_96_rounds_away_during_a_pause() {
+    let mut harness = start_period(100_000, 1000);
+    harness.certify_each_round(Round(189));
+    harness.streams.is_saturated = true;
+    harness.certify_each_round(Round(190));
+    harness.streams = StreamState { is_delayed: true, ..StreamState::default() };
+    for round in 191..300 {
+        harness.commit_bodies(Round(round.into()), &[harness.build_proofs(&[round])]);
+    }
+    assert_eq!(harness.get_status().deadline_round, 286 + 96);
+}
+
 #[test]
 fn proofs_move_no_deadline_that_overload_has_not_moved() {
     assert_eq!(prove_until_close(&mut start_period(1000, 1000), 150, 10), 200);

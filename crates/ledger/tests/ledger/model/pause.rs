@@ -103,9 +103,10 @@ impl Model {
             }
         }
         let has_delayed_proof = self.pause.is_delayed && self.pause.new_proof_count > 0;
-        if has_delayed_proof && self.deadline_round < self.round + 10 && !self.pause.has_late_proof
-        {
-            self.pause.has_late_proof = true;
+        let is_paused = self.pause.is_paused(self.round);
+        let is_late = has_delayed_proof && !is_paused && self.deadline_round < self.round + 10;
+        if has_delayed_proof && is_paused || is_late && !self.pause.has_late_proof {
+            self.pause.has_late_proof |= is_late;
             (0..HOLD_ROUNDS).for_each(|_| self.add_round(self.round + HOLD_ROUNDS));
         }
         let proofs_per_round = (self.list_owners().len() as u64).div_ceil(period_rounds);

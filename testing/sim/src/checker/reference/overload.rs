@@ -41,7 +41,7 @@ pub struct Overload {
     pub credited_rounds: BTreeSet<Round>,
     /// The proofs that have counted since overload first moved the open period's deadline.
     pub draining_proof_count: u64,
-    /// A delayed proof has counted in the last 10 rounds of the open period.
+    /// A delayed proof has counted in the last 10 rounds of the open period, outside a pause.
     pub has_late_proof: bool,
 }
 
@@ -208,8 +208,9 @@ impl ReferenceLedger {
             }
         }
         if proofs.contains(&true)
-            && self.deadline_round < leader_round + 10
-            && !std::mem::replace(&mut self.overload.has_late_proof, true)
+            && (self.overload.is_saturated
+                || self.deadline_round < leader_round + 10
+                    && !std::mem::replace(&mut self.overload.has_late_proof, true))
         {
             (0..POSTPONEMENT_ROUNDS)
                 .for_each(|_| self.add_period_round(leader_round + POSTPONEMENT_ROUNDS));
