@@ -61,6 +61,10 @@ These are the simulator's stampedes at ten times the capacity, 20 rounds before 
 | Disks, 8 | 3.05 | 1.00 | 29% | 73% |
 | CPU, 16 | 7.62 | 1.07 | 55% | 60% |
 
+**Delayed proofs keep the deadline 96 rounds away during a pause.** With the hold alone, one of those tests still failed on a later build, with 2.82 sends against a limit of 2. We first took that for
+the luck of a seed. But eight seeds averaged 1.45 sends (1.63 without heartbeats), against 1.19 in version 4. Validators report only at times, because the backlog waits at the clients, and the drain added a third of a round per round.
+So the margin fell from 112 rounds to 52, where sessions begin to send copies. With this step the same seeds average 1.22, and the worst has 1.53 instead of 4.01.
+
 **`is_delayed` and the response backlog stay.** The design deleted both. But a provider that reaches only a minority of stake causes no pause, and version 4 protects its responses
 (`response_backlog_at_a_quarter_of_stake_causes_no_miss`) and its late proofs. So the first delayed proof in the last 10 rounds still adds 96 rounds, and starts the same drain as a pause does.
 What a liar gains from either is unchanged, and is now a stated bound with a test.
