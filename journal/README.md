@@ -31,3 +31,4 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | Interfaces | [API limits](api-limits.md), [admitting TLS handshakes](tls-handshake-admission.md), [client isolation](client-isolation.md) and [shares](client-shares.md) with [their audit](share-audit.md) and [open limits](share-limits.md), [event streams](api-streams.md), [explorer](explorer.md) and [its refresh](explorer-refresh.md), [stale answers](stalls-and-stale-answers.md), [verifying slashes](verifying-slashes.md), [CSV input](csv-input.md), [commands at scale](commands-at-scale.md), [unknown results](unknown-results.md), [billing queries](billing-queries.md) |
 | Testing | [consensus](consensus-tests.md), [simulator](simulator-design.md), [its attackers](simulator-attackers.md), [its epochs](simulator-epochs.md), [its streams](simulator-streams.md), [its scenarios](simulator-scenarios.md) and [its findings](simulator-findings.md), [load generator](load-generator.md), [the check of postponements](deadline-check.md), [regional clients](regional-clients.md), [separate clients and unprivileged faults](separate-clients.md), [history checker](history-checker.md), [random workloads](random-workloads.md), [fuzzing](fuzzing.md), [audit](audit.md), reviews of [consensus](review-consensus.md), [version 2](review-version-2.md), [version 3](review-version-3.md), [the tests of version 4](review-version-4-tests.md) and [receipts](review-receipts.md), [reliability](test-reliability.md) |
 | Structure | [preparing for epochs](restructuring.md), [follower and proposer](follower-and-proposer.md) |
+| Structure | [preparing for epochs](restructuring.md), [follower and proposer](follower-and-proposer.md), [following a restart](following-a-restart.md) |

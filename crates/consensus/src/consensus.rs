@@ -16,8 +16,7 @@ use crate::verified_block::VerifiedBlock;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
 use crate::{
-    Block, BlockEnvelope, BlockRef, Commit, CommitState, Cutoff, Event, Message,
-    build_repetition_filter,
+    Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message, build_repetition_filter,
 };
 
 /// Above the longest round trip of a worldwide network.
@@ -107,7 +106,6 @@ impl Consensus {
             Message::Equivocation(proof) => {
                 let (author, round) = (proof.author(), proof.round());
                 if self.view.equivocators.needs_proof(author, round)
-                    && !proof.iter_headers().any(|header| self.view.is_abandoned(header))
                     && proof.is_valid(&self.view.epoch)
                 {
                     self.view.record_equivocation(author, round, || Some(*proof));
@@ -245,43 +243,6 @@ impl Consensus {
         self.pacemaker.raise_signing_floor(round);
     }
 
-    /// Declares that the operators have given up every own block that this validator does not hold.
-    pub fn abandon_unknown_blocks(&mut self) {
-        self.view.has_abandoned_blocks = true;
-    }
-
-    /// Refuses the blocks that `cutoffs` abandon. [`Self::holds_abandoned_data`] must be false for each.
-    pub fn set_cutoffs(&mut self, cutoffs: Vec<Cutoff>) {
-        self.view.cutoffs = cutoffs;
-        self.intake.discard_abandoned_blocks(&mut self.view);
-    }
-
-    pub fn is_abandoned(&self, block: &Block) -> bool {
-        self.view.is_abandoned(block.header())
-    }
-
-    /// Returns whether `cutoff` abandons the last commit, an accepted block or the unsynced proposal.
-    pub fn holds_abandoned_data(&self, cutoff: &Cutoff) -> bool {
-        let View { epoch, state, dag, .. } = &self.view;
-        let rounds = Round::iter(dag.lowest_round()..=dag.highest_round());
-        let accepted = rounds.flat_map(|round| dag.get_nodes(round)).filter_map(Node::get_block);
-        let unsynced = self.unsynced_proposal.iter().map(|proposal| &*proposal.envelope.block);
-        cutoff.abandons_commit(epoch.index(), state.leader_round(), state.time_ms())
-            || accepted
-                .chain(unsynced)
-                .any(|block| cutoff.abandons_block(epoch.index(), block.header()))
-    }
-
-    /// Returns for each validator the round of its last accepted block, or of the unsynced proposal.
-    pub fn list_held_rounds(&self) -> Vec<Round> {
-        let authors = self.view.epoch.committee().iter_validators();
-        let mut rounds: Vec<_> = authors.map(|author| self.get_accepted_round(author)).collect();
-        if let Some(proposal) = &self.unsynced_proposal {
-            rounds[proposal.envelope.block.author().to_usize()] = proposal.envelope.block.round();
-        }
-        rounds
-    }
-
     /// Returns the blocks that [`Self::propose`] would cite in `round`, without those that are known
     /// only from a snapshot. An uncommitted parent comes with its predecessor: the block of its own
     /// author that it cites in the previous round.
@@ -307,11 +268,7 @@ impl Consensus {
         payload: Bytes,
     ) -> BlockEnvelope {
         let round = self.get_proposal_round(now).expect("the pacemaker allows no proposal now");
-        let View { epoch, own_index, dag, cutoffs, .. } = &self.view;
-        let timestamp_ms = cutoffs
-            .iter()
-            .map(|cutoff| cutoff.build_timestamp(timestamp_ms))
-            .fold(timestamp_ms, u64::max);
+        let View { epoch, own_index, dag, .. } = &self.view;
         let parents = self.pacemaker.select_parents(&self.view, round);
         let parents: Vec<_> = parents.iter().map(|parent| parent.reference).collect();
         self.pacemaker.record_proposal(now, &self.view, round, &parents);
@@ -426,21 +383,9 @@ impl Consensus {
         self.view.dag.expand_node(self.view.dag.find_node(reference.into())?.1)
     }
 
-    /// Returns the accepted blocks that a later commit can order, in the order of a commit.
-    pub fn list_uncommitted_blocks(&self) -> Vec<Arc<Block>> {
-        let View { dag, state, epoch, .. } = &self.view;
-        let rounds = Round::iter(state.get_floor(epoch) + 1..=dag.highest_round());
-        let nodes = rounds.flat_map(|round| dag.get_nodes(round)).filter(|node| !node.is_committed);
-        let mut blocks: Vec<_> =
-            nodes.map(|node| node.get_envelope().block.as_arc().clone()).collect();
-        blocks.sort_unstable_by_key(|block| block.reference());
-        blocks
-    }
-
-    /// Returns the highest round of a block that is accepted, or that `author` itself has sent. Any
-    /// other signed block can be from a history that `recover` abandoned.
+    /// Returns the round of the latest block of `author`, which may be known only from a snapshot.
     pub fn get_reached_round(&self, author: ValidatorIndex) -> Round {
-        self.view.get_peer(author).sent_round.max(self.view.dag.get_accepted_round(author))
+        self.view.get_reached_round(author)
     }
 
     pub fn get_accepted_round(&self, author: ValidatorIndex) -> Round {

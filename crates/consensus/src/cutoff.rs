@@ -1,4 +1,5 @@
-//! Separates the history that `recover` abandoned from the one that continues.
+//! Separates the history that `recover` abandoned in protocol version 4 from the one that continued.
+//! Only the replay of a directory of that version needs it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_protocol::{Checkpoint, EpochIndex, Round};
@@ -29,16 +30,15 @@ pub struct Cutoff {
 }
 
 impl Cutoff {
-    /// Returns the timestamp of a new block whose author's clock shows `unix_time_ms`.
-    pub(crate) fn build_timestamp(&self, unix_time_ms: u64) -> u64 {
-        u64::from(self.generation) << TIME_BIT_COUNT
-            | strip_generation(unix_time_ms.max(self.start_ms))
+    /// Returns the lowest timestamp of a new block.
+    fn get_min_timestamp(&self) -> u64 {
+        u64::from(self.generation) << TIME_BIT_COUNT | strip_generation(self.start_ms)
     }
 
     /// Returns whether the block with `header`, signed in `epoch`, is abandoned.
     pub fn abandons_block(&self, epoch: EpochIndex, header: &BlockHeader) -> bool {
         let last_round = self.last_rounds.get(header.author.to_usize()).copied();
-        header.timestamp_ms < self.build_timestamp(0)
+        header.timestamp_ms < self.get_min_timestamp()
             && (epoch, header.round) > (self.epoch, last_round.unwrap_or_default())
     }
 
@@ -50,24 +50,11 @@ impl Cutoff {
         )
     }
 
-    /// Returns whether `checkpoint` is provably not of the history that this cutoff abandons. One from
-    /// just before or after the recovery has no such proof, and neither has an abandoned one.
-    pub fn confirms_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
-        let mut points = checkpoint.get_recovery_points().iter();
-        checkpoint.get_epoch() < self.epoch
-            || points.any(|point| point.commit_time_ms >= self.start_ms)
-    }
-
     /// Returns whether a commit of `epoch` with `leader_round` and `time_ms` is abandoned.
     ///
     /// The time of a commit is a median over its leader's parents. Those are new blocks from 2 rounds
     /// above `last_rounds` on, except that the first leader of a next epoch has no parents.
-    pub(crate) fn abandons_commit(
-        &self,
-        epoch: EpochIndex,
-        leader_round: Round,
-        time_ms: u64,
-    ) -> bool {
+    fn abandons_commit(&self, epoch: EpochIndex, leader_round: Round, time_ms: u64) -> bool {
         let last_round = self.last_rounds.iter().copied().max().unwrap_or_default();
         time_ms < self.start_ms
             && epoch >= self.epoch

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_protocol::{Epoch, Round, ValidatorIndex};
 
+use crate::Block;
 use crate::block::SignedHeader;
-use crate::{Block, BlockHeader};
 
 /// An exclusion ends with the interval after the one that holds the equivocation. It is finite
 /// because an honest validator whose disk was rolled back may equivocate once.
@@ -25,10 +25,6 @@ impl EquivocationProof {
 
     pub fn round(&self) -> Round {
         self.0[0].header.round
-    }
-
-    pub(crate) fn iter_headers(&self) -> impl Iterator<Item = &BlockHeader> {
-        self.0.iter().map(|signed| &signed.header)
     }
 
     pub(crate) fn is_valid(&self, epoch: &Epoch) -> bool {

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use proofledger_protocol::Round;
-
 use crate::equivocation_budget::EquivocationBudget;
 use crate::fetcher::Fetcher;
 use crate::verification_queue::{UnverifiedBlock, VerificationQueue};
@@ -47,38 +45,8 @@ impl Intake {
 
     pub fn process_queue(&mut self, now: Duration, view: &mut View) {
         for received in self.queue.take_verified(&view.epoch) {
-            let block = &received.envelope.block;
-            if view.is_abandoned(block.header()) {
-                continue;
-            }
-            if received.source == block.author() {
-                let sent_round = &mut view.peers[received.source.to_usize()].sent_round;
-                *sent_round = block.round().max(*sent_round);
-            }
-            if !view.has_abandoned_blocks || !view.is_own(received.envelope.block.author()) {
-                view.record_signed_block(&received.envelope.block);
-            }
+            view.record_signed_block(&received.envelope.block);
             self.admit_block(now, view, received);
-        }
-    }
-
-    /// Forgets the received blocks that the cutoffs of `view` abandon. The DAG must hold none.
-    pub fn discard_abandoned_blocks(&mut self, view: &mut View) {
-        let abandoned = self.waiting.iter_blocks().filter_map(|(reference, block)| {
-            view.is_abandoned(block.received.envelope.block.header()).then_some(reference)
-        });
-        for reference in Vec::from_iter(abandoned) {
-            self.waiting.remove_block(reference);
-        }
-        for author in view.epoch.clone().committee().iter_validators() {
-            let latest_block = view.get_peer(author).latest_block.as_ref();
-            if latest_block.is_some_and(|block| view.is_abandoned(block.header())) {
-                let node = view.dag.find_first(view.dag.get_accepted_round(author), author);
-                let peer = &mut view.peers[author.to_usize()];
-                peer.latest_block =
-                    node.and_then(|node| Some(node.envelope.as_ref()?.block.clone()));
-                peer.sent_round = Round(0);
-            }
         }
     }
 

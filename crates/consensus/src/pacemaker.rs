@@ -29,9 +29,6 @@ const ROUNDS_PER_INTERVAL_DOUBLING: u64 = 8;
 /// No quorum builds this far above its last leader: the interval there is 2^28 times its minimum.
 pub(crate) const MAX_UNCOMMITTED_ROUNDS: u64 = 256;
 
-/// How long the other blocks of the last leader's round are awaited before an own one joins them.
-const LEADER_ROUND_DELAY: Duration = Duration::from_secs(2);
-
 /// The upper limit of [`get_securing_distance`].
 pub const MAX_SECURING_ROUNDS: u64 = 20;
 
@@ -95,9 +92,6 @@ impl Pacemaker {
             return Some((round, Duration::ZERO));
         }
         let quorum_time = view.dag.get_quorum_time(round - 1)?;
-        if round == view.state.leader_round() {
-            return Some((round, quorum_time + LEADER_ROUND_DELAY));
-        }
         let excess_rounds = round.saturating_sub(view.state.leader_round() + MAX_FULL_SPEED_ROUNDS);
         let slowdown =
             2_u32.saturating_pow(excess_rounds.div_ceil(ROUNDS_PER_INTERVAL_DOUBLING) as u32);
@@ -124,9 +118,6 @@ impl Pacemaker {
             last_round += get_securing_distance(&view.epoch);
         }
         let last_round = last_round.max(self.signing_floor);
-        if last_round < leader_round && is_leader_round_lost(view) {
-            return leader_round;
-        }
         let round =
             last_round.max(leader_round).saturating_add(1).max(head_round.min(leader_round + 2));
         if head_round.saturating_sub(round) > MAX_BACKFILL_ROUNDS { head_round } else { round }
@@ -174,16 +165,6 @@ impl Pacemaker {
         }
         self.last_proposal = Some((round, now));
     }
-}
-
-/// Returns whether the last leader's round lacks a quorum, and nobody is known to have passed it. A
-/// fetched commit holds only the leader of that round, so after `recover` no disk may have the others.
-fn is_leader_round_lost(view: &View) -> bool {
-    let (committee, leader_round) = (view.epoch.committee(), view.state.leader_round());
-    let passed =
-        committee.iter_validators().filter(|&author| view.get_signed_round(author) > leader_round);
-    view.dag.quorum_round() < leader_round
-        && !committee.exceeds_one_third(StakeTally::from_validators(committee, passed).stake())
 }
 
 /// A decided round shows that the timeout suffices, so a stall below it is due to faulty

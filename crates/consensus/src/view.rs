@@ -11,7 +11,7 @@ use crate::dag::{Dag, Node, ResolvedBlock};
 use crate::equivocation::Equivocators;
 use crate::shared_floor::{SharedFloor, compute_announced_floor};
 use crate::verified_block::VerifiedBlock;
-use crate::{BlockHeader, Commit, CommitState, Cutoff, EquivocationProof, Event};
+use crate::{Commit, CommitState, EquivocationProof, Event};
 
 /// The rounds below the last committed leader that serve fetches, if `gc_depth` is smaller.
 const MIN_RETAINED_ROUNDS: u64 = 100;
@@ -25,8 +25,6 @@ pub(crate) struct Peer {
     pub is_connected: bool,
     /// The highest block with a valid signature, accepted or not.
     pub latest_block: Option<VerifiedBlock>,
-    /// The highest round of an own block that the peer itself has sent.
-    pub sent_round: Round,
 }
 
 pub(crate) struct View {
@@ -40,10 +38,6 @@ pub(crate) struct View {
     pub equivocators: Equivocators,
     /// No commit follows one whose leader round is at least this.
     pub commit_limit: Round,
-    /// An own block that is not accepted is from an abandoned history, and binds no proposal.
-    pub has_abandoned_blocks: bool,
-    /// No block that one of these abandons is accepted, or counts as signed.
-    pub cutoffs: Vec<Cutoff>,
     committer: Committer,
 }
 
@@ -56,8 +50,6 @@ impl View {
             peers: vec![Peer::default(); epoch.committee().size()],
             events: VecDeque::new(),
             commit_limit: Round::MAX,
-            has_abandoned_blocks: false,
-            cutoffs: Vec::new(),
             committer: Committer::default(),
             shared_floor: SharedFloor::new(epoch.committee()),
             equivocators: Equivocators::new(&epoch),
@@ -81,10 +73,13 @@ impl View {
         self.get_peer(author).latest_block.as_ref().map_or(Round(0), |block| block.round())
     }
 
-    /// Returns the round of the latest own block, which may be known only from a snapshot.
+    /// Returns the round of the latest block of `author`, which may be known only from a snapshot.
+    pub fn get_reached_round(&self, author: ValidatorIndex) -> Round {
+        self.get_signed_round(author).max(self.dag.get_accepted_round(author))
+    }
+
     pub fn get_own_round(&self) -> Round {
-        let get_round = |own| self.get_signed_round(own).max(self.dag.get_accepted_round(own));
-        self.own_index.map_or(Round(0), get_round)
+        self.own_index.map_or(Round(0), |own_index| self.get_reached_round(own_index))
     }
 
     pub fn is_own(&self, author: ValidatorIndex) -> bool {
@@ -107,10 +102,6 @@ impl View {
     /// Returns whether `author` is another validator that equivocated recently.
     pub fn is_excluded(&self, author: ValidatorIndex) -> bool {
         !self.is_own(author) && self.equivocators.is_excluded(author, self.get_shared_floor())
-    }
-
-    pub fn is_abandoned(&self, header: &BlockHeader) -> bool {
-        self.cutoffs.iter().any(|cutoff| cutoff.abandons_block(self.epoch.index(), header))
     }
 
     pub fn record_signed_block(&mut self, block: &VerifiedBlock) {

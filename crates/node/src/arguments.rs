@@ -1,6 +1,10 @@
 //! The command line of a node.
 
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::Context;
 
 use crate::{Extension, NoExtension, NodeConfig, node};
 
@@ -24,6 +28,16 @@ impl NodeArguments {
     pub fn run_extended<E: Extension>(self) -> anyhow::Result<()> {
         let config = NodeConfig::read_file(&self.config)?;
         let log_guard = config.log_format.start_logging()?;
-        log_guard.finish_logging(node::run::<E>(&config, self.control_stdin))
+        let outcome = node::run::<E>(&config, self.control_stdin);
+        let is_abandoned = matches!(outcome, Ok(node::Outcome::Abandoned));
+        log_guard.finish_logging(outcome.map(drop))?;
+        if is_abandoned { restart_process() } else { Ok(()) }
     }
+}
+
+/// Replaces this process with one that has the same arguments, which ends every thread and releases
+/// the data directory. It returns only on failure.
+fn restart_process() -> anyhow::Result<()> {
+    let error = Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec();
+    Err(error).context("cannot restart the node")
 }

@@ -3,8 +3,9 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use proofledger_migrate::commands::ValidatorFiles;
 use proofledger_storage::Storage;
-use proofledger_types::Chain;
+use proofledger_types::{Chain, ValidatorId};
 use proofledger_validator::Config;
 
 use crate::NodeConfig;
@@ -36,6 +37,13 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
 pub(crate) fn mark_key_as_used(marker_file: &Path) {
     let directory = marker_file.with_file_name(".");
     let _ = File::create_new(marker_file).and_then(|_| File::open(directory)?.sync_all());
+}
+
+/// Returns where validator `id` keeps its data, and the record of its last restart manifest.
+pub fn get_validator_files(config: &NodeConfig, chain: &Chain, id: ValidatorId) -> ValidatorFiles {
+    let extension = format!("{:.16}.restart", chain.id().to_string());
+    let record_file = config.key_file.with_added_extension(extension);
+    ValidatorFiles { id, data_directory: config.data_directory.clone(), record_file }
 }
 
 pub(crate) fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {

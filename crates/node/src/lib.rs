@@ -34,7 +34,7 @@ pub use arguments::NodeArguments;
 pub use config::{LogFormat, NodeConfig};
 pub use control::Control;
 pub use extension::{Extension, NoExtension};
-pub use initialization::{Initialization, initialize};
+pub use initialization::{Initialization, get_validator_files, initialize};
 pub use logging::LogGuard;
 pub use proofledger_api::OUTAGE_BYPASS_TTL;
 pub use proofledger_transport::LinkConditions;

@@ -1,8 +1,6 @@
 //! Assembles a node and runs it.
 
 use std::mem::take;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -23,7 +21,7 @@ use tracing::{info, warn};
 use crate::archive_queue::{ArchiveQueue, count_bytes};
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
-use crate::initialization::get_marker_file;
+use crate::initialization::{get_marker_file, get_validator_files};
 use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
@@ -38,7 +36,17 @@ const REPLAY_ARCHIVE_GROUP_BYTES: usize = 8 << 20;
 /// A hung disk must not prevent the exit.
 const EXIT_SYNC_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> anyhow::Result<()> {
+/// How a node has ended without an error.
+pub(crate) enum Outcome {
+    Stopped,
+    /// A restart has abandoned its data, which the next process moves aside.
+    Abandoned,
+}
+
+pub(crate) fn run<E: Extension>(
+    config: &NodeConfig,
+    control_stdin: bool,
+) -> anyhow::Result<Outcome> {
     let runtime = build_runtime(config)?;
     // The signal handlers precede the restore, which can take minutes.
     let supervisor = Supervisor::new()?;
@@ -62,6 +70,12 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     let feeds = Arc::new(Feeds::default());
     let (mut sequencer, evaluator) =
         restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
+    let applied_generation = get_validator_files(config, &chain, own_id).read_generation()?;
+    if let Err(error) = sequencer.require_generation(applied_generation) {
+        storage.mark_abandoned(&[])?;
+        warn!("{error}");
+        return Ok(Outcome::Abandoned);
+    }
     let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
     sequencer.set_lost_history_ranges(lost_ranges.collect());
     let own_index = identity.find_own_index(sequencer.epoch())?;
@@ -135,17 +149,15 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     };
     supervisor.spawn_thread("sequencer", move || sequencer_loop.run())?;
     let result = runtime.block_on(serve_api(config, api, supervisor));
-    match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
-        Some(FatalError::AbandonedHistory { .. }) => storage.mark_abandoned(&[])?,
-        Some(error @ FatalError::MissedRestart { handovers, .. }) => {
-            storage.mark_abandoned(handovers)?;
-            // A controlling process must send the first line again, so it also starts the next process.
-            if !control_stdin {
-                warn!("{error}");
-                return Err(restart_process()).context("cannot restart the process");
-            }
+    if let Err(error) = &result
+        && let Some(error @ FatalError::MissedRestart { handovers, .. }) = error.downcast_ref()
+    {
+        storage.mark_abandoned(handovers)?;
+        // A controlling process must send the first line again, so it also starts the next process.
+        if !control_stdin {
+            warn!("{error}");
+            return Ok(Outcome::Abandoned);
         }
-        _ => {}
     }
     // After a fork in the history, the next start must continue from the snapshot that revealed it.
     let deadline = Instant::now() + EXIT_SYNC_TIMEOUT;
@@ -156,14 +168,7 @@ pub(crate) fn run<E: Extension>(config: &NodeConfig, control_stdin: bool) -> any
     if !archive.sync_commands(EXIT_SYNC_TIMEOUT) {
         warn!(timeout = ?EXIT_SYNC_TIMEOUT, "exiting before the history has been synced");
     }
-    Ok(())
-}
-
-/// Replaces this process with a new one that has the same arguments, which ends every thread and
-/// releases the data directory. It returns only on failure.
-fn restart_process() -> std::io::Error {
-    let mut arguments = std::env::args_os();
-    Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
+    Ok(Outcome::Stopped)
 }
 
 pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {

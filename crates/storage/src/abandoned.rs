@@ -11,7 +11,6 @@ use crate::Storage;
 use crate::directory::{Directory, IDENTITY_FILE};
 use crate::error::{Result, access_path};
 use crate::handovers::save_handover;
-use crate::import::remove_plan;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The subdirectory while it awaits the files, so that an interrupted move resumes.
@@ -60,7 +59,6 @@ pub fn move_abandoned_data(directory: &Directory) -> Result<()> {
 
 fn move_data_files(directory: &Directory) -> Result<()> {
     let pending_path = directory.path().join(PENDING_DIRECTORY);
-    remove_plan(directory)?;
     for path in directory.list_data_paths()? {
         let name = path.file_name().expect("a data file has a name");
         access_path(&path, || fs::rename(&path, pending_path.join(name)))?;

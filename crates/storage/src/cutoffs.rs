@@ -1,18 +1,9 @@
-//! The file with the cutoffs of the latest recoveries. A chain without a recovery has none.
+//! The file with the cutoffs of the latest recoveries in protocol version 4, if there were any.
 
 use proofledger_consensus::Cutoff;
 
 use crate::directory::{CUTOFFS_EXTENSION, Directory};
 use crate::error::Result;
-use crate::record_file::RecordWriter;
-
-pub fn save_cutoffs(directory: &Directory, cutoffs: &Vec<Cutoff>) -> Result<()> {
-    directory.create_file(&directory.get_file_path(0, CUTOFFS_EXTENSION), |path| {
-        let mut writer = RecordWriter::open(path, directory.get_file_seed(0), 0)?;
-        writer.append_record(cutoffs)?;
-        writer.sync_records()
-    })
-}
 
 pub fn read_cutoffs(directory: &Directory) -> Result<Vec<Cutoff>> {
     match directory.list_files(CUTOFFS_EXTENSION)?.is_empty() {

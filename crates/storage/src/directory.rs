@@ -8,12 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_directory::{LockedDirectory, create_directory, resolve_display_path};
-use proofledger_types::{Digest, EpochIndex, ValidatorId};
+use proofledger_types::{Digest, ValidatorId};
 
 use crate::StorageError;
 use crate::abandoned::{PENDING_DIRECTORY, is_kept_directory, move_abandoned_data};
 use crate::error::{Result, access_path, report_corruption};
-use crate::import::remove_plan;
+use crate::import::finish_import;
 use crate::pacing::Pacing;
 use crate::page_cache::sync_and_evict;
 use crate::record_file::{RecordFile, RecordWriter};
@@ -33,11 +33,6 @@ pub const SYNCED_END_EXTENSION: &str = "synced";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
-/// The subdirectories in which `recover` checks its source, and shortens the log.
-const STAGING_DIRECTORIES: [&str; 3] = ["source.staging", "shortened.staging", STAGING_DIRECTORY];
-/// The names of an accepted copy while the old files are removed, and then while its own are moved.
-const ACCEPTED_DIRECTORY: &str = "import.accepted";
-const MOVING_DIRECTORY: &str = "import.moving";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
@@ -143,7 +138,7 @@ impl Directory {
     pub fn open(path: &Path, chain_id: Digest, validator: ValidatorId) -> Result<(Self, bool)> {
         access_path(path, || create_directory(path))?;
         let mut directory = Self::lock(path)?;
-        directory.finish_replacement()?;
+        finish_import(&directory)?;
         finish_replacement(&directory)?;
         let is_new = !directory.contains_file(IDENTITY_FILE)?;
         if is_new {
@@ -163,7 +158,7 @@ impl Directory {
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
             access_path(&path, || fs::remove_file(&path))?;
         }
-        drop(STAGING_DIRECTORIES.map(|name| StagingGuard::new(&directory.lock, name)));
+        drop(StagingGuard::new(&directory.lock, STAGING_DIRECTORY));
         move_abandoned_data(&directory)?;
         directory.sync_entries()?;
         directory.discard_cached_pages()?;
@@ -173,7 +168,7 @@ impl Directory {
     /// Locks a directory of any format version, and returns it with its validator unless it is empty.
     pub fn open_unchanged(path: &Path, chain_id: Digest) -> Result<(Self, Option<ValidatorId>)> {
         let mut directory = Self::lock(path)?;
-        directory.finish_replacement()?;
+        finish_import(&directory)?;
         finish_replacement(&directory)?;
         if directory.contains_file(PENDING_DIRECTORY)? {
             return Err(StorageError::AbandonedSource(resolve_display_path(directory.path())));
@@ -243,42 +238,6 @@ impl Directory {
         paths.iter().try_for_each(|path| access_path(path, || sync_and_evict(path)))
     }
 
-    /// Copies the data files of the directory at `source` into a temporary subdirectory. Returns it,
-    /// and the validator that it belongs to. The copy gets its own checksum seed, because other
-    /// operators know that of `source`.
-    pub fn stage_copy(&self, source: &Path, chain_id: Digest) -> Result<(Self, ValidatorId)> {
-        let mut source = Self::lock(source)?;
-        if source.contains_file(PENDING_DIRECTORY)? {
-            return Err(StorageError::AbandonedSource(resolve_display_path(source.path())));
-        }
-        let identity = source.read_identity(chain_id, Self::read_owner(source.path())?)?;
-        source.checksum_seed = identity.checksum_seed;
-        let identity = Identity { checksum_seed: rand::random(), ..identity };
-        let staged = Self::create_staging(&self.lock, STAGING_DIRECTORIES[0], &identity)?;
-        for source_path in source.list_data_paths()? {
-            let path = staged.join_name(&source_path);
-            if let Some(number) = parse_number(&source_path) {
-                let file = RecordFile::open(source_path, source.get_file_seed(number))?;
-                let bytes = file.read_with_seed(staged.get_file_seed(number))?;
-                access_path(&path, || fs::write(&path, bytes))?;
-            } else {
-                let mut input = access_path(&source_path, || File::open(&source_path))?;
-                access_path(&path, || std::io::copy(&mut input, &mut File::create(&path)?))?;
-            }
-        }
-        Ok((staged, identity.validator))
-    }
-
-    /// Returns an empty temporary directory with the identity of this staged one.
-    pub fn stage_sibling(&self) -> Result<Self> {
-        let parent = &self.get_staging_guard().parent;
-        Self::create_staging(parent, STAGING_DIRECTORIES[1], &Identity::read_file(self.path())?)
-    }
-
-    fn get_staging_guard(&self) -> &StagingGuard {
-        self.staging_guard.as_ref().expect("the directory is a staged one")
-    }
-
     fn create_staging(
         parent: &Arc<LockedDirectory>,
         name: &'static str,
@@ -291,86 +250,9 @@ impl Directory {
         Ok(directory)
     }
 
-    /// Moves the history, the snapshots, the cutoffs and the handovers through `last_epoch` here from `source`.
-    pub fn take_state_files(&self, source: &Self, last_epoch: EpochIndex) -> Result<()> {
-        let handovers = source.list_files(HANDOVER_EXTENSION)?.into_iter();
-        let later_paths: Vec<_> = handovers
-            .filter(|&number| number > last_epoch.0.into())
-            .map(|number| source.get_file_path(number, HANDOVER_EXTENSION))
-            .collect();
-        let mut paths = source.list_data_paths()?;
-        paths.retain(|path| {
-            let is_log = [SEGMENT_EXTENSION, SYNCED_END_EXTENSION]
-                .iter()
-                .any(|extension| path.extension() == Some(extension.as_ref()));
-            !is_log && !later_paths.contains(path)
-        });
-        self.move_files(paths)
-    }
-
-    /// Durably moves files of the same file system into this directory.
-    fn move_files(&self, source_paths: Vec<PathBuf>) -> Result<()> {
-        for source_path in source_paths {
-            let path = self.join_name(&source_path);
-            access_path(&path, || {
-                fs::rename(&source_path, &path).and_then(|()| File::open(&path)?.sync_all())
-            })?;
-        }
-        self.sync_entries()
-    }
-
-    fn join_name(&self, path: &Path) -> PathBuf {
-        self.path().join(path.file_name().expect("a data file has a name"))
-    }
-
     /// Returns the validator that the directory at `path` belongs to.
     pub fn read_owner(path: &Path) -> Result<ValidatorId> {
         Ok(Identity::read_file(path)?.validator)
-    }
-
-    /// Replaces the data files and the plan with those of the staged `source`. After an interruption,
-    /// the directory is unchanged or [`Self::open`] completes the replacement.
-    pub fn replace_data(&self, source: &Self) -> Result<()> {
-        let Identity { validator, .. } = Identity::read_file(self.path())?;
-        for path in source.list_data_paths()? {
-            access_path(&path, || File::open(&path)?.sync_all())?;
-        }
-        source.write_identity(&Identity { validator, ..Identity::read_file(source.path())? })?;
-        self.verify_location()?;
-        self.rename_durably(&source.get_staging_guard().get_path(), ACCEPTED_DIRECTORY)?;
-        self.finish_replacement()
-    }
-
-    /// Continues an interrupted [`Self::replace_data`], if there is one. Meanwhile there is no identity
-    /// file, so that an earlier release cannot open a partial copy.
-    fn finish_replacement(&self) -> Result<()> {
-        let remove_durably = |path: PathBuf| {
-            access_path(&path, || fs::remove_file(&path))?;
-            self.sync_entries()
-        };
-        if self.contains_file(ACCEPTED_DIRECTORY)? {
-            if self.contains_file(IDENTITY_FILE)? {
-                remove_durably(self.path().join(IDENTITY_FILE))?;
-            }
-            remove_plan(self)?;
-            self.list_data_paths()?.into_iter().try_for_each(remove_durably)?;
-            self.rename_durably(&self.path().join(ACCEPTED_DIRECTORY), MOVING_DIRECTORY)?;
-        }
-        if !self.contains_file(MOVING_DIRECTORY)? {
-            return Ok(());
-        }
-        let moving_path = self.path().join(MOVING_DIRECTORY);
-        let paths = list_entries(&moving_path)?.into_iter();
-        let (identity_paths, other_paths) = paths.partition(|path| path.ends_with(IDENTITY_FILE));
-        self.move_files(other_paths)?;
-        self.move_files(identity_paths)?;
-        access_path(&moving_path, || fs::remove_dir(&moving_path))?;
-        self.sync_entries()
-    }
-
-    fn rename_durably(&self, path: &Path, name: &str) -> Result<()> {
-        access_path(path, || fs::rename(path, self.path().join(name)))?;
-        self.sync_entries()
     }
 
     /// Returns the paths of the history and its checksums, if they exist.

@@ -54,8 +54,6 @@ pub enum StorageError {
         path.display()
     )]
     Corrupt { path: PathBuf, cause: String },
-    #[error("{} is damaged: {cause}; copy the survivor's data directory again", path.display())]
-    DamagedSource { path: PathBuf, cause: String },
     #[error("{} holds a history that an earlier recovery abandoned; use another survivor", .0.display())]
     AbandonedSource(PathBuf),
     #[error("{} exists, but the replaced files need that name; move it away", .0.display())]

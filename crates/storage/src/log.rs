@@ -114,11 +114,6 @@ impl Log {
         self.catalog.lock().active.state.commit_index
     }
 
-    /// Reads every record, and fails if one is damaged.
-    pub fn check_segments(&self) -> Result<()> {
-        self.scan_records(|_| true, |_, _| {})
-    }
-
     pub fn read_blocks(&self, min_round: Round) -> Result<Vec<BlockEnvelope>> {
         let mut blocks = Vec::new();
         self.scan_blocks(min_round, |_, envelope| blocks.push(envelope))?;

@@ -78,24 +78,6 @@ impl RecordFile {
     pub fn decode_body<T: BorshDeserialize>(&self, offset: u64, body: &[u8]) -> Result<T> {
         decode(body).map_err(|_| self.report_corruption(offset))
     }
-
-    /// Returns the contents, with the checksums of a file that has `seed`. An invalid record stays
-    /// invalid. After one, as after a sync, the next record starts a sector and fits into it.
-    pub fn read_with_seed(&self, seed: u64) -> Result<Vec<u8>> {
-        let (mut bytes, mut offset, mut max_record_bytes) = (self.read_contents()?, 0, usize::MAX);
-        while let Some(rest) = bytes.get_mut(offset as usize..) {
-            let Some(body) = self.find_body(offset, &rest[..rest.len().min(max_record_bytes)])
-            else {
-                offset = (offset + 1).next_multiple_of(SECTOR_BYTES);
-                max_record_bytes = SECTOR_BYTES as usize;
-                continue;
-            };
-            let checksum = compute_checksum(seed, offset, body);
-            (offset, max_record_bytes) = (offset + (HEADER_BYTES + body.len()) as u64, usize::MAX);
-            rest[size_of::<u32>()..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
-        }
-        Ok(bytes)
-    }
 }
 
 fn compute_checksum(seed: u64, offset: u64, body: &[u8]) -> u32 {

@@ -100,21 +100,6 @@ impl Snapshots {
             .try_for_each(|index| self.directory.remove_file(index.0, SNAPSHOT_EXTENSION))
     }
 
-    /// Reads every record, and fails if one is damaged.
-    pub fn check_files(&self) -> Result<()> {
-        for index in self.directory.list_files(SNAPSHOT_EXTENSION)?.into_iter().map(CheckpointIndex)
-        {
-            let mut offset = 0;
-            while self
-                .read_bytes(index, offset, CHUNK_BYTES)?
-                .is_some_and(|bytes| !bytes.is_empty())
-            {
-                offset += CHUNK_BYTES as u64;
-            }
-        }
-        Ok(())
-    }
-
     pub fn read_bytes(
         &self,
         index: CheckpointIndex,

@@ -17,6 +17,7 @@ use crate::cutoffs::read_cutoffs;
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history, access_path, report_corruption};
 use crate::handovers::read_handovers;
+use crate::import::has_plan;
 use crate::log::Log;
 use crate::pending_restart::read_pending_restart;
 use crate::replacement::get_kept_name;
@@ -128,7 +129,7 @@ impl StoppedDirectory {
         log.scan_stream_fragments(min_round, add_fragment)?;
         Ok(DirectoryContents {
             validator: *validator,
-            is_intact: log.get_signing_floor().is_some(),
+            is_intact: log.get_signing_floor().is_some() && !has_plan(directory)?,
             applied_generation,
             handovers,
             cutoffs: read_cutoffs(directory)?,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use proofledger_consensus::{BlockEnvelope, Cutoff};
+use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
     CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
@@ -14,15 +14,13 @@ use proofledger_types::{
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart,
-    PrefixFragment, RecoveryPlan, Snapshot, Store, StoreError, StoreResult,
+    PrefixFragment, Snapshot, Store, StoreError, StoreResult,
 };
 
-use crate::cutoffs::{read_cutoffs, save_cutoffs};
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
 use crate::heartbeat_weight::{read_heartbeat_weight, save_heartbeat_weight};
-use crate::import::{read_plan, remove_plan, write_plan};
 use crate::log::{Appender, Log};
 use crate::pending_restart::read_pending_restart;
 use crate::progress::record_archive_step;
@@ -220,13 +218,7 @@ impl LogWriter {
                     appender.append_payload(index, fragments)?
                 }
                 LogCommand::SetPromiseFloor(floor) => appender.set_promise_floor(floor)?,
-                LogCommand::SetSigningFloor(floor) => {
-                    appender.set_signing_floor(floor)?;
-                    if read_plan(&self.storage.directory)?.is_some() {
-                        appender.sync_records()?;
-                        remove_plan(&self.storage.directory)?;
-                    }
-                }
+                LogCommand::SetSigningFloor(floor) => appender.set_signing_floor(floor)?,
                 LogCommand::SaveHandover(handover) => {
                     appender.sync_records()?;
                     save_handover(&self.storage.directory, &handover)?;
@@ -236,15 +228,8 @@ impl LogWriter {
                     self.storage.gc_depth.fetch_max(gc_depth, Ordering::Relaxed);
                     appender.raise_gc_depth(gc_depth);
                 }
-                LogCommand::SaveCutoffs(cutoffs) => {
-                    save_cutoffs(&self.storage.directory, &cutoffs)?
-                }
                 LogCommand::SaveHeartbeatWeight(weight) => {
                     save_heartbeat_weight(&self.storage.directory, weight)?
-                }
-                LogCommand::SavePlan(plan) => {
-                    appender.sync_records()?;
-                    write_plan(&self.storage.directory, &plan)?;
                 }
                 LogCommand::StartEpoch(epoch) => appender.start_epoch(epoch)?,
                 LogCommand::Sync => appender.sync_records()?,
@@ -276,14 +261,6 @@ impl From<HistoryError> for StoreError {
 impl Store for Storage {
     fn read_signing_floor(&self) -> StoreResult<Option<Round>> {
         Ok(self.log.get_signing_floor())
-    }
-
-    fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
-        Ok(read_plan(&self.directory)?)
-    }
-
-    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {
-        Ok(read_cutoffs(&self.directory)?)
     }
 
     fn read_heartbeat_weight(&self) -> StoreResult<u32> {

@@ -209,13 +209,11 @@ impl CatchUp {
         self.snapshot.get_downloaded_epoch(commit_index)
     }
 
-    /// No snapshot is fetched whose checkpoint `is_refused`.
     pub fn handle_response(
         &mut self,
         now: Duration,
         peer: ValidatorIndex,
         response: CatchUpResponse,
-        is_refused: impl FnOnce(&Checkpoint) -> bool,
     ) {
         self.has_new_response = true;
         let (blob, offset, chunk) = match response {
@@ -240,7 +238,7 @@ impl CatchUp {
         let outcome = match blob {
             BlobId::Commits { .. } => self.commits.handle_blob(blob, &bytes),
             BlobId::SnapshotCheckpoint => {
-                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0, is_refused)
+                self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
             }
             BlobId::Snapshot(_) => self
                 .snapshot
@@ -336,7 +334,6 @@ impl CatchUp {
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         self.snapshot.set_claimed_index(self.network.snapshot_commit_index, prefers_snapshot);
-        self.snapshot.check_claims(now, link.round_trip, self.network.last_commit_index);
         let mut blobs = Vec::from_iter(
             self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
         );

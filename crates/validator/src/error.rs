@@ -27,13 +27,8 @@ pub enum FatalError {
     )]
     ForkedCommit(CommitIndex),
     #[error(
-        "this data directory holds a history that `proofledger recover` abandoned at Unix time \
-         {start_ms} ms; the next start moves it to a subdirectory, and catches up"
-    )]
-    AbandonedHistory { start_ms: u64 },
-    #[error(
         "the chain has restarted in generation {generation} from a manifest that this data directory \
-         has not applied; the next start moves its data to a subdirectory, and catches up"
+         has not applied; the node moves its data to a subdirectory at its next start, and catches up"
     )]
     MissedRestart {
         generation: u32,

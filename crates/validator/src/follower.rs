@@ -66,6 +66,8 @@ pub(crate) struct Follower {
     certified_index: CheckpointIndex,
     /// The last checkpoint that was certified while the node was ready, or that a sync follows.
     archived_index: CheckpointIndex,
+    /// The generation of a manifest that the validator is known to have applied to some directory.
+    required_generation: u32,
     /// The checkpoints whose records no validator holds. They do not count as missing.
     lost_history_ranges: Vec<RangeInclusive<CheckpointIndex>>,
     /// The commit whose evaluation ends the catch-up. It is set once the node is not behind.
@@ -116,6 +118,7 @@ impl Follower {
             snapshot_sync_number: 0,
             certified_index: evaluator.certified_index(),
             archived_index: evaluator.certified_index(),
+            required_generation: 0,
             lost_history_ranges: Vec::new(),
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,
@@ -150,11 +153,6 @@ impl Follower {
 
     pub fn consensus(&self) -> &Consensus {
         &self.core.consensus
-    }
-
-    /// Only the agreement on a cutoff needs it.
-    pub fn consensus_mut(&mut self) -> &mut Consensus {
-        &mut self.core.consensus
     }
 
     /// It is in step with the commit state of [`Self::consensus`].
@@ -226,11 +224,6 @@ impl Follower {
     pub fn append_to_log(&mut self, command: LogCommand, byte_count: usize) {
         self.log.add_bytes(byte_count);
         self.effects.push_back(Effect::Log(command));
-    }
-
-    /// Makes a sync due within the log's idle interval, and returns its number.
-    pub fn request_sync(&mut self) -> u64 {
-        self.log.request_sync()
     }
 
     /// Returns the number of the sync.

@@ -18,7 +18,6 @@
 mod admission;
 mod backlog;
 mod catch_up;
-mod cutoffs;
 mod deadline_clock;
 mod error;
 mod evaluator;
@@ -50,7 +49,6 @@ pub use mempool::{Batch, BatchOutcome};
 pub use message::*;
 pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
-pub use recovery::{PlanCheck, RecoveryObstacle, RecoveryPlan};
 pub use replication::{Acknowledgement, PayloadPosition, PrefixFragment, ReplicationMessage};
 pub use sequence_state::SequenceState;
 pub use sequencer::{Effect, Sequencer};

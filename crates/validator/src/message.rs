@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, Cutoff, Message};
+use proofledger_consensus::{Block, Message};
 use proofledger_types::{
     ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, Epoch, EpochIndex, Fragment,
     FragmentRef, Handover, Round, Signature, ValidatorIndex, Vote,
@@ -59,8 +59,6 @@ pub enum PeerMessage {
         generation: u32,
         vote: Vote,
     },
-    /// Sent only during and after a planned recovery, from protocol version 4 on.
-    Cutoffs(Box<CutoffReport>),
 }
 
 /// Asks for the next handover, or for those that replace abandoned ones.
@@ -150,28 +148,6 @@ pub struct RecoveryAnswer {
     pub latest_block: Option<Arc<Block>>,
     /// Only releases before protocol version 3 fill it, and it is ignored.
     pub fragments: Vec<(ValidatorIndex, PrefixFragment)>,
-}
-
-/// What a validator knows about the histories that `recover` has abandoned.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct CutoffReport {
-    /// The receiver answers with its own report.
-    pub is_request: bool,
-    /// The sender follows a recovery plan, and signs no block yet.
-    pub has_plan: bool,
-    /// The sender has lost its disk, with or without a plan, and so supports a plan's proposal.
-    pub is_disk_lost: bool,
-    /// The sender has a plan, and holds every surviving own block.
-    pub is_plan_checked: bool,
-    /// The sender's process has completed a plan under the last of `adopted`, which every participant
-    /// has therefore adopted.
-    pub has_completed_plan: bool,
-    /// In ascending order.
-    pub adopted: Vec<Cutoff>,
-    pub proposal: Option<Cutoff>,
-    /// For each validator, the round of its last block that the sender holds.
-    pub held_rounds: Vec<Round>,
-    pub commit_time_ms: u64,
 }
 
 /// Names stored data. A blob of several items is their concatenated encodings, and must be

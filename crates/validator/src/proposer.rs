@@ -19,13 +19,11 @@ use std::time::Duration;
 use proofledger_consensus::Block;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::{
-    Digest, Epoch, EpochIndex, Fragment, FragmentRef, QueueDelay, Round, ValidatorIndex, Vote,
+    Digest, Epoch, EpochIndex, Fragment, QueueDelay, Round, ValidatorIndex, Vote,
 };
 use tracing::info;
 
-pub(crate) use self::recovery::UNCOMMITTED_REQUEST_ID;
 pub(crate) use self::vote_outbox::VoteOutbox;
-use crate::cutoffs::Cutoffs;
 use crate::follower::{EvaluatedCommit, Follower, FragmentCache};
 use crate::mempool::Mempool;
 use crate::outage_detector::OutageDetector;
@@ -54,11 +52,6 @@ pub(crate) struct Proposer<Ticket> {
     prefixes: PromisedPrefixes,
     outbox: VoteOutbox,
     recovery: Recovery,
-    cutoffs: Cutoffs,
-    /// The last request for what the uncommitted blocks order, during a halt.
-    requested_fragments: Vec<FragmentRef>,
-    /// After a planned recovery, the time by which clients have polled their statuses.
-    status_polls_end: Option<Duration>,
     pacing: Pacing,
     stream_clock: StreamClock,
     stop_detector: StopDetector,
@@ -94,9 +87,6 @@ impl<Ticket> Proposer<Ticket> {
             prefixes: PromisedPrefixes::default(),
             outbox,
             recovery: Recovery::new(epoch.clone(), own_index, now),
-            cutoffs: Cutoffs::new(epoch.clone(), own_index),
-            requested_fragments: Vec::new(),
-            status_polls_end: None,
             pacing: Pacing::new(config.leader_timeout),
             stream_clock: StreamClock::default(),
             stop_detector: StopDetector::default(),
@@ -114,7 +104,7 @@ impl<Ticket> Proposer<Ticket> {
     /// restored from it, and is still in step with `evaluator`.
     pub fn restore(
         config: Config,
-        follower: &mut Follower,
+        follower: &Follower,
         evaluator: &Evaluator,
         outbox: VoteOutbox,
         store: &impl Store,
@@ -131,7 +121,6 @@ impl<Ticket> Proposer<Ticket> {
             settled_round: follower.order().settled_round(),
             ..EvaluatedPayload::default()
         });
-        proposer.cutoffs.restore_adopted(store.read_cutoffs()?, follower.consensus_mut());
         proposer.outage_detector = OutageDetector::new(store.read_heartbeat_weight()?);
         let mut signing_floor = store.read_signing_floor()?;
         if store.get_log_epoch() == epoch.index() {
@@ -140,18 +129,16 @@ impl<Ticket> Proposer<Ticket> {
         } else {
             signing_floor = signing_floor.and(Some(Round(0)));
         }
-        let plan = store.read_recovery_plan()?;
-        proposer.recovery.restore_disk_state(follower.consensus(), signing_floor, plan);
+        proposer.recovery.restore_disk_state(follower.consensus(), signing_floor);
         Ok(proposer)
     }
 
     /// Returns the proposer for the epoch that `follower` has just entered. Only what is named here
     /// outlives an epoch, and none of that refers to another validator.
-    pub fn enter_epoch(mut self, follower: &mut Follower, now: Duration) -> Self {
+    pub fn enter_epoch(mut self, follower: &Follower, now: Duration) -> Self {
         self.mempool.start_epoch(follower.epoch().clone(), get_member_index(follower));
         self.pacing.restart_rounds(follower.consensus().commit_state().leader_round());
         let mut next = Self {
-            status_polls_end: self.status_polls_end,
             pacing: self.pacing,
             stream_clock: self.stream_clock,
             lag: self.lag,
@@ -167,7 +154,6 @@ impl<Ticket> Proposer<Ticket> {
                 next.set_connected(peer, true);
             }
         }
-        next.cutoffs.restore_adopted(self.cutoffs.adopted().to_vec(), follower.consensus_mut());
         next
     }
 
@@ -190,7 +176,7 @@ impl<Ticket> Proposer<Ticket> {
     ) -> bool {
         // Ended promises let the block clear later rounds, and forwarded evidence enters the mempool.
         self.advance_promises(follower, now);
-        let has_recovered = self.advance_recovery(follower, now, unix_time_ms);
+        let has_recovered = self.advance_recovery(follower, now);
         if let Some(round) = self.get_due_round(follower, now) {
             self.propose_block(follower, now, unix_time_ms, round, phase);
         }
@@ -207,7 +193,6 @@ impl<Ticket> Proposer<Ticket> {
         self.sender.set_connected(peer, is_connected);
         if is_connected {
             self.witness.reset_connection(peer);
-            self.cutoffs.forget_peer(peer);
         } else {
             self.witness.close_connection(peer);
         }
@@ -215,7 +200,6 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Sends `peer` what it may have missed.
     pub fn send_initial_messages(&mut self, follower: &mut Follower, peer: ValidatorIndex) {
-        self.send_adopted_cutoffs(follower, peer);
         self.send_recovery_query(follower, peer);
         self.witness.repeat_limit(peer);
     }

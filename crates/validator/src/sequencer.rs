@@ -102,6 +102,15 @@ impl<Ticket> Sequencer<Ticket> {
         self.proposer.as_ref().map(Proposer::admission)
     }
 
+    /// States, before any other input, that the validator has applied a manifest of `generation` to
+    /// some directory. It then takes part in no lower generation.
+    ///
+    /// # Errors
+    /// [`FatalError::MissedRestart`] if the store holds the data of a lower one, as a backup does.
+    pub fn require_generation(&mut self, generation: u32) -> Result<(), FatalError> {
+        self.follower.require_generation(generation)
+    }
+
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
     pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
         let refused_ticket = match &mut self.proposer {
@@ -166,7 +175,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.set_archive_bytes(byte_count);
     }
 
-    /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block or a cutoff.
+    /// Acts on the inputs since the last call. `unix_time_ms` only labels an own block.
     ///
     /// The node first learns, then signs, then syncs. So it signs from its newest state, and one
     /// sync covers all that the call has logged.
@@ -295,7 +304,7 @@ impl<Ticket> Sequencer<Ticket> {
         let epoch_index = self.epoch().index();
         if let Some(stale) = self.proposer.take_if(|proposer| proposer.epoch_index() != epoch_index)
         {
-            self.proposer = Some(stale.enter_epoch(&mut self.follower, now));
+            self.proposer = Some(stale.enter_epoch(&self.follower, now));
         }
     }
 
@@ -312,16 +321,5 @@ impl<Ticket> Sequencer<Ticket> {
                 proposer.release_clients();
             }
         }
-    }
-
-    /// Returns why the chain cannot continue if `store`, which [`crate::restore`] has just turned into
-    /// this sequencer and `evaluator`, is all that has survived.
-    pub fn find_recovery_obstacle(
-        &self,
-        evaluator: &crate::Evaluator,
-        store: &impl crate::Store,
-    ) -> Result<Option<crate::RecoveryObstacle>, FatalError> {
-        let Some(proposer) = &self.proposer else { return Ok(None) };
-        proposer.find_recovery_obstacle(&self.follower, evaluator, store)
     }
 }

@@ -139,7 +139,7 @@ fn restore_node<Ticket>(
     let (outbox, handover) = (std::mem::take(&mut replay.outbox), replay.handover.take());
     let mut follower = Follower::restore(config, &evaluator, &replay, store, now)?;
     let proposer = validator_config
-        .map(|config| Proposer::restore(config, &mut follower, &evaluator, outbox, store, now))
+        .map(|config| Proposer::restore(config, &follower, &evaluator, outbox, store, now))
         .transpose()?;
     follower.queue_replay(now, replay, &proposer);
     let mut sequencer = Sequencer::new(follower, proposer);

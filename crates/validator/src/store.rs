@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{BlockEnvelope, Commit, Cutoff};
+use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
@@ -12,7 +12,7 @@ use proofledger_types::{
     ValidatorIndex,
 };
 
-use crate::{PrefixFragment, RecoveryPlan};
+use crate::PrefixFragment;
 
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -91,12 +91,8 @@ pub enum LogCommand {
     SetSigningFloor(Option<Round>),
     /// Saves the next handover for ever. It must be durable before any later command is.
     SaveHandover(Arc<Handover>),
-    /// Replaces the value of [`Store::read_cutoffs`]. It must be durable before any later command is.
-    SaveCutoffs(Vec<Cutoff>),
     /// Replaces the value of [`Store::read_heartbeat_weight`].
     SaveHeartbeatWeight(u32),
-    /// Replaces the value of [`Store::read_recovery_plan`], after every earlier command is durable.
-    SavePlan(RecoveryPlan),
     /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
     /// floor and a signing floor other than `None` become 0.
     StartEpoch(EpochIndex),
@@ -165,14 +161,6 @@ pub trait Store {
     /// Returns the round at or below which the validator must not sign, whatever its log holds:
     /// 0 for a new network, and `None` for a lost or stale disk.
     fn read_signing_floor(&self) -> StoreResult<Option<Round>>;
-
-    /// Returns the operators' plan, until the next [`LogCommand::SetSigningFloor`] completes it.
-    fn read_recovery_plan(&self) -> StoreResult<Option<RecoveryPlan>> {
-        Ok(None)
-    }
-
-    /// Returns the cutoffs of the latest recoveries, in ascending order.
-    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>>;
 
     /// Returns the weight of the sampled providers whose heartbeats the validator expects, at first 0.
     fn read_heartbeat_weight(&self) -> StoreResult<u32>;

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
-use proofledger_consensus::{Block, BlockEnvelope, Commit, Cutoff};
+use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
     Digest, EpochIndex, Fragment, FragmentRef, Handover, ProtocolConfig, Round, ValidatorIndex,
@@ -96,7 +96,6 @@ pub struct Disk {
     signing_floor: Option<Round>,
     log_epoch: EpochIndex,
     handovers: Vec<Arc<Handover>>,
-    cutoffs: Vec<Cutoff>,
     heartbeat_weight: u32,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
@@ -174,9 +173,7 @@ impl Disk {
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
-                LogCommand::SaveCutoffs(cutoffs) => self.cutoffs = cutoffs,
                 LogCommand::SaveHeartbeatWeight(weight) => self.heartbeat_weight = weight,
-                LogCommand::SavePlan(_) => unreachable!("no simulated disk has a recovery plan"),
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
                     (self.log_epoch, self.promise_floor) = (epoch, Round(0));
@@ -353,10 +350,6 @@ impl Store for Disk {
 
     fn read_heartbeat_weight(&self) -> StoreResult<u32> {
         Ok(self.heartbeat_weight)
-    }
-
-    fn read_cutoffs(&self) -> StoreResult<Vec<Cutoff>> {
-        Ok(self.cutoffs.clone())
     }
 
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {

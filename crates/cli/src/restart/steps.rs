@@ -7,7 +7,7 @@ use proofledger_migrate::commands::{
     BundleSources, OpenBundle, ValidatorFiles, export_directory, prepare_bundle,
 };
 use proofledger_migrate::{Confirmation, Network, RestartRequest};
-use proofledger_node::NodeConfig;
+use proofledger_node::{NodeConfig, get_validator_files};
 use proofledger_types::{Certificate, Digest, RestartKind, ValidatorKeys, files};
 
 use super::Choices;
@@ -36,12 +36,7 @@ fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFil
         let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
         format!("the key in {key_file} belongs to no validator in {genesis_file}")
     })?;
-    let extension = format!("{:.16}.restart", network.chain.id().to_string());
-    Ok(ValidatorFiles {
-        id: epoch.get_member(index).id,
-        data_directory: config.data_directory.clone(),
-        record_file: config.key_file.with_added_extension(extension),
-    })
+    Ok(get_validator_files(config, &network.chain, epoch.get_member(index).id))
 }
 
 impl Choices {

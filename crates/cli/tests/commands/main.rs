@@ -13,6 +13,7 @@ mod outages;
 mod provider;
 mod queries;
 mod recover;
+mod restart;
 mod rewriting_proxy;
 mod slashes;
 mod slow_link;

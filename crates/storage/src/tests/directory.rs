@@ -7,13 +7,13 @@ use std::path::Path;
 use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{CommitIndex, Round, ValidatorId};
-use proofledger_validator::{ArchiveCommand, RecoveryPlan, Store};
+use proofledger_validator::{ArchiveCommand, Store};
 use rustix::fs::{Advice, fadvise};
 
 use super::fixtures::*;
 use crate::directory::Directory;
 use crate::record_file::RecordWriter;
-use crate::{Storage, StorageError};
+use crate::{StoppedDirectory, Storage, StorageError};
 
 #[test]
 fn only_an_initialized_directory_may_sign_from_the_start() {
@@ -110,24 +110,6 @@ fn damaged_or_missing_identity_is_an_error() {
     assert!(is_corrupt());
 }
 
-/// Without its plan, the copy of another validator's log would pass for an intact own one.
-#[test]
-fn failed_repetition_of_an_import_keeps_the_earlier_plan() {
-    let (directory, source) = (DataDirectory::new(), DataDirectory::new());
-    Storage::initialize(source.path(), &CHAIN, OWNER).unwrap();
-    let open_own = || Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
-    let plan = RecoveryPlan::default();
-    let own = open_own();
-    let source = own.stage_source(source.path(), &CHAIN).unwrap().0;
-    own.prepare_recovery(Some(source), &plan).unwrap();
-
-    let (own, partial_path) = (open_own(), directory.path().join("recovery-plan.partial"));
-    fs::create_dir(&partial_path).unwrap();
-    own.prepare_recovery(None, &plan).unwrap_err();
-    fs::remove_dir(partial_path).unwrap();
-    assert_eq!(open_own().read_recovery_plan().unwrap(), Some(plan));
-}
-
 /// Returns whether this thread causes disk input by reading the file at `path`.
 fn is_read_from_disk(path: &Path) -> bool {
     let count_bytes = || procfs::process::Io::from_file("/proc/thread-self/io").unwrap().read_bytes;
@@ -158,48 +140,27 @@ fn every_file_is_read_from_the_disk_after_a_restart() {
 
 #[test]
 fn source_that_awaits_the_move_of_its_abandoned_data_is_refused() {
-    let (directory, source) = (DataDirectory::new(), DataDirectory::new());
+    let source = DataDirectory::new();
     source.open_storage().unwrap().0.mark_abandoned(&[]).unwrap();
-    let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
-    let outcome = own.stage_source(source.path(), &CHAIN);
+    let outcome = StoppedDirectory::open(source.path(), &CHAIN);
     assert!(matches!(outcome, Err(StorageError::AbandonedSource(_))));
 }
 
-/// A subdirectory with the extension of a data file stops the removal of the old files at that kind.
+/// `recover` of release 0.4.0 was interrupted before or after it had removed the old files.
 #[test]
-fn interrupted_import_is_completed_and_keeps_the_own_records() {
-    let market = Market {
-        slot_count: 10,
-        provider_count: 2,
-        challenges_per_checkpoint: 0,
-        miss_interval: 3,
-    };
-    let records = market.build_records(3);
-    let save_snapshot =
-        || ArchiveCommand::SaveSnapshot(build_snapshot(records[2].checkpoint.clone(), 1));
-    for extension in ["segment", "snapshot", "cutoffs"] {
-        let (directory, source) = (DataDirectory::new(), DataDirectory::new());
-        let source_storage = Storage::open(source.path(), &CHAIN, ValidatorId(1), 0).unwrap().0;
-        source_storage.archive(vec![save_snapshot()]).unwrap();
-        drop(source_storage);
-        let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
-        own.archive(records.iter().map(build_record_command).chain([save_snapshot()]).collect())
-            .unwrap();
-        let staged = own.stage_source(source.path(), &CHAIN).unwrap().0;
-        staged.merge_history(records[2].checkpoint.index, &own).unwrap();
-        let obstacle_path = directory.path().join("obstacle").with_extension(extension);
-        fs::create_dir(&obstacle_path).unwrap();
-        own.prepare_recovery(Some(staged), &RecoveryPlan::default()).unwrap_err();
-        fs::remove_dir(obstacle_path).unwrap();
-
-        let storage = directory.open_storage().unwrap().0;
-        assert_eq!(storage.read_recovery_plan().unwrap(), Some(RecoveryPlan::default()));
-        for record in &records {
-            assert_eq!(
-                storage.read_record(record.checkpoint.index).unwrap().as_ref(),
-                Some(record)
-            );
+fn interrupted_import_of_an_earlier_release_is_completed() {
+    for name in ["import.accepted", "import.moving"] {
+        let (directory, imported) = (DataDirectory::new(), DataDirectory::new());
+        let mut writer = imported.open_storage().unwrap().1;
+        writer.execute(build_log_commands(Round(2)..=Round(4), 100)).unwrap();
+        drop(writer);
+        if name == "import.accepted" {
+            drop(directory.open_storage().unwrap());
         }
+        fs::rename(imported.path(), directory.path().join(name)).unwrap();
+        let storage = directory.open_storage().unwrap().0;
+        assert!(storage.read_commit(CommitIndex(4)).unwrap().is_some(), "{name}");
+        assert!(!directory.path().join(name).exists());
     }
 }
 

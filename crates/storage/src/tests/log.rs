@@ -8,7 +8,6 @@ use std::process::Command;
 use std::sync::Arc;
 
 use proofledger_consensus::BlockEnvelope;
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::{CommitIndex, EpochIndex, Round, encode};
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, LogCommand, PayloadPosition, PrefixFragment, Store,
@@ -19,7 +18,6 @@ use super::fixtures::*;
 use crate::directory::Directory;
 use crate::error::Result;
 use crate::log::Log;
-use crate::record_file::{RecordWriter, SECTOR_BYTES};
 use crate::{Storage, StorageError};
 
 const MAX_COMMIT_INDEX: CommitIndex = CommitIndex(60);
@@ -59,9 +57,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             | LogCommand::AppendPayload(..)
             | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
-            | LogCommand::SaveCutoffs(_)
             | LogCommand::SaveHeartbeatWeight(_)
-            | LogCommand::SavePlan(_)
             | LogCommand::InstallSnapshot(_)
             | LogCommand::Sync => {}
         }
@@ -485,73 +481,4 @@ fn truncated_or_missing_last_segment_is_an_error() {
         let message = read_contents(&locked).unwrap_err().to_string();
         assert!(message.contains("0000000002.segment is corrupt"), "{message}");
     }
-}
-
-/// Returns what `recover` would read from `source`.
-fn read_staged_contents(source: &DataDirectory) -> Result<Contents> {
-    let directory = DataDirectory::new();
-    let staged = lock_directory(&directory).stage_copy(source.path(), CHAIN.id())?.0;
-    read_contents(&Arc::new(staged))
-}
-
-#[test]
-fn staged_copy_has_the_records_of_reused_files() {
-    let directory = DataDirectory::new();
-    let (storage, mut writer) = directory.open_storage().unwrap();
-    for round in (1..=MAX_COMMIT_INDEX.0).map(Round) {
-        writer.execute(build_log_commands(round..=round, 3000)).unwrap();
-        let snapshot = build_snapshot_at(Round(900), 10);
-        storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot)]).unwrap();
-        let source = directory.copy_files();
-        let actual = read_staged_contents(&source).unwrap();
-        assert!(actual == read_contents(&lock_directory(&source)).unwrap(), "round {round}");
-    }
-    assert!(!directory.list_files("partial").is_empty(), "no segment was pruned");
-}
-
-/// Without the synced end, damage to the last batch is a torn tail.
-#[test]
-fn staged_copy_has_the_damage_of_its_source() {
-    let directory = DataDirectory::new();
-    execute_commands(&directory, &build_log_commands(Round(1)..=Round(9), 10));
-    let mut outcomes = [0, 0];
-    for has_synced_end in [true, false] {
-        for (path, bytes) in read_segments(&directory) {
-            for offset in (0..bytes.len()).filter(|offset| offset % 4096 < 700).step_by(97) {
-                let source = directory.copy_files();
-                let path = source.path().join(path.file_name().unwrap());
-                let file = File::options().write(true).open(path).unwrap();
-                file.write_all_at(&[bytes[offset] ^ 1], offset as u64).unwrap();
-                if !has_synced_end {
-                    fs::remove_file(&source.list_files("synced")[0]).unwrap();
-                }
-                let actual = read_staged_contents(&source).ok();
-                assert!(actual == read_contents(&lock_directory(&source)).ok(), "offset {offset}");
-                outcomes[usize::from(actual.is_some())] += 1;
-            }
-        }
-    }
-    assert!(outcomes.iter().all(|&count| count > 10), "{outcomes:?}");
-}
-
-/// A power loss leaves a part of a peer's fragment after the end of the log. The peer has made it a
-/// `Synced` record with the seed of the copy that `recover` imported.
-#[test]
-fn record_with_the_seed_of_a_shared_copy_is_invalid() {
-    let (directory, survivor) = (DataDirectory::new(), DataDirectory::new());
-    let commands = build_log_commands(Round(1)..=Round(2), 10);
-    execute_commands(&survivor, &commands);
-    let own = Storage::open_unshared(directory.path(), &CHAIN, OWNER).unwrap();
-    let staged = own.stage_source(survivor.path(), &CHAIN).unwrap().0;
-    own.prepare_recovery(Some(staged), &Default::default()).unwrap();
-    let seed = lock_directory(&survivor).get_file_seed(1);
-    let assert_forgery_is_ignored = |directory: &DataDirectory| {
-        let (path, offset) = (directory.list_files("segment").remove(0), 6 * SECTOR_BYTES);
-        let mut writer = RecordWriter::open(path, seed, offset).unwrap();
-        writer.append_record(&(2_u8, offset)).and_then(|()| writer.flush_buffer()).unwrap();
-        let contents = read_contents(&lock_directory(directory)).expect("the log is refused");
-        assert!(contents == compute_contents(&commands));
-    };
-    assert_forgery_is_ignored(&directory);
-    expect_failure("the log is refused", || assert_forgery_is_ignored(&survivor));
 }

@@ -128,16 +128,6 @@ pub enum RecoveryWait {
     #[error("waiting for an answer from validator {validator}, which may hold a newer state")]
     Answer { validator: ValidatorIndex },
     #[error(
-        "validator {validator} holds a newer state, with commit_index {commit_index}; if this \
-         lasts, run `proofledger recover` from its data directory"
-    )]
-    NewerState { validator: ValidatorIndex, commit_index: CommitIndex },
-    #[error(
-        "waiting for the fragments of commit {commit_index}; if this lasts, no survivor holds them, \
-         and every operator must run `proofledger recover --discard-unevaluated`"
-    )]
-    Fragments { commit_index: CommitIndex },
-    #[error(
         "waiting for more than 2/3 of stake to apply the restart manifest of generation \
          {generation}; {voted_stake} of {total_stake} has voted for it"
     )]

@@ -1,12 +1,9 @@
 //! Fetches a snapshot: first its certified checkpoint, then the state whose digest that names.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use proofledger_ledger::read_consensus_state;
-use proofledger_types::{
-    CertifiedCheckpoint, Chain, Checkpoint, CommitIndex, Digest, EpochIndex, decode,
-};
+use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, EpochIndex, decode};
 
 use super::BlobRequest;
 use crate::sequence_state::SequenceState;
@@ -18,9 +15,6 @@ const MAX_CERTIFIED_BYTES: u64 = 2 << 20;
 /// A replay of fewer bytes is too short to be worth a snapshot install and its backfill.
 const MIN_SKIPPED_BYTES: u64 = 32 << 20;
 
-/// How long the claims may take to reach the commit of a checkpoint, besides two round trips.
-const CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
-
 #[derive(Default)]
 pub(super) struct SnapshotFetch {
     /// The size of the state of the last verified checkpoint, or 0.
@@ -30,11 +24,9 @@ pub(super) struct SnapshotFetch {
     /// The verified checkpoint whose state is being downloaded.
     certified: Option<CertifiedCheckpoint>,
     is_checkpoint_new: bool,
-    /// What an honest validator had when the search for a checkpoint began. An older snapshot can be
-    /// from a history that `recover` abandoned, whose certificates stay valid.
+    /// What an honest validator had when the search for a checkpoint began. A faulty peer could
+    /// otherwise prolong the catch-up with older snapshots.
     min_commit_index: Option<CommitIndex>,
-    /// Since when `certified` is above every commit that an honest validator has claimed.
-    unclaimed_since: Option<Duration>,
     downloaded: Option<(Arc<Snapshot>, SequenceState)>,
 }
 
@@ -58,7 +50,6 @@ impl SnapshotFetch {
             .take_if(|certified| is_declined || certified.checkpoint.commit_index <= commit_index);
         self.downloaded.take_if(|(_, state)| state.commits.index() <= commit_index);
         match &self.certified {
-            Some(_) if self.unclaimed_since.is_some() => None,
             Some(CertifiedCheckpoint { checkpoint, .. }) => {
                 Some((BlobId::Snapshot(checkpoint.index), checkpoint.snapshot?.byte_count))
             }
@@ -72,23 +63,6 @@ impl SnapshotFetch {
         self.min_commit_index = is_needed.then(|| self.min_commit_index.unwrap_or(commit_index));
     }
 
-    /// Holds the download until more than 1/3 of stake claims the commit of its checkpoint, and
-    /// otherwise starts over. A certificate alone can be from a longer history that `recover` abandoned.
-    pub fn check_claims(&mut self, now: Duration, round_trip: Duration, last_index: CommitIndex) {
-        let is_unclaimed = self
-            .certified
-            .as_ref()
-            .is_some_and(|certified| certified.checkpoint.commit_index > last_index);
-        self.unclaimed_since = is_unclaimed.then(|| self.unclaimed_since.unwrap_or(now));
-        if self
-            .unclaimed_since
-            .take_if(|since| now >= *since + CLAIM_TIMEOUT + 2 * round_trip)
-            .is_some()
-        {
-            self.forget_checkpoint();
-        }
-    }
-
     /// Starts over, because the peers may have replaced the snapshot with a newer one.
     pub fn forget_checkpoint(&mut self) {
         self.certified = None;
@@ -100,10 +74,8 @@ impl SnapshotFetch {
         chain: &Chain,
         bytes: &[u8],
         commit_index: CommitIndex,
-        is_refused: impl FnOnce(&Checkpoint) -> bool,
     ) -> Option<()> {
         let certified: CertifiedCheckpoint = decode(bytes).ok()?;
-        (!is_refused(&certified.checkpoint)).then_some(())?;
         certified
             .checkpoint
             .snapshot

@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_consensus::{Commit, Consensus};
-use proofledger_types::{Checkpoint, CheckpointIndex, CommitIndex, EpochIndex, ValidatorIndex};
+use proofledger_consensus::Commit;
+use proofledger_types::{CheckpointIndex, CommitIndex, EpochIndex, ValidatorIndex};
 use tracing::info;
 
 use super::epoch_core::EpochCore;
@@ -35,13 +35,8 @@ pub(crate) enum Fetched {
 impl Follower {
     fn get_local_indexes(&self) -> LocalIndexes {
         let committed = self.core.consensus.commit_state().index();
-        let complete = self.get_incomplete_index().map_or(committed, |index| index - 1);
+        let complete = self.core.assembler.get_first_index().map_or(committed, |index| index - 1);
         LocalIndexes { committed, complete }
-    }
-
-    /// Returns the first commit that waits for fragments.
-    pub fn get_incomplete_index(&self) -> Option<CommitIndex> {
-        self.core.assembler.get_first_index()
     }
 
     pub fn get_network_commit_index(&self) -> CommitIndex {
@@ -81,25 +76,17 @@ impl Follower {
         self.catch_up_target = None;
     }
 
-    /// Forgets the claims, commits and snapshot that peers have sent.
-    pub fn forget_network_state(&mut self) {
-        self.core.catch_up.forget_network_state();
-    }
-
-    /// No snapshot is fetched whose checkpoint `is_refused`.
     pub fn handle_catch_up_response(
         &mut self,
         now: Duration,
         peer: ValidatorIndex,
         response: CatchUpResponse,
-        is_refused: impl FnOnce(&Consensus, &Checkpoint) -> bool,
     ) {
-        let EpochCore { assembler, catch_up, consensus, .. } = &mut self.core;
         match response {
-            CatchUpResponse::Fragments(response) => assembler.handle_response(now, peer, response),
-            _ => catch_up.handle_response(now, peer, response, |checkpoint| {
-                is_refused(consensus, checkpoint)
-            }),
+            CatchUpResponse::Fragments(response) => {
+                self.core.assembler.handle_response(now, peer, response)
+            }
+            _ => self.core.catch_up.handle_response(now, peer, response),
         }
     }
 
@@ -221,7 +208,6 @@ impl Follower {
     fn log_snapshot(&mut self, snapshot: Arc<Snapshot>, later_epoch: Option<EpochIndex>) {
         let checkpoint = &snapshot.certified.checkpoint;
         let gap = HistoryGap {
-            // An abandoned history can have more checkpoints than the snapshot.
             first_index: checkpoint.index.min(self.certified_index + 1),
             last_index: checkpoint.index,
             last_digest: checkpoint.compute_digest(),

@@ -61,7 +61,6 @@ impl Follower {
         match message {
             PeerMessage::Consensus(Message::FetchResponse(_))
             | PeerMessage::RecoveryAnswer(_)
-            | PeerMessage::Cutoffs(_)
             | PeerMessage::Handovers(_) => {
                 self.charge_answer(to, cost::count_bytes(&message));
             }

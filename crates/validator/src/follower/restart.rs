@@ -40,10 +40,32 @@ impl RestartVotes {
 }
 
 impl Follower {
-    /// Returns the lowest generation that the node may take part in.
-    pub(super) fn get_min_generation(&self) -> u32 {
+    /// Returns the generation of the applied manifest, or else of the latest known epoch.
+    fn get_own_generation(&self) -> u32 {
         let known = self.config.chain.latest_epoch().epoch_identity().generation;
         self.core.restart_votes.applied.map_or(known, |applied| applied.generation.max(known))
+    }
+
+    /// Returns the lowest generation that the node may take part in.
+    pub(super) fn get_min_generation(&self) -> u32 {
+        self.get_own_generation().max(self.required_generation)
+    }
+
+    /// See [`crate::Sequencer::require_generation`].
+    pub fn require_generation(&mut self, generation: u32) -> Result<(), FatalError> {
+        self.required_generation = generation;
+        if generation > self.get_own_generation() && self.holds_data() {
+            return Err(FatalError::MissedRestart { generation, handovers: Vec::new() });
+        }
+        Ok(())
+    }
+
+    /// Returns whether the node holds more than handovers.
+    fn holds_data(&self) -> bool {
+        let consensus = &self.core.consensus;
+        consensus.commit_state().index() > CommitIndex(0)
+            || consensus.highest_round().max(consensus.own_round()) > Round(0)
+            || self.has_applied_manifest()
     }
 
     /// Returns whether no restart has ended the epoch. Otherwise the node accepts no block or commit
@@ -63,8 +85,7 @@ impl Follower {
             PeerMessage::HandoverRequest(_)
             | PeerMessage::Handovers(_)
             | PeerMessage::RestartVote { .. }
-            | PeerMessage::CatchUpRequest(_)
-            | PeerMessage::Cutoffs(_) => false,
+            | PeerMessage::CatchUpRequest(_) => false,
             // Stored data is valid in any epoch, but another generation has another history.
             PeerMessage::CatchUpResponse(_) => epoch.generation != self.get_min_generation(),
             _ => epoch != self.get_epoch_tag() || !self.is_live(),
@@ -116,18 +137,16 @@ impl Follower {
         let (first, chain) = (&unknown[0], &self.config.chain);
         let generation = get_generation(&unknown[unknown.len() - 1]);
         // The own vote can still certify the applied manifest, which would abandon a lower generation.
-        if generation < self.get_min_generation() {
+        if generation < self.get_own_generation() {
             return Ok(false);
         }
-        let (votes, consensus) = (&self.core.restart_votes, &self.core.consensus);
+        let votes = &self.core.restart_votes;
         let is_appended = first.next_epoch.index > chain.latest_epoch().index();
-        let is_empty = consensus.commit_state().index() == CommitIndex(0)
-            && consensus.highest_round().max(consensus.own_round()) == Round(0);
         let keeps_data = match votes.applied {
             Some(_) if !self.is_superseded() => {
                 unknown.len() == 1 && votes.is_applied(first.certified.checkpoint.compute_digest())
             }
-            _ => is_empty || generation == self.get_min_generation(),
+            _ => !self.holds_data() || generation == self.get_own_generation(),
         };
         if is_appended && keeps_data {
             return Ok(true);
@@ -141,7 +160,7 @@ impl Follower {
         let mut last_epochs =
             Vec::from_iter(self.config.chain.iter_epochs().rev().map(|epoch| EpochTag::new(epoch)));
         last_epochs.dedup_by_key(|epoch| epoch.generation);
-        HandoverRequest { last_epochs, min_generation: self.get_min_generation() }
+        HandoverRequest { last_epochs, min_generation: self.get_own_generation() }
     }
 }
 

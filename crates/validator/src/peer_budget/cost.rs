@@ -97,8 +97,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
         PeerMessage::CatchUpResponse(
             CatchUpResponse::Summaries(_) | CatchUpResponse::Customers(_),
-        )
-        | PeerMessage::Cutoffs(_) => LOOKUP_COST + field_cost,
+        ) => LOOKUP_COST + field_cost,
         PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }) => LOOKUP_COST,
         PeerMessage::Consensus(
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
@@ -119,7 +118,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
         ) | PeerMessage::RecoveryQuery
             | PeerMessage::HandoverRequest(_)
             | PeerMessage::CatchUpRequest(_)
-    ) || matches!(message, PeerMessage::Cutoffs(report) if report.is_request)
+    )
 }
 
 /// The cost of building and sending an answer, or of receiving a requested one.

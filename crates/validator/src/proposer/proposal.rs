@@ -4,14 +4,11 @@ use std::time::Duration;
 
 use proofledger_ledger::is_well_formed;
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Round, Vote, encode};
+use proofledger_types::{Round, encode};
 use tracing::error;
 
 use super::Proposer;
 use crate::follower::Follower;
-
-/// Blocks announce a cutoff until the commit time is this far past it.
-const RECOVERY_ANNOUNCEMENT_MS: u64 = 10_000;
 
 impl<Ticket> Proposer<Ticket> {
     pub(super) fn propose_block(
@@ -29,26 +26,11 @@ impl<Ticket> Proposer<Ticket> {
         let block =
             follower.add_proposal(now, &self.config.keys.signing_key, unix_time_ms, payload);
         self.pacing.record_proposal(now);
-        let awaits_polls = self.awaits_status_polls(now);
-        self.mempool.record_block(phase.admits_evidence() && !awaits_polls);
+        self.mempool.record_block(phase.admits_evidence());
         self.recovery.record_proposal(block.reference());
         self.handle_block(&block);
         self.join_tick_to_proposal(follower, now);
         self.start_signature_check(follower, round);
-    }
-
-    /// A planned recovery can abandon confirmed evidence, and only its next status shows that to a client.
-    /// So the time for resubmissions starts two of the SDK's poll intervals after the first own block.
-    fn awaits_status_polls(&mut self, now: Duration) -> bool {
-        if self.recovery.has_completed_plan() {
-            let parameters = self.epoch.parameters();
-            let rounds = (parameters.response_window_rounds / 2).min(parameters.period_rounds / 4);
-            let wait = parameters
-                .min_round_interval()
-                .saturating_mul(rounds.try_into().unwrap_or(u32::MAX));
-            self.status_polls_end.get_or_insert(now.saturating_add(wait));
-        }
-        self.status_polls_end.is_some_and(|end| now < end)
     }
 
     /// Returns the payload of the own block at `round`, or `None` if that block would not count. The
@@ -64,12 +46,6 @@ impl<Ticket> Proposer<Ticket> {
         let (epoch, mut header) = (&self.epoch, self.outbox.take_header(round));
         if is_supporting {
             header.announce_version(self.config.max_protocol_version, epoch.config());
-        }
-        if let Some(cutoff) = self.cutoffs.adopted().last()
-            && follower.consensus().commit_state().time_ms()
-                < cutoff.start_ms.saturating_add(RECOVERY_ANNOUNCEMENT_MS)
-        {
-            header.append_vote(Vote::announce_recovery(cutoff.start_ms), epoch.limits());
         }
         if follower.consensus().commit_state().get_first_leader(epoch, round) == self.own_index {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);

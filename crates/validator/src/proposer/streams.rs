@@ -178,14 +178,6 @@ impl<Ticket> Proposer<Ticket> {
         if !std::mem::take(&mut self.are_promises_due) || !self.epoch.config().uses_streams {
             return;
         }
-        if !self.recovery.is_active() {
-            let progress = get_progress(follower);
-            for fragment in self.witness.promise_deferred_fragments(progress) {
-                let byte_count = fragment.count_bytes();
-                let command = LogCommand::AppendStreamFragment { fragment, is_promised: true };
-                follower.append_to_log(command, byte_count);
-            }
-        }
         let promises = &mut self.witness.promises;
         let batches =
             promises.take_forwarded_batches(|batches| self.mempool.retain_pending(batches));

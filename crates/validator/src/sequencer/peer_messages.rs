@@ -9,8 +9,7 @@ use tracing::debug;
 
 use super::Sequencer;
 use crate::peer_budget::cost;
-use crate::proposer::UNCOMMITTED_REQUEST_ID;
-use crate::{CatchUpRequest, CatchUpResponse, PeerEnvelope, PeerMessage, PeerUsage};
+use crate::{CatchUpRequest, PeerEnvelope, PeerMessage, PeerUsage};
 
 impl<Ticket> Sequencer<Ticket> {
     /// Reports a new connection. It may replace one whose end was not reported.
@@ -126,7 +125,6 @@ impl<Ticket> Sequencer<Ticket> {
     fn route_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
         let PeerEnvelope { epoch, message } = envelope;
         let Self { follower, proposer, .. } = self;
-        proposer.iter_mut().for_each(|proposer| proposer.record_contact(from));
         match message {
             _ if follower.is_foreign_message(epoch, &message) => {}
             PeerMessage::ClosingVote(vote) => follower.handle_closing_vote(from, vote),
@@ -136,38 +134,14 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::HandoverRequest(request) => {
                 follower.answer_handover_request(from, &request)
             }
-            PeerMessage::Handovers(handovers) => {
-                let mut checkpoints =
-                    handovers.iter().map(|handover| &handover.certified.checkpoint);
-                if proposer.as_mut().is_none_or(|proposer| {
-                    checkpoints.all(|checkpoint| {
-                        proposer.accept_checkpoint(follower.consensus(), from, checkpoint)
-                    })
-                }) {
-                    self.handle_handovers(now, Some(from), &handovers);
-                }
-            }
+            PeerMessage::Handovers(handovers) => self.handle_handovers(now, Some(from), &handovers),
             PeerMessage::Consensus(_) if follower.is_backlog_full() => {}
-            // The operators have given up whatever only an excluded validator holds.
-            PeerMessage::Consensus(Message::Block(_) | Message::FetchResponse(_))
-                if proposer.as_ref().is_some_and(|proposer| proposer.is_excluded(from)) => {}
             PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::CatchUpRequest(request) => {
                 follower.answer_request(from, request, proposer)
             }
-            PeerMessage::CatchUpResponse(CatchUpResponse::Fragments(response))
-                if response.request_id == UNCOMMITTED_REQUEST_ID =>
-            {
-                if let Some(proposer) = proposer {
-                    proposer.hold_uncommitted_fragments(follower, response);
-                }
-            }
             PeerMessage::CatchUpResponse(response) => {
-                follower.handle_catch_up_response(now, from, response, |consensus, checkpoint| {
-                    (proposer.as_mut()).is_some_and(|proposer| {
-                        !proposer.accept_checkpoint(consensus, from, checkpoint)
-                    })
-                });
+                follower.handle_catch_up_response(now, from, response)
             }
             PeerMessage::Stream(message) if let Some(proposer) = proposer => {
                 proposer.handle_stream_message(follower, now, from, message);
@@ -178,14 +152,10 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::RecoveryAnswer(answer) if let Some(proposer) = proposer => {
                 proposer.handle_recovery_answer(follower, now, from, answer);
             }
-            PeerMessage::Cutoffs(report) if let Some(proposer) = proposer => {
-                proposer.handle_cutoff_report(follower, now, from, *report);
-            }
             PeerMessage::Replication(_)
             | PeerMessage::Stream(_)
             | PeerMessage::RecoveryQuery
-            | PeerMessage::RecoveryAnswer(_)
-            | PeerMessage::Cutoffs(_) => {}
+            | PeerMessage::RecoveryAnswer(_) => {}
         }
         if self.follower.observe_peer_epoch(now, from, epoch) {
             // The peer may have dropped everything that it got in this epoch.

@@ -1,6 +1,6 @@
 //! Holds the fragments of every author, acknowledges them once they are durable, and votes for them.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -51,8 +51,6 @@ pub(crate) struct Witness {
     expiry_index: BTreeMap<Round, Vec<Digest>>,
     /// The unexpired fragments that evaluated commits have ordered.
     ordered: HashSet<Digest>,
-    /// The digests of `held` that are to be promised once the rounds allow it.
-    deferred: BTreeSet<Digest>,
     pub promises: Promises,
     leader_round: Round,
     reopened_at: Option<Duration>,
@@ -67,7 +65,6 @@ impl Witness {
             held: HashMap::new(),
             expiry_index: BTreeMap::new(),
             ordered: Default::default(),
-            deferred: BTreeSet::new(),
             promises: Promises::new(epoch.clone(), signing_key),
             leader_round: start_round,
             reopened_at: None,
@@ -177,35 +174,6 @@ impl Witness {
             unsynced.promises.extend(promise.map(|signature| (fragment.digest(), signature)));
         }
         is_held.then_some(is_promised)
-    }
-
-    /// Makes [`Self::promise_deferred_fragments`] consider every fragment that is held now.
-    pub fn defer_held_fragments(&mut self) {
-        self.deferred = self.held.keys().copied().collect();
-    }
-
-    /// Promises each deferred fragment that can now get its first promise, and returns those to be logged.
-    pub fn promise_deferred_fragments(&mut self, progress: Progress) -> Vec<Arc<Fragment>> {
-        let mut fragments = Vec::new();
-        self.deferred.retain(|digest| match self.held.get(digest) {
-            Some(_) if self.promises.find_signature(*digest).is_some() => false,
-            Some(fragment) if self.promises.can_promise(progress, fragment) => {
-                self.promises.open_promise(fragment);
-                fragments.push(fragment.clone());
-                false
-            }
-            fragment => fragment.is_some(),
-        });
-        fragments
-    }
-
-    /// Holds a fragment that a quorum has voted for, and returns whether it is new.
-    pub fn hold_fetched(&mut self, fragment: &Arc<Fragment>) -> bool {
-        let is_new = self.epoch.committee().contains(fragment.author) && self.is_needed(fragment);
-        if is_new {
-            self.hold_fragment(fragment.clone());
-        }
-        is_new
     }
 
     fn is_expired(&self, round: Round) -> bool {

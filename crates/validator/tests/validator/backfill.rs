@@ -370,40 +370,6 @@ fn one_peer_cannot_invent_the_checkpoint_below_a_lost_range() {
     assert!(!cluster.has_record(3, 50));
 }
 
-#[test]
-fn backup_of_an_abandoned_history_stops_its_validator_and_is_replaced() {
-    // Version 3 has no cutoff, so only the hash chain reveals the backup.
-    for (version, kept_name) in [(3, "history.redb.damaged-1"), (4, "abandoned-1/history.redb")] {
-        let cluster = restore_abandoned_backup(version);
-        assert!(cluster.get_directory(3).join(kept_name).exists(), "version {version}");
-    }
-}
-
-fn restore_abandoned_backup(version: ProtocolVersion) -> Cluster {
-    let mut cluster = start_cluster_in_version(1, version);
-    cluster.run_until_checkpoint(0, 10);
-    cluster.stop_validator(0);
-    cluster.run_until_checkpoint(3, 25);
-    (1..4).for_each(|index| cluster.stop_validator(index));
-    let [survivor, backup] = [0, 3].map(|index| cluster.take_backup(index));
-    cluster.start_validator(0);
-    (1..4).for_each(|index| cluster.recover_from(index, &survivor, &[]));
-    cluster.run_until_checkpoint(0, 65);
-
-    cluster.restart_with_disk(3, backup);
-    cluster.get_validator(3).allows_fork = true;
-    cluster.run_until(|cluster| cluster.get_validator(3).error.is_some());
-    cluster.stop_validator(3);
-    cluster.start_validator(3);
-    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 0));
-    for index in (1..=60).map(CheckpointIndex) {
-        let [expected, actual] =
-            [0, 3].map(|other| cluster.get_validator(other).storage.read_record(index).unwrap());
-        assert_eq!(actual, expected);
-    }
-    cluster
-}
-
 /// Returns the number of challenges that validator 3 lists for customer 0, after a backfill in
 /// which `alter` has changed each answer about customers that one of `peers` sent.
 fn count_backfilled_challenges(

@@ -57,6 +57,8 @@ pub struct Cluster {
     pub snapshot_threshold_commits: u64,
     /// The node with this index starts without keys, on the connections of that absent validator.
     pub keyless_index: Option<usize>,
+    /// That of each restart.
+    pub grace_rounds: Option<u64>,
     /// No effect is carried out after this many further ones that can sync a file.
     pub remaining_durable_writes: Option<usize>,
     keys: Vec<ValidatorKeys>,
@@ -120,6 +122,7 @@ impl Cluster {
             max_protocol_version: LATEST_PROTOCOL_VERSION,
             snapshot_threshold_commits: 2000,
             keyless_index: None,
+            grace_rounds: Some(0),
             remaining_durable_writes: None,
             keys: chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect(),
             validators: indexes.clone().map(|_| None).collect(),
@@ -259,10 +262,7 @@ impl Cluster {
         let mut send_message = |to, PeerEnvelope { epoch, message }| {
             self.packets.push(Packet { from, to, epoch, message })
         };
-        if matches!(
-            validator.error,
-            Some(FatalError::AbandonedHistory { .. } | FatalError::MissedRestart { .. })
-        ) {
+        if matches!(validator.error, Some(FatalError::MissedRestart { .. })) {
             return;
         }
         validator.sequencer.advance(now, now.as_millis() as u64 + validator.clock_offset_ms);
@@ -282,10 +282,6 @@ impl Cluster {
                     .filter(|&to| to != from)
                     .for_each(|to| send_message(to, envelope.clone())),
                 Effect::StartEpoch(_) => {}
-                Effect::Stop(error @ FatalError::AbandonedHistory { .. }) => {
-                    validator.error = Some(error);
-                    return validator.storage.mark_abandoned(&[]).unwrap();
-                }
                 Effect::Stop(FatalError::MissedRestart { generation, handovers }) => {
                     validator.storage.mark_abandoned(&handovers).unwrap();
                     validator.error = Some(FatalError::MissedRestart { generation, handovers });

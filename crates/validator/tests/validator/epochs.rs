@@ -235,7 +235,7 @@ fn laggard_crosses_two_boundaries_by_commits_or_by_a_snapshot() {
 }
 
 #[test]
-fn planned_recovery_continues_from_a_survivor_on_either_side_of_the_handover() {
+fn recovery_continues_from_a_survivor_on_either_side_of_the_handover() {
     for has_handover in [false, true] {
         let mut cluster = start_cluster();
         match has_handover {
@@ -243,11 +243,9 @@ fn planned_recovery_continues_from_a_survivor_on_either_side_of_the_handover() {
             false => cluster.close_without_certificate(),
         }
         cluster.run_with_timeout(1, |_| false);
-        (0..4).for_each(|index| cluster.stop_validator(index));
-        let source = cluster.take_backup(0);
-        cluster.start_validator(0);
-        (1..4).for_each(|index| cluster.recover_from(index, &source, &[]));
-        cluster.run_until_epoch(1, &EVERYONE);
+        let bundle = cluster.lose_disks_except(&[0], 1);
+        cluster.apply_bundle(&bundle, EVERYONE);
+        cluster.run_until_resumed(&bundle, EVERYONE);
     }
 }
 

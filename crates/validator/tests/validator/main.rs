@@ -1,5 +1,6 @@
 //! Drives validators through their public API, with loads and inputs that the simulator lacks.
 
+mod abandoned_history;
 mod admission;
 mod attestations;
 mod backfill;
@@ -14,7 +15,6 @@ mod floor_deadlock;
 mod follower;
 mod inactive_kinds;
 mod late_announcement;
-mod orphan_blocks;
 mod overload;
 mod peer_budget;
 mod peer_messages;
@@ -23,7 +23,6 @@ mod promises;
 mod readiness;
 mod recovery;
 mod restarts;
-mod resubmission;
 mod slow_link;
 mod starvation;
 mod submissions;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use proofledger_consensus::{Block, BlockHeader, BlockQuery, Cutoff, Message};
+use proofledger_consensus::{Block, BlockHeader, BlockQuery, Message};
 use proofledger_types::*;
 use proofledger_validator::*;
 use proptest::collection::vec;
@@ -129,40 +129,27 @@ fn generate_stream_message(epoch: FragmentEpoch) -> impl Strategy<Value = Stream
     ]
 }
 
-fn generate_cutoff_report() -> impl Strategy<Value = CutoffReport> {
-    let rounds = || vec(generate_integer().prop_map(Round), 0..6);
-    let cutoff = || {
-        (generate_integer(), generate_integer(), generate_integer(), rounds()).prop_map(
-            |(generation, start_ms, epoch, last_rounds)| Cutoff {
-                generation: generation as u16,
-                start_ms,
-                epoch: EpochIndex(epoch as u32),
-                last_rounds,
-            },
-        )
-    };
-    (any::<[bool; 5]>(), vec(cutoff(), 0..3), option::of(cutoff()), rounds(), generate_integer())
-        .prop_map(
-            |(
-                [is_request, has_plan, is_disk_lost, is_plan_checked, has_completed_plan],
-                adopted,
-                proposal,
-                held_rounds,
-                commit_time_ms,
-            )| {
-                CutoffReport {
-                    is_request,
-                    has_plan,
-                    is_disk_lost,
-                    is_plan_checked,
-                    has_completed_plan,
-                    adopted,
-                    proposal,
-                    held_rounds,
-                    commit_time_ms,
-                }
-            },
-        )
+fn generate_restart_message(network: &Network) -> impl Strategy<Value = PeerMessage> + use<> {
+    let tag = (generate_integer(), generate_integer()).prop_map(|(generation, index)| EpochTag {
+        generation: generation as u32,
+        index: EpochIndex(index as u32),
+    });
+    let (epoch, key) = (network.chain.genesis_epoch().clone(), network.keys[0].bls_key.clone());
+    prop_oneof![
+        (vec(tag, 0..3), generate_integer()).prop_map(|(last_epochs, generation)| {
+            PeerMessage::HandoverRequest(HandoverRequest {
+                last_epochs,
+                min_generation: generation as u32,
+            })
+        }),
+        (generate_integer(), generate_integer(), any::<[u8; 32]>()).prop_map(
+            move |(generation, index, digest)| {
+                let vote = Vote::sign(&epoch, &key, CheckpointIndex(index), Digest(digest));
+                PeerMessage::RestartVote { generation: generation as u32, vote }
+            }
+        ),
+        Just(PeerMessage::Handovers(Vec::new())),
+    ]
 }
 
 fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
@@ -255,7 +242,7 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
         2 => generate_catch_up_response(epoch).prop_map(PeerMessage::CatchUpResponse),
         3 => generate_replication().prop_map(PeerMessage::Replication),
         3 => generate_stream_message(epoch).prop_map(PeerMessage::Stream),
-        2 => generate_cutoff_report().prop_map(|report| PeerMessage::Cutoffs(Box::new(report))),
+        2 => generate_restart_message(network),
     ]
 }
 
@@ -299,27 +286,25 @@ fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
     });
 }
 
-/// Validator 3 survives, and the others run `recover` from its copy. Validator 0 adds the messages to its
+/// Validator 3 survives, and all apply its bundle. Validator 0 adds the messages to its
 /// own, and is honest afterwards.
 #[test]
 fn extreme_messages_during_a_recovery_do_not_keep_the_chain_from_resuming() {
     let network = Network::new(&[Stake(1); 4]);
-    let report = generate_cutoff_report().prop_map(|report| PeerMessage::Cutoffs(Box::new(report)));
-    let message = prop_oneof![report, generate_message(&network)];
+    let message = prop_oneof![generate_restart_message(&network), generate_message(&network)];
     proptest!(ProptestConfig::with_cases(8), |(messages in vec(message, 40))| {
         let signatures = SignatureMode::Simulated;
         let parameters = Parameters { signatures, ..Parameters::default() };
         let mut cluster = durable_cluster::Cluster::start(parameters, &[Stake(1); 4], 4);
         cluster.run_until_round(Round(20));
-        (0..4).for_each(|index| cluster.stop_validator(index));
-        let survivor = cluster.take_backup(3);
-        cluster.start_validator(3);
-        (0..3).for_each(|index| cluster.recover_from(index, &survivor, &[]));
+        let bundle = cluster.lose_disks_except(&[3], 1);
+        cluster.apply_bundle(&bundle, 0..4);
         for message in messages {
+            let epoch = EpochTag::new(cluster.get_validator(0).sequencer.epoch());
             cluster.packets.extend((1..4).map(|to| durable_cluster::Packet {
                 from: 0,
                 to,
-                epoch: EpochTag::default(),
+                epoch,
                 message: message.clone(),
             }));
             cluster.run_step();

@@ -65,7 +65,7 @@ impl Cluster {
             requires_upgrade: false,
             incarnation_id: Digest::hash_bytes(directory.path().as_os_str().as_encoded_bytes()),
             generation: Some(generation),
-            grace_rounds: Some(0),
+            grace_rounds: self.grace_rounds,
             selected_operations: Vec::new(),
         };
         let path = directory.path().join("bundle");
@@ -367,4 +367,48 @@ fn lost_history_ranges_do_not_count_as_missing() {
         sequencer.set_lost_history_ranges(ranges);
         assert_eq!(sequencer.get_status().backfill_checkpoint_count, expected);
     }
+}
+
+/// Only the survivor holds the receipted proof. It has promised it, or was starting and only stored it.
+#[test]
+fn recovery_keeps_a_receipt_that_only_a_survivor_holds() {
+    for survivor in [2, 3] {
+        let mut cluster = start_cluster(4);
+        cluster.run_bare_quorum();
+        cluster.drops_blocks = true;
+        cluster.start_validator(3);
+        cluster.obtain_receipt(0);
+        assert!(cluster.get_wait(3).is_some());
+        let bundle = cluster.lose_disks_except(&[survivor], 1);
+        cluster.drops_blocks = false;
+        cluster.apply_bundle(&bundle, 0..4);
+        cluster.run_until(|cluster| get_period(cluster) == 2);
+        assert_eq!(cluster.get_validator(3).slashes.iter().find(|slash| slash.period == 0), None);
+    }
+}
+
+fn get_period(cluster: &mut Cluster) -> Period {
+    cluster.get_validator(3).evaluator.ledger().read().get_status().period
+}
+
+/// The loss is 10 rounds before the deadline, and every validator restarts just after resuming. The
+/// SDK's poll interval is an eighth of the period, and it asks wide after 1.5 of them.
+#[test]
+fn deadline_waits_for_the_next_status_poll_after_a_recovery() {
+    let signatures = SignatureMode::Simulated;
+    let parameters = Parameters { period_rounds: 640, signatures, ..Parameters::default() };
+    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
+    cluster.grace_rounds = None;
+    cluster.run_until_round(Round(630));
+    let bundle = cluster.lose_disks_except(&[3], 1);
+    cluster.apply_bundle(&bundle, 0..4);
+    cluster.run_until(|cluster| (0..4).all(|index| cluster.is_ready(index)));
+    cluster.stop_all_validators();
+    (0..4).for_each(|index| cluster.start_validator(index));
+    let is_closed = |cluster: &mut Cluster| get_period(cluster) > 0;
+    assert!(!cluster.run_with_timeout(12, is_closed), "the period has closed before the poll");
+    cluster.obtain_receipt(0);
+    assert!(cluster.run_with_timeout(200, is_closed), "the period stays open");
+    cluster.run_with_timeout(2, |_| false);
+    assert_eq!(cluster.get_validator(3).slashes, []);
 }
