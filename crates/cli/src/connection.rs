@@ -2,6 +2,7 @@
 
 mod agreement;
 mod survey;
+mod transfers;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -114,6 +114,7 @@ pub(crate) struct Shared {
     pub links: Vec<Link>,
     pub connection_settings: ConnectionSettings,
     pub credentials: Arc<Credentials>,
+    pub downloads: Arc<Downloads>,
     pub network_time: Arc<NetworkTime>,
     /// Read for every decision and written a few times a second, so readers take no lock.
     pub view: ArcSwap<NetworkView>,
@@ -252,6 +253,7 @@ impl Client {
             heartbeats: Heartbeats::new(view.committee().size()),
             connection_settings,
             credentials,
+            downloads,
             network_time,
             chain,
             config,
@@ -366,6 +368,14 @@ impl Client {
             true => current_endpoint.get_or_init(|| endpoint.refuse_stale_answers()),
             false => endpoint,
         }
+    }
+
+    /// Returns the bytes that have arrived from `validator` on all connections of the client so far.
+    ///
+    /// # Panics
+    /// If `validator` is not in genesis.
+    pub fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+        self.shared.get_link(validator).endpoint.pool.count_received_bytes()
     }
 
     pub fn get_statistics(&self) -> ClientStatistics {

@@ -9,6 +9,7 @@ mod target;
 
 use std::error::Error;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -59,8 +60,15 @@ pub(crate) struct ConnectionPool {
     pub credentials: Arc<Credentials>,
     settings: ConnectionSettings,
     state: Mutex<PoolState>,
+    signals: Arc<PoolSignals>,
+}
+
+/// What the connections report to their pool.
+#[derive(Default)]
+struct PoolSignals {
     /// Notified when a dial ends, and when an HTTP/1.1 connection becomes free.
-    changed: Arc<Notify>,
+    changed: Notify,
+    received_bytes: AtomicU64,
 }
 
 impl ConnectionPool {
@@ -78,11 +86,16 @@ impl ConnectionPool {
             failure: None,
             backoff: settings.dial_backoff,
         });
-        Arc::new(Self { validator, credentials, settings, state, changed: Arc::default() })
+        Arc::new(Self { validator, credentials, settings, state, signals: Arc::default() })
     }
 
     pub fn get_api_url(&self) -> String {
         self.state.lock().target.api_url.clone()
+    }
+
+    /// Counts below HTTP, which delivers nothing until a frame of 16 KiB is complete.
+    pub fn count_received_bytes(&self) -> u64 {
+        self.signals.received_bytes.load(Relaxed)
     }
 
     /// Sends later requests to `api_url`. Returns whether that is a change.
@@ -95,7 +108,7 @@ impl ConnectionPool {
         state.connections.drain(..).for_each(|connection| connection.retire());
         (state.target, state.is_dialing, state.failure) = (target.into(), false, None);
         state.backoff.reset_delay();
-        self.changed.notify_waiters();
+        self.signals.changed.notify_waiters();
         true
     }
 
@@ -138,7 +151,7 @@ impl ConnectionPool {
     ) -> Result<Lease, ConnectionError> {
         let first_dial_count = self.state.lock().dial_count;
         loop {
-            let changed = self.changed.notified();
+            let changed = self.signals.changed.notified();
             if let Some(result) = self.try_acquire_lease(first_dial_count, idle_timeout) {
                 return result;
             }
@@ -180,7 +193,7 @@ impl ConnectionPool {
 
     async fn run_dial(self: Arc<Self>, target: Arc<Target>) {
         let get_credential = || self.credentials.start_connection(self.validator);
-        let result = self.settings.dial_target(&target, get_credential, self.changed.clone()).await;
+        let result = self.settings.dial_target(&target, get_credential, self.signals.clone()).await;
         let mut state = self.state.lock();
         if !Arc::ptr_eq(&state.target, &target) {
             return;
@@ -197,6 +210,6 @@ impl ConnectionPool {
                 state.failure = Some(DialFailure { error, retry_at });
             }
         }
-        self.changed.notify_waiters();
+        self.signals.changed.notify_waiters();
     }
 }

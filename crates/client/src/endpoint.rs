@@ -122,7 +122,7 @@ impl Endpoint {
     }
 
     /// Fails after `request_timeout` without a byte, and once the time since `sent_at` exceeds
-    /// `request_timeout` plus the transfer time of the bytes so far.
+    /// `request_timeout` plus the transfer time of the bytes so far. Both grow if many answers share the link.
     async fn read_body(
         &self,
         mut body: ResponseBody,
@@ -133,11 +133,18 @@ impl Endpoint {
         let budget = &self.downloads.responses;
         // Frames are copied, because a short one would keep a whole read buffer allocated.
         let (mut bytes, mut reservation) = (Vec::new(), budget.create_reservation(self.validator));
+        let (mut factor, mut received_at) = (1, Instant::now());
         loop {
-            let allowed = self.request_timeout + compute_transfer_time(bytes.len());
-            let timeout = allowed.saturating_sub(sent_at.elapsed()).min(self.request_timeout);
+            factor = self.downloads.get_sharing_factor().max(factor);
+            let allowed = (self.request_timeout + compute_transfer_time(bytes.len())) * factor;
+            let max_gap = (self.request_timeout * factor).saturating_sub(received_at.elapsed());
+            let timeout = allowed.saturating_sub(sent_at.elapsed()).min(max_gap);
             let frame = reservation.run_until_evicted(await_answer(timeout, body.frame())).await;
             let frame = frame.ok_or_else(|| self.to_eviction_error(budget))?;
+            if frame.is_none() && self.downloads.get_sharing_factor() > factor {
+                continue;
+            }
+            received_at = Instant::now();
             let Some(frame) = frame.ok_or_else(|| self.to_timeout_error())? else {
                 return Ok(bytes.into());
             };
@@ -183,6 +190,7 @@ impl Endpoint {
         let sent_at = Instant::now();
         let body = self.apply_timeout(self.open_response(path, accept, None)).await?;
         let record_bytes = |byte_count| self.downloads.record_bytes(self.validator, byte_count);
+        let _answer = self.downloads.open_answer(self.validator);
         let max_bytes = get_max_response_bytes(path, accept == BINARY_CONTENT_TYPE);
         self.read_body(body, max_bytes, sent_at, record_bytes).await
     }

@@ -54,6 +54,8 @@ struct Race {
     max_receiving_count: usize,
     copy_interval: Duration,
     next_copy_at: Instant,
+    /// The greatest that the client has had during the query.
+    sharing_factor: u32,
 }
 
 impl Race {
@@ -104,10 +106,11 @@ impl Race {
         ended.inspect(|attempt| attempt.abort.abort()).map_or(0, |it| it.progress.get_byte_count())
     }
 
-    fn find_expired(&self, timeout: Duration) -> Option<ValidatorIndex> {
+    fn find_expired(&mut self, timeout: Duration, sharing_factor: u32) -> Option<ValidatorIndex> {
+        self.sharing_factor = self.sharing_factor.max(sharing_factor);
         let is_expired = |attempt: &&Attempt| {
             let transfer_time = compute_transfer_time(attempt.progress.get_byte_count());
-            attempt.started_at.elapsed() > timeout + transfer_time
+            attempt.started_at.elapsed() > (timeout + transfer_time) * self.sharing_factor
         };
         self.open.iter().find(is_expired).map(|attempt| attempt.validator)
     }
@@ -151,6 +154,7 @@ impl Client {
             open: Vec::new(),
             max_receiving_count: 1,
             copy_interval,
+            sharing_factor: 1,
             next_copy_at: Instant::now() + copy_interval,
         };
         let (mut results, mut failure_count) = (FuturesUnordered::new(), 0);
@@ -180,7 +184,8 @@ impl Client {
                 Some((_, Ok(value))) => return Ok(value),
                 Some((validator, Err(error))) => (validator, error),
                 None => {
-                    let Some(validator) = race.find_expired(timeout) else {
+                    let sharing_factor = self.shared.downloads.get_sharing_factor();
+                    let Some(validator) = race.find_expired(timeout, sharing_factor) else {
                         let start_count = usize::from(race.limit_copies());
                         starts = race.take_validators(&self.shared.view.load(), start_count, true);
                         continue;

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::Connection;
 use super::survey::{compute_poll_delay, fetch_status};
 use crate::error::ErrorCode;
+use super::transfers::Transfers;
 
 /// Validators whose answers differ are asked again for this long.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -80,7 +81,8 @@ impl Connection {
         }
     }
 
-    /// Asks validators with just enough stake, and one more after each dissent or `HEDGE_DELAY`.
+    /// Asks validators with just enough stake, and one more after each dissent, and after each
+    /// `HEDGE_DELAY` in which too few answers are arriving.
     async fn seek_agreement<T>(
         &self,
         retry_timeout: Duration,
@@ -103,21 +105,22 @@ impl Connection {
         let mut answers = BTreeMap::<ValidatorIndex, VecDeque<T>>::new();
         let (mut asked, mut refusers) = (BTreeSet::new(), BTreeSet::new());
         let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
-        let mut needs_another = true;
+        let (mut needs_another, mut transfers) = (true, Transfers::new(&self.client));
         loop {
             while (needs_another || !committee.exceeds_one_third(sum_stake(asked.clone())))
                 && let Some(&validator) = unasked.next()
             {
                 attempts.push(ask_validator(validator, Duration::ZERO));
                 asked.insert(validator);
+                transfers.record_request(validator);
                 needs_another = false;
             }
             let initial_count = *initial_count.get_or_insert(asked.len());
             let (validator, result) = match timeout(HEDGE_DELAY, attempts.next()).await {
                 Ok(Some(attempt)) => attempt,
                 Ok(None) if unasked.len() == 0 => break,
-                _ => {
-                    needs_another = true;
+                result => {
+                    needs_another = result.is_ok() || !transfers.is_enough_arriving();
                     continue;
                 }
             };
@@ -125,6 +128,7 @@ impl Connection {
             needs_another = answer_count >= initial_count || result.is_err();
             match result {
                 Ok(answer) => {
+                    transfers.record_answer(validator);
                     let supporters = answers.iter().filter_map(|(&other, earlier)| {
                         earlier.iter().any(|earlier| is_equal(earlier, &answer)).then_some(other)
                     });

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::{ProofScheme, ProviderId, Stake, files};
 use tokio::runtime::Runtime;
 
@@ -74,7 +73,7 @@ fn pages_of_slashes_are_fetched_one_at_a_time() {
 }
 
 #[test]
-fn known_issue_slow_list_is_not_fetched_from_every_validator() {
+fn slow_list_is_not_fetched_from_every_validator() {
     const VALIDATOR_COUNT: usize = 7;
     let files = (0..3000).map(|_| (ProviderId(0), "file".to_owned(), vec![0]));
     let network = Network::start_with_files(ProofScheme::Token, files, |config| {
@@ -89,7 +88,5 @@ fn known_issue_slow_list_is_not_fetched_from_every_validator() {
     // The list has 600 kB, and three copies are needed. A stall of one may add another.
     let byte_counts = links.map(|link| link.download.byte_count());
     let copy_count = byte_counts.iter().filter(|&&byte_count| byte_count > 100_000).count();
-    expect_failure("too many copies", || {
-        assert!(copy_count <= 4, "too many copies: {byte_counts:?}");
-    });
+    assert!(copy_count <= 4, "too many copies: {byte_counts:?}");
 }

@@ -3,19 +3,20 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::Notify;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
+use tokio_util::io::InspectReader;
 
 use super::established::Connection;
 use super::target::{Server, Target};
-use super::{ConnectionError, create_error};
+use super::{ConnectionError, PoolSignals, create_error};
 use crate::local_delay::await_answer;
 use crate::network_time::NetworkTime;
 use crate::policy::{Backoff, Timing};
@@ -63,13 +64,12 @@ impl ConnectionSettings {
         Ok(Self { tls: build_tls(config, ValidityCheck::Skipped)?, ..self.clone() })
     }
 
-    /// `get_credential` is called once the server has accepted. `released` is notified whenever an
-    /// HTTP/1.1 connection becomes free.
+    /// `get_credential` is called once the server has accepted.
     pub(super) async fn dial_target(
         &self,
         target: &Arc<Target>,
         get_credential: impl FnOnce() -> Option<Vec<u8>>,
-        released: Arc<Notify>,
+        signals: Arc<PoolSignals>,
     ) -> Result<Arc<Connection>, ConnectionError> {
         let Server { name, tls_name, .. } = target.get_server()?;
         let addresses = name.resolve_addresses().await.map_err(|error| error as ConnectionError)?;
@@ -77,6 +77,10 @@ impl ConnectionSettings {
         // A server that accepts and then fails must not hide the other addresses.
         name.host.lock().move_to_back(address);
         let credential = get_credential();
+        let counter = signals.clone();
+        let socket = InspectReader::new(socket, move |bytes: &[u8]| {
+            counter.received_bytes.fetch_add(bytes.len() as u64, Relaxed);
+        });
         let (stream, is_http2) = match tls_name {
             None => (Either::Left(socket), true),
             Some(tls_name) => {
@@ -89,7 +93,7 @@ impl ConnectionSettings {
                 (Either::Right(Box::new(stream)), is_http2)
             }
         };
-        let start = Connection::start(self, target.clone(), address, stream, is_http2, released);
+        let start = Connection::start(self, target.clone(), address, stream, is_http2, signals);
         self.limit_step("HTTP", async { start.await.map_err(io::Error::other) }).await
     }
 

@@ -18,7 +18,7 @@ use tokio_util::io::InspectReader;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::target::Target;
-use super::{ConnectionError, ConnectionSettings, create_error};
+use super::{ConnectionError, ConnectionSettings, PoolSignals, create_error};
 use crate::policy::add_jitter;
 
 const STREAM_WINDOW_BYTES: u32 = 2 << 20;
@@ -69,7 +69,7 @@ pub(super) struct Connection {
     lifecycle: Arc<Lifecycle>,
     /// Whether the first bytes from the server were those of HTTP/1.
     has_http1_answer: Arc<OnceLock<bool>>,
-    released: Arc<Notify>,
+    signals: Arc<PoolSignals>,
     closed: CancellationToken,
     _close_on_drop: DropGuard,
 }
@@ -87,7 +87,7 @@ impl Connection {
         address: SocketAddr,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
         is_http2: bool,
-        released: Arc<Notify>,
+        signals: Arc<PoolSignals>,
     ) -> hyper::Result<Arc<Self>> {
         let (closed, has_http1_answer) = (CancellationToken::new(), Arc::new(OnceLock::new()));
         let (_close_on_drop, first_bytes) = (closed.clone().drop_guard(), has_http1_answer.clone());
@@ -121,7 +121,7 @@ impl Connection {
             lifecycle.clone().spawn_supervisor(settings, task, closed.clone());
             Sender::Http1(sender.into())
         };
-        Ok(Arc::new(Self { sender, lifecycle, has_http1_answer, released, closed, _close_on_drop }))
+        Ok(Arc::new(Self { sender, lifecycle, has_http1_answer, signals, closed, _close_on_drop }))
     }
 
     pub fn is_multiplexed(&self) -> bool {
@@ -220,7 +220,7 @@ impl Drop for Lease {
             lifecycle.became_idle.notify_one();
         }
         if !self.connection.is_multiplexed() {
-            self.connection.released.notify_waiters();
+            self.connection.signals.changed.notify_waiters();
         }
     }
 }

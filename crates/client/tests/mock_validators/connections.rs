@@ -224,3 +224,22 @@ async fn error_names_a_cleartext_server_without_http2() {
     let error = create_named_client(&network, &addresses).get_status().await.unwrap_err();
     assert!(error.to_string().contains("does not speak HTTP/2"), "{error}");
 }
+
+/// Each answer pauses for longer than `request_timeout`, as it does when 40 share a slow link.
+#[tokio::test]
+async fn answers_of_many_validators_at_once_get_more_time_than_one() {
+    let request_timeout = Duration::from_secs(2);
+    let (network, _) = start_large_committee(10, move |_| Response::Chunks {
+        body: b"metrics".to_vec(),
+        chunk_bytes: 100,
+        interval: request_timeout * 3 / 2,
+    })
+    .await;
+    let client = &network.create_client(ClientConfig { request_timeout, ..Default::default() });
+    let fetch_metrics = async |validator| client.with_validator(validator).get_metrics().await;
+    let validators = network.chain.genesis_epoch().committee().iter_validators();
+    for result in futures::future::join_all(validators.map(fetch_metrics)).await {
+        result.unwrap();
+    }
+    fetch_metrics(FIRST).await.unwrap_err();
+}
