@@ -23,3 +23,5 @@ session's start came after the recovery. A faulty validator could hide a real ga
 **Script.** 3 of 3 challenges are answered, and nobody is slashed. The control passes.
 
 **Cost.** Up to three small requests to a third of the stake per sign, at most twice per poll interval once they repeat. A client keeps the replaced epochs in memory.
+
+**Replaced** in protocol version 5, whose signatures name the generation: see [client-restarts.md](client-restarts.md).

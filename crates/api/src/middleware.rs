@@ -7,10 +7,12 @@ use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
 use axum::http::HeaderValue;
 use axum::middleware::Next;
-use axum::response::Response;
-use proofledger_types::api::STALE_HEADER;
+use axum::response::{IntoResponse, Response};
+use proofledger_types::api::{CREDENTIAL_HEADER, PROTOCOL_VERSION_HEADER, STALE_HEADER};
 
 use crate::connection::{ConnectionContext, ResponseGuard};
+use crate::error::ErrorCode;
+use crate::format::Format;
 use crate::state::SharedState;
 
 /// The response extension with the `route` of the request metrics.
@@ -56,6 +58,35 @@ pub async fn mark_stale(
         response.headers_mut().insert(STALE_HEADER, value);
     }
     response
+}
+
+/// The routes by which a daemon follows the chain and probes a validator.
+const DAEMON_PATHS: [&str; 3] = ["/v1/certified-status", "/v1/certificates/latest", "/v1/status"];
+
+/// Tells a daemon of a release before protocol version 5 to upgrade. It could not decode the binary
+/// answer, and would report only that. It logs the message of `not_ready` while its probes get it too.
+pub async fn refuse_outdated_daemon(
+    State(state): State<SharedState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let (config, headers) = (state.context.chain.latest_epoch().config(), request.headers());
+    if config.has_epoch_identity
+        && headers.contains_key(CREDENTIAL_HEADER)
+        && !headers.contains_key(PROTOCOL_VERSION_HEADER)
+        && matches!(Format::from_accept(headers), Format::Binary)
+        && DAEMON_PATHS.contains(&request.uri().path())
+    {
+        let message = format!(
+            "the network runs protocol version {}, which this client cannot decode: upgrade it to \
+             proofledger {}, or its slots will be slashed. A client of that version sends the \
+             header {PROTOCOL_VERSION_HEADER}",
+            config.version,
+            env!("CARGO_PKG_VERSION")
+        );
+        return ErrorCode::NotReady.with_message(message).into_response();
+    }
+    next.run(request).await
 }
 
 /// Produces pages no faster than the client reads them. A gateway asks for thousands at once,

@@ -34,7 +34,7 @@ use self::submit::post_submissions;
 use crate::connection::ConnectionContext;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::middleware::{RouteLabel, label_route, mark_stale};
+use crate::middleware::{RouteLabel, label_route, mark_stale, refuse_outdated_daemon};
 use crate::state::{ApiState, SharedState};
 use crate::{ApiConfig, ApiContext, EmulatedOutage};
 
@@ -123,6 +123,7 @@ fn build_router(state: SharedState) -> Router {
     let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
     router
         .route_layer(from_fn_with_state(state.clone(), mark_stale))
+        .route_layer(from_fn_with_state(state.clone(), refuse_outdated_daemon))
         .route("/v1/openapi.json", get(document))
         .merge(explorer::build_routes())
         .fallback(reject_path)

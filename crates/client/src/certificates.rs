@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use parking_lot::Mutex;
 use proofledger_types::{CertifiedCheckpoint, Checkpoint, Committee, Digest, ValidatorIndex};
 use tokio::time::sleep;
 
@@ -14,7 +13,6 @@ use crate::ClientError;
 use crate::client::Shared;
 use crate::endpoint::Endpoint;
 use crate::policy::{CheckpointPosition, add_jitter};
-use crate::recovery::contradicts_handovers;
 
 const CACHE_CAPACITY: usize = 256;
 
@@ -28,17 +26,18 @@ impl Shared {
         key: Digest,
         certified: &CertifiedCheckpoint,
     ) -> Result<(), ClientError> {
-        self.fetch_epoch(source, certified.checkpoint.get_epoch()).await?;
+        source.fetch_checkpoint_epoch(&self.chain, &certified.checkpoint).await?;
         let mut keys = self.verified.lock().await;
         if !keys.contains(&key) {
-            certified.verify(&self.chain).map_err(|error| source.to_invalid_response(error))?;
+            certified
+                .authenticate(&self.chain)
+                .map_err(|error| source.to_invalid_response(error))?;
             keys.push_front(key);
             keys.truncate(CACHE_CAPACITY);
         }
-        if contradicts_handovers(&self.chain, &certified.checkpoint) {
-            self.request_history_check();
-        }
-        Ok(())
+        // A restart can abandon a checkpoint that is in the cache.
+        let result = self.chain.check_history(&certified.checkpoint);
+        result.map_err(|error| source.to_invalid_response(error))
     }
 
     /// Verifies all of `certified`, so that the caller can pass it on as evidence.
@@ -60,7 +59,7 @@ impl Shared {
     ) -> Result<(), ClientError> {
         let checkpoint = &certified.checkpoint;
         self.verify_once(source, checkpoint.compute_digest(), certified).await?;
-        self.check_head_source(source, checkpoint, self.view.load().clock.head)?;
+        self.check_generation(source, checkpoint.get_incarnation().generation)?;
         self.observe_checkpoint(checkpoint);
         Ok(())
     }
@@ -76,34 +75,26 @@ impl Shared {
         if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
             self.network_time.record_advance(clock.head.commit_time_ms);
         }
-        // In a gap, a recovery can have replaced the last handover with another. The commit times show
-        // the gap even if a faulty validator has filled it with checkpoints of the abandoned history.
-        let gap_ms = match previous.head.commit_time_ms {
-            0 => 0,
-            previous_ms => clock.head.commit_time_ms.saturating_sub(previous_ms),
-        };
-        let gap = clock.head_received_at.saturating_sub(previous.head_received_at);
-        let gap = gap.max(Duration::from_millis(gap_ms));
-        let is_rolled_back = clock.head.index < previous.head.index;
-        if (is_rolled_back || gap > self.timing.poll_interval * 3 / 2)
-            && self.chain.iter_handovers().next().is_some()
-        {
-            self.request_history_check();
-        }
-        if is_rolled_back {
-            tracing::warn!(index = %checkpoint.index, "the chain continues from a lower checkpoint");
-            self.clear_history_caches();
+        if clock.head.generation > previous.head.generation {
+            self.verdict_chunks.lock().clear();
+            if previous.is_synced() {
+                let CheckpointPosition { generation, index, .. } = clock.head;
+                tracing::warn!(generation, %index, "the validators have restarted the chain");
+            }
         }
         if clock.needs_sync {
             self.sync_request.notify_one();
         }
     }
 
-    /// Forgets what a recovery can have changed.
-    pub fn clear_history_caches(self: &Arc<Self>) {
-        self.verdict_chunks.lock().clear();
-        let shared = self.clone();
-        self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
+    /// Fails if `source` presents something as current that precedes a known restart.
+    pub fn check_generation(&self, source: &Endpoint, generation: u32) -> Result<(), ClientError> {
+        let expected = self.chain.latest_epoch().epoch_identity().generation;
+        (generation >= expected).then_some(()).ok_or_else(|| {
+            source.to_invalid_response(format!(
+                "it is in generation {generation}, but a restart has begun generation {expected}"
+            ))
+        })
     }
 
     pub fn request_sync(self: &Arc<Self>) {
@@ -127,24 +118,13 @@ impl Shared {
     fn start_sync_round(self: &Arc<Self>) -> Duration {
         let (asked_at, view) = (self.get_time(), self.view.load());
         let (targets, pause) = self.clock_sync.lock().start_round(&view);
-        let (head, behind) = (view.clock.head, Arc::new(Mutex::new(Vec::new())));
         for validator in targets {
-            let (shared, behind) = (self.clone(), behind.clone());
+            let shared = self.clone();
             self.spawn_task(async move {
-                let position = match shared.observe_validator(validator).await {
-                    Ok(position) => position,
-                    Err(error) => return shared.record_error(validator, &error),
-                };
-                let view = shared.view.load();
-                if position < head {
-                    let mut behind = behind.lock();
-                    behind.push(validator);
-                    if behind.len() == view.get_sample_size()
-                        || view.committee().is_quorum(view.sum_stake(behind.iter().copied()))
-                    {
-                        shared.request_history_check();
-                    }
+                if let Err(error) = shared.observe_validator(validator).await {
+                    return shared.record_error(validator, &error);
                 }
+                let view = shared.view.load();
                 let started_at = shared.clock_sync.lock().record_answer(&view, validator, asked_at);
                 if let Some(started_at) = started_at {
                     shared.update_view(|view| view.clock.complete_sync(started_at));
@@ -197,10 +177,9 @@ impl Shared {
     async fn observe_validator(
         self: &Arc<Self>,
         validator: ValidatorIndex,
-    ) -> Result<CheckpointPosition, ClientError> {
+    ) -> Result<(), ClientError> {
         let endpoint = &self.get_link(validator).endpoint.with_short_idle_timeout();
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
-        self.accept_newest_checkpoint(endpoint, &certified).await?;
-        Ok((&certified.checkpoint).into())
+        self.accept_newest_checkpoint(endpoint, &certified).await
     }
 }

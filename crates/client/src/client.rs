@@ -26,7 +26,6 @@ use crate::health::CheckHistory;
 use crate::network_time::NetworkTime;
 use crate::pings::PingQueue;
 use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
-use crate::recovery::RecoveryState;
 use crate::request_budget::RequestBudget;
 use crate::session::{ChunkCache, Heartbeats, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
@@ -124,8 +123,6 @@ pub(crate) struct Shared {
     pub verified: Arc<VerifiedCache>,
     pub clock_sync: Mutex<ClockSync>,
     pub sync_request: Notify,
-    pub history_check_request: Notify,
-    pub recovery_state: Mutex<Option<RecoveryState>>,
     pub session_count: AtomicU32,
     /// The sessions for which `Session::needs_round_bound` holds.
     pub round_bound_request_count: AtomicU32,
@@ -198,7 +195,7 @@ pub struct Client {
     refuses_stale_answers: bool,
     /// A query fails once a few validators have failed.
     pub(crate) has_limited_failover: bool,
-    _shutdown: Option<Arc<DropGuard>>,
+    _shutdown: Arc<DropGuard>,
 }
 
 impl Client {
@@ -265,8 +262,6 @@ impl Client {
             verified,
             clock_sync: Mutex::default(),
             sync_request: Notify::new(),
-            history_check_request: Notify::new(),
-            recovery_state: Mutex::default(),
             session_count: AtomicU32::new(0),
             round_bound_request_count: AtomicU32::new(0),
             probe_budget: RequestBudget::default(),
@@ -284,22 +279,15 @@ impl Client {
             shutdown: shutdown.clone(),
         });
         shared.spawn_task(shared.clone().run_syncs());
-        shared.spawn_task(shared.clone().run_history_checks());
-        let _shutdown = Some(shutdown.drop_guard().into());
-        Ok(Self { _shutdown, ..Self::from_shared(shared) })
-    }
-
-    /// Returns a client for a background task. It does not keep the tasks of `shared` running.
-    pub(crate) fn from_shared(shared: Arc<Shared>) -> Self {
-        Self {
+        Ok(Self {
             first_choice: shared.config.first_choice,
             shared,
             salt: rand::random(),
             is_pinned: false,
             refuses_stale_answers: false,
             has_limited_failover: false,
-            _shutdown: None,
-        }
+            _shutdown: shutdown.drop_guard().into(),
+        })
     }
 
     pub fn chain(&self) -> &Arc<Chain> {

@@ -163,10 +163,6 @@ impl Client {
                     return Err(ClientError::Rejected(reason));
                 }
                 Err(error) => {
-                    // For a whole `retry_timeout`, this means that a recovery has abandoned operations.
-                    if matches!(error, ClientError::Rejected(Rejection::FutureSequence)) {
-                        *next_sequence = 0;
-                    }
                     let mut error = self.classify_market_error(sequence, error).await;
                     if let ClientError::UnknownResult { instruction, .. } = &mut error
                         && let MarketOperation::Deposit { reference, .. } = operation

@@ -14,9 +14,9 @@ use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
 use proofledger_types::api::{
     BINARY_CONTENT_TYPE, CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus,
-    STALE_HEADER, SubmitOptions, TIMED_OUT_HEADER,
+    PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions, TIMED_OUT_HEADER,
 };
-use proofledger_types::{DecodeError, MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{DecodeError, LATEST_PROTOCOL_VERSION, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -87,7 +87,8 @@ impl Endpoint {
         accept: &'static str,
         body: Option<Bytes>,
     ) -> Result<ResponseBody, ClientError> {
-        let mut builder = Request::builder().uri(path).header(ACCEPT, accept);
+        let mut builder = (Request::builder().uri(path).header(ACCEPT, accept))
+            .header(PROTOCOL_VERSION_HEADER, LATEST_PROTOCOL_VERSION);
         if self.has_timed_out.load(Relaxed) {
             builder = builder.header(TIMED_OUT_HEADER, "true");
         }

@@ -34,7 +34,6 @@ mod pings;
 pub mod policy;
 mod proof_window;
 mod queries;
-mod recovery;
 mod request_budget;
 mod resolver;
 mod response_limits;

@@ -322,6 +322,9 @@ impl Shared {
         let answer = endpoint.post_submissions(body.into(), options, max_bytes).await?;
         self.verify_response(validator, submissions, &answer.response)
             .map_err(|cause| endpoint.to_invalid_response(cause))?;
+        if let Some(receipt) = &answer.response.receipt {
+            self.check_generation(endpoint, receipt.identity.map_or(0, |it| it.generation))?;
+        }
         let has_acceptance = answer.response.results.iter().copied().any(is_accepted);
         if has_acceptance && !options.certified {
             self.get_link(validator).checks.lock().accepted_at = self.get_time();
@@ -350,7 +353,9 @@ impl Shared {
         let certified = CertifiedSubmission::split_receipts(receipts, submissions)
             .map_err(|error| endpoint.to_invalid_response(error))?;
         for receipt in receipts {
-            let epoch = self.fetch_epoch(endpoint, receipt.header.epoch.index()).await?;
+            let identity = receipt.header.epoch.get_identity(self.chain.genesis_epoch());
+            let epoch = endpoint.fetch_epoch(&self.chain, &identity).await?;
+            self.check_generation(endpoint, identity.generation)?;
             verify_promises(epoch, receipt).map_err(|cause| endpoint.to_invalid_response(cause))?;
         }
         Ok(certified.into_iter().map(|certified| certified.map(Arc::new)).collect())

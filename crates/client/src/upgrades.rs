@@ -1,12 +1,32 @@
 //! Scheduled changes of the protocol version.
 
 use proofledger_types::api::{NodeStatus, ProtocolStatus};
-use proofledger_types::{Committee, CompactAdoption, ScheduledUpgrade, UnsupportedVersion};
+use proofledger_types::{
+    Committee, CompactAdoption, ProtocolVersion, ScheduledUpgrade, UnsupportedVersion,
+};
 use tokio::time::{Instant, sleep};
 
+use crate::client::Shared;
 use crate::{Client, ClientError};
 
+/// Sessions follow no earlier rules.
+const MIN_SESSION_VERSION: ProtocolVersion = 5;
+
+impl Shared {
+    pub fn get_outdated_version(&self) -> Option<ProtocolVersion> {
+        let version = self.chain.latest_epoch().config().version;
+        (version < MIN_SESSION_VERSION && !self.view.load().last_status_at.is_zero())
+            .then_some(version)
+    }
+}
+
 impl Client {
+    /// Returns the network's protocol version, if the newest certified checkpoint that a session has
+    /// seen is of one that this SDK no longer runs. Sessions then wait for `proofledger migrate`.
+    pub fn get_outdated_version(&self) -> Option<ProtocolVersion> {
+        self.shared.get_outdated_version()
+    }
+
     /// Returns the version that this SDK lacks, if the newest certified checkpoint that a session
     /// has seen schedules or runs one.
     pub fn get_unsupported_version(&self) -> Option<UnsupportedVersion> {

@@ -7,9 +7,9 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use proofledger_client::{Client, ClientError, ProviderSession, SessionProgress};
+use proofledger_client::{Client, ProviderSession, SessionProgress};
 use proofledger_types::api::{CertifiedStatus, ProviderAccount};
-use proofledger_types::{Amount, Checkpoint, CheckpointIndex, Digest, ProviderId, ProviderStatus};
+use proofledger_types::{Amount, Checkpoint, Digest, ProviderId, ProviderStatus};
 use serde::{Deserialize, Serialize};
 use tracing::{debug, error, info, warn};
 
@@ -44,8 +44,6 @@ pub struct AccountMonitor<'a> {
     observer: &'a Observer,
     metrics: &'a Metrics,
     history: SlashHistory,
-    /// The index and digest of a checkpoint that covers every slash of `history`, unless it has none.
-    history_checkpoint: Option<(CheckpointIndex, Digest)>,
     reported: ReportedState,
     state_file: StateFile,
     log_limit: LogLimit,
@@ -62,17 +60,8 @@ impl<'a> AccountMonitor<'a> {
         let chain_id = client.chain().id();
         let reported =
             ReportedState { chain_id, provider, next_slash_sequence: 0, collateral: Amount(0) };
-        let (history, history_checkpoint, log_limit) = Default::default();
-        Self {
-            client,
-            observer,
-            metrics,
-            history,
-            history_checkpoint,
-            reported,
-            state_file,
-            log_limit,
-        }
+        let (history, log_limit) = Default::default();
+        Self { client, observer, metrics, history, reported, state_file, log_limit }
     }
 
     /// A file that hangs counts as lost.
@@ -96,7 +85,7 @@ impl<'a> AccountMonitor<'a> {
         let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());
         let (mut checked_at, mut backoff) = (Instant::now(), create_report_backoff(CHECK_INTERVAL));
         let (mut collateral_changed_at, mut has_failed) = (checked_at, false);
-        let mut rotated_at = checked_at;
+        let (mut rotated_at, mut generation) = (checked_at, 0);
         loop {
             wait_for_poll(CHECK_INTERVAL).await;
             let Some(progress) = session.get_progress() else { continue };
@@ -120,12 +109,9 @@ impl<'a> AccountMonitor<'a> {
             if !is_due && checked.is_some_and(|checked| !needs_check(&checked, &progress)) {
                 continue;
             }
-            if checked
-                .take_if(|checked| progress.certified_round < checked.certified_round)
-                .is_some()
-            {
-                // The validators were recovered from an earlier checkpoint, which voids later slashes.
-                (self.history, self.history_checkpoint) = Default::default();
+            if std::mem::replace(&mut generation, progress.generation) != progress.generation {
+                // A restart from an earlier checkpoint voids the later slashes.
+                (self.history, checked) = Default::default();
             }
             checked_at = Instant::now();
             if checked.is_none_or(|checked| checked.collateral != progress.collateral) {
@@ -165,7 +151,6 @@ impl<'a> AccountMonitor<'a> {
         let (checkpoint, min_round) = (certified.checkpoint, progress.certified_round);
         ensure!(checkpoint.commit_round >= min_round, "the status precedes round {min_round}");
         self.report_challenges(&checkpoint, &statuses.first().context("no status")?.status);
-        self.discard_abandoned_slashes(client).await?;
         self.report_slashes(client, &checkpoint).await?;
         self.report_evictions(client, progress).await
     }
@@ -219,23 +204,8 @@ impl<'a> AccountMonitor<'a> {
         }
     }
 
-    /// A `recover` can void slashes although the session never sees the certified round fall.
-    async fn discard_abandoned_slashes(&mut self, client: &Client) -> Result<()> {
-        let Some((index, digest)) = self.history_checkpoint else { return Ok(()) };
-        match client.get_certificate(index).await {
-            Ok(certified) if certified.checkpoint.compute_digest() != digest => {
-                (self.history, self.history_checkpoint) = Default::default();
-            }
-            // A checkpoint that the validators have lost must not stop the reports.
-            Err(ClientError::Api { code, .. }) if code == "history_incomplete" => {}
-            result => drop(result?),
-        }
-        Ok(())
-    }
-
     async fn report_slashes(&mut self, client: &Client, checkpoint: &Checkpoint) -> Result<()> {
         let Self { history, reported, metrics, observer, .. } = self;
-        let previous_count = history.slash_count;
         reported.next_slash_sequence = reported.next_slash_sequence.min(checkpoint.slash_count);
         let (mut count, mut amount, mut slots, mut periods) =
             (0, Amount(0), BTreeSet::new(), BTreeSet::new());
@@ -252,9 +222,6 @@ impl<'a> AccountMonitor<'a> {
                 }
             });
         let result = fetch.await;
-        if history.slash_count > previous_count {
-            self.history_checkpoint = Some((checkpoint.index, checkpoint.compute_digest()));
-        }
         reported.next_slash_sequence =
             reported.next_slash_sequence.max(history.get_next_sequence());
         metrics.slashes.set(history.slash_count);
@@ -311,11 +278,11 @@ impl LargeStatusPacer {
 
 /// At zero collateral, a slash changes nothing in the status.
 fn needs_check(checked: &SessionProgress, current: &SessionProgress) -> bool {
-    current.certified_round != checked.certified_round
-        && (current.certified_round < checked.certified_round
-            || (current.period, current.collateral) != (checked.period, checked.collateral)
-            || current.collateral == 0
-            || current.open_challenge_count + checked.open_challenge_count > 0)
+    current.generation != checked.generation
+        || current.certified_round != checked.certified_round
+            && ((current.period, current.collateral) != (checked.period, checked.collateral)
+                || current.collateral == 0
+                || current.open_challenge_count + checked.open_challenge_count > 0)
 }
 
 #[test]

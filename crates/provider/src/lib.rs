@@ -212,6 +212,7 @@ pub async fn run_agent(
             match never {}
         }
         never = offers.monitor_offers(&session, &gate) => match never {},
+        never = upgrade_warning::monitor_migration(client) => match never {},
         never = upgrade_warning::monitor_versions(client, &metrics) => match never {},
         never = prover.monitor_disks() => match never {},
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,

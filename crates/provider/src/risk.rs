@@ -266,6 +266,7 @@ mod tests {
             ..Default::default()
         };
         let progress = SessionProgress {
+            generation: 0,
             period: 0,
             deadline_round: Round(36_000),
             certified_round: Round(certified_round),

@@ -1,4 +1,4 @@
-//! Warns of a scheduled or active protocol version that this release lacks.
+//! Warns of a scheduled or active protocol version that this release does not run.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -24,6 +24,26 @@ pub fn describe_unsupported_version(unsupported: UnsupportedVersion) -> String {
          {LATEST_PROTOCOL_VERSION}; install a newer release, or slots may be slashed",
         unsupported.get_version()
     )
+}
+
+/// Says why nothing is proved while the network runs a version that this release has dropped.
+pub async fn monitor_migration(client: &Client) -> Infallible {
+    let mut reminder_time = None;
+    loop {
+        wait_for_poll(POLL_INTERVAL).await;
+        match client.get_outdated_version() {
+            Some(version) if reminder_time.is_none_or(|time| Instant::now() >= time) => {
+                tracing::error!(
+                    "the network runs protocol version {version}, in which this release proves \
+                     nothing; it waits until the validators have run `proofledger migrate`, and \
+                     until they stop for that, only the daemon of the previous release avoids slashes"
+                );
+                reminder_time = Some(Instant::now() + REMINDER_INTERVAL);
+            }
+            None if reminder_time.take().is_some() => tracing::info!("the network has migrated"),
+            _ => {}
+        }
+    }
 }
 
 pub async fn monitor_versions(client: &Client, metrics: &Metrics) -> Infallible {

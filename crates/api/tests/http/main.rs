@@ -6,6 +6,7 @@ mod history;
 mod isolation;
 mod limits;
 mod node;
+mod outdated_daemons;
 mod queries;
 mod saturation;
 mod staleness;

@@ -13,8 +13,8 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::Connection;
 use super::survey::{compute_poll_delay, fetch_status};
-use crate::error::ErrorCode;
 use super::transfers::Transfers;
+use crate::error::ErrorCode;
 
 /// Validators whose answers differ are asked again for this long.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);

@@ -71,11 +71,11 @@ fn provider_commands_show_a_debt_and_a_pending_deposit() {
         config.parameters.slash_amount = Amount(INITIAL_COLLATERAL.0 / 3);
     });
     let directory = &network.directory;
-    let agent = network.start_agent(0, "");
+    let mut agent = network.start_agent(0, "");
     let query_status = || directory.query_json("provider status --provider 0");
     wait_until(|| query_status()["confirmed_count"] == 3);
     // The missing proofs of the next period take all collateral before the challenge is missed.
-    drop(agent);
+    agent.stop_with_signal(rustix::process::Signal::TERM);
     directory.run_command("challenge --customer 0 --key customer.key --slot 0 --no-wait");
     wait_until(|| query_status()["debt"] != 0);
     let debt = query_status()["debt"].take();

@@ -24,18 +24,21 @@ const DRIFT_DIVISOR: u32 = 512;
 /// A synchronization after this many poll intervals bounds the error that drift accumulates.
 const SYNC_INTERVAL_POLLS: u32 = 64;
 
-/// Orders checkpoints from old to new. The time comes first, because after `proofledger recover`
-/// the chain can continue from a lower index.
+/// Orders checkpoints from old to new. The generation comes first, because after a restart the chain
+/// can continue from a lower index, and with clocks that are behind.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CheckpointPosition {
-    pub commit_time_ms: u64,
+    pub generation: u32,
     pub index: CheckpointIndex,
     pub commit_round: Round,
+    pub commit_time_ms: u64,
 }
 
 impl From<&Checkpoint> for CheckpointPosition {
-    fn from(&Checkpoint { index, commit_round, commit_time_ms, .. }: &Checkpoint) -> Self {
-        Self { commit_time_ms, index, commit_round }
+    fn from(checkpoint: &Checkpoint) -> Self {
+        let &Checkpoint { index, commit_round, commit_time_ms, .. } = checkpoint;
+        let generation = checkpoint.get_incarnation().generation;
+        Self { generation, index, commit_round, commit_time_ms }
     }
 }
 
@@ -113,6 +116,10 @@ impl ChainClock {
 
     /// Records the newest certified checkpoint of one validator.
     pub fn observe_checkpoint(&mut self, now: Duration, position: CheckpointPosition) {
+        if position.generation > self.head.generation {
+            // The times and rounds of an earlier incarnation say nothing about this one.
+            *self = Self::new(self.timing);
+        }
         if self.first_observed_at.is_none() {
             self.first_observed_at = Some(now);
             (self.head, self.head_date, self.head_received_at) = (position, now, now);

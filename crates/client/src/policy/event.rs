@@ -10,8 +10,8 @@ use proofledger_types::{
 
 #[derive(Clone, Debug)]
 pub enum SessionEvent {
-    /// A certificate shows that `period` is open and what the provider owes in it. After a recovery
-    /// of the chain from an older state, a period can open again.
+    /// A certificate shows that `period` is open and what the provider owes in it. After a restart
+    /// of the chain, a period can open again.
     PeriodOpened { period: Period, deadline_round: Round, owed_slots: Arc<[OwedSlot]> },
     /// A certified status or a validator's stream names the challenge. A stream can be wrong.
     /// Its response and its further events stand for every challenge of `opening`.
@@ -36,6 +36,8 @@ pub enum SessionEvent {
 /// The newest certified status of a session's provider.
 #[derive(Clone, Copy, Debug)]
 pub struct SessionProgress {
+    /// It rises with each restart of the chain, which can void what earlier statuses showed.
+    pub generation: u32,
     pub period: Period,
     pub deadline_round: Round,
     /// The commit round of the status.

@@ -105,8 +105,8 @@ pub struct Session {
     /// The host waits for [`Self::has_room`] after it has built a proof, instead of before.
     admits_all_proofs: bool,
     certified: Option<CertifiedState>,
-    /// The view's count when the session last looked.
-    recovery_count: u32,
+    /// That of the view's newest checkpoint when the session last looked.
+    generation: u32,
     /// The last verified list, which is of an earlier period while its digest is not the certified.
     owed_slots: Arc<[OwedSlot]>,
     /// The identifiers of `owed_slots`, in which a binary search has fewer cache misses.
@@ -155,7 +155,7 @@ impl Session {
             proof_schedule: ProofSchedule::default(),
             admits_all_proofs: false,
             certified: None,
-            recovery_count: 0,
+            generation: 0,
             owed_slots: Arc::default(),
             owed_slot_ids: Box::default(),
             owed_digest: Digest::default(),
@@ -353,7 +353,7 @@ impl Session {
     /// Returns the actions to carry out, and when to call `handle_timeout`.
     pub fn advance(&mut self, context: Context) -> (Vec<Action>, Duration) {
         let Context { now, view } = context;
-        self.follow_recovery(context);
+        self.follow_restart(context);
         let mut timeout_at = now + view.timing.query_interval;
         if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
             timeout_at = self.open_period(context).min(self.poll_status(context));
@@ -376,10 +376,11 @@ impl Session {
         (std::mem::take(&mut self.sender.actions), timeout_at)
     }
 
-    /// Drops the status and all evidence once the client has replaced its history. Both can be of an
-    /// abandoned epoch, or look newer than every status of the new history.
-    fn follow_recovery(&mut self, Context { view, .. }: Context) {
-        if std::mem::replace(&mut self.recovery_count, view.recovery_count) == view.recovery_count {
+    /// Drops the status, all evidence and all receipts once the client has learned of a restart. Whatever
+    /// the next status lacks is then built and sent again.
+    fn follow_restart(&mut self, Context { view, .. }: Context) {
+        let generation = view.clock.head.generation;
+        if std::mem::replace(&mut self.generation, generation) == generation {
             return;
         }
         if let Some(certified) = self.certified.take().filter(|_| self.is_period_open) {
@@ -398,6 +399,7 @@ impl Session {
         self.prune_admission_queues();
         self.proof_schedule.clear_period();
         (self.poller, self.subscription, self.is_period_open) = Default::default();
+        (self.oldest_receipt_at, self.uncertified_count) = Default::default();
     }
 
     fn poll_status(&mut self, context: Context) -> Duration {

@@ -64,8 +64,6 @@ pub struct NetworkView {
     pub chain: Arc<Chain>,
     pub timing: Timing,
     pub clock: ChainClock,
-    /// How often [`Self::replace_history`] was called.
-    pub recovery_count: u32,
     pub session_count: u32,
     /// The providers or customers that the client acts for.
     pub account_count: usize,
@@ -104,7 +102,6 @@ impl NetworkView {
             chain,
             timing,
             clock: ChainClock::new(timing),
-            recovery_count: 0,
             session_count: 0,
             account_count: 0,
             jitter_seed,
@@ -137,14 +134,6 @@ impl NetworkView {
             self.period_deadline = checkpoint.get_deadline_round(&self.config().parameters);
         }
         self.clock.observe_checkpoint(now, checkpoint.into());
-    }
-
-    /// Starts again from `checkpoint`, because a recovery has abandoned the known history. Sessions then
-    /// drop their statuses and their evidence.
-    pub fn replace_history(&mut self, now: Duration, checkpoint: &Checkpoint) {
-        self.clock = ChainClock::new(self.timing);
-        self.recovery_count += 1;
-        self.observe_checkpoint(now, checkpoint);
     }
 
     /// Records that the host has handled every answer that would have arrived by `time` if the host

@@ -53,16 +53,15 @@ impl OfferStatus {
 pub(super) struct AcceptorHandle {
     status: watch::Sender<OfferStatus>,
     tracker: Arc<Mutex<OfferTracker>>,
-    /// The view's count at the start. A recovery replaces the acceptor.
-    recovery_count: u32,
 }
 
 impl Driver {
     /// Handles a verified status. The first one with an offer starts the session's acceptor.
     pub(super) fn review_offers(&self, checkpoint: &Checkpoint, status: &ProviderStatus) {
-        let recovery_count = self.client.shared.view.load().recovery_count;
+        let generation = checkpoint.get_incarnation().generation;
         let mut acceptor = self.acceptor.lock();
-        acceptor.take_if(|handle| handle.recovery_count != recovery_count);
+        // A restart can have abandoned the acceptances that were sent.
+        acceptor.take_if(|handle| handle.status.borrow().position.generation < generation);
         if status.offers.is_none() && acceptor.is_none() {
             return;
         }
@@ -79,7 +78,7 @@ impl Driver {
                 next_fetch_at: Duration::ZERO,
             };
             self.client.shared.spawn_task(acceptor.accept_offers(sender.subscribe()));
-            AcceptorHandle { status: sender, tracker, recovery_count }
+            AcceptorHandle { status: sender, tracker }
         });
         handle.status.send_if_modified(|known| {
             let is_newer = status.position > known.position;

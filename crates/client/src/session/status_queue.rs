@@ -110,7 +110,9 @@ impl Shared {
             let Some(driver) = driver.upgrade() else { continue };
             let status = answer.as_ref().map(|CertifiedStatus { certified, statuses }| {
                 let index = statuses.binary_search_by_key(&provider, |proof| proof.status.provider);
-                (&certified.checkpoint, index.ok().map(|index| &statuses[index].status))
+                // A session waits on an outdated network, as if its provider were not registered.
+                let index = index.ok().filter(|_| self.get_outdated_version().is_none());
+                (&certified.checkpoint, index.map(|index| &statuses[index].status))
             });
             driver.update_session(|session, context| {
                 session.handle_status(context, validator, status)

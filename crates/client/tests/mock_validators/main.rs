@@ -8,7 +8,7 @@ mod customer;
 mod heartbeats;
 mod network;
 mod queries;
-mod recovery;
+mod restarts;
 mod session;
 mod slow_censor;
 mod submit;

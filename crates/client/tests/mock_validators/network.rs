@@ -219,7 +219,19 @@ impl Network {
         tls: Option<TlsAcceptor>,
         script: impl Fn(&Request) -> Response + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let mut genesis = SEED.build_genesis(parameters, stakes, &Registry::default());
+        Self::start_with_genesis(
+            SEED.build_genesis(parameters, stakes, &Registry::default()),
+            tls,
+            script,
+        )
+        .await
+    }
+
+    pub async fn start_with_genesis(
+        mut genesis: Genesis,
+        tls: Option<TlsAcceptor>,
+        script: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let mut listeners = Vec::new();
         for entry in &mut genesis.validators {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

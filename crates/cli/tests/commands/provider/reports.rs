@@ -186,7 +186,10 @@ fn collateral_warning_includes_debt_and_pending_deposits() {
         config.parameters.slash_amount = INITIAL_COLLATERAL / 3;
     });
     let directory = &network.directory;
-    network.start_agent(0, "").wait_for_output("confirms every proof");
+    let mut first_agent = network.start_agent(0, "");
+    first_agent.wait_for_output("confirms every proof");
+    // Without its last heartbeat, the silence of half of the slots would pause the deadlines.
+    first_agent.stop_with_signal(rustix::process::Signal::TERM);
     // The missing proofs of the next period take all collateral before the challenge is missed.
     directory.run_command(&format!("{CHALLENGE_COMMAND} --slot 0 --no-wait"));
     wait_until(|| directory.query_json(STATUS_COMMAND)["debt"] != 0);

@@ -83,8 +83,6 @@ impl Sender {
     ) {
         self.update_transfer(context, id, |sender, transfer| {
             transfer.deadline = deadline;
-            // After `proofledger recover`, the chain can continue from a lower round.
-            transfer.ready_round = transfer.ready_round.min(context.view.clock.head.commit_round);
             sender.fallback.update_deadline(id, transfer);
             if let Step::Queued((_, queued_at)) = transfer.step {
                 sender.set_step(

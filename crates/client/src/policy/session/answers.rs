@@ -125,7 +125,9 @@ impl Session {
     fn confirm_covered(&mut self, context: Context, attempt: &Attempt, answer: &Answer) {
         let (Some(certified), Some(status)) = (&answer.certified, &self.certified) else { return };
         let (header, batch) = (&certified.certified_receipt.header, &attempt.batch);
-        if header.epoch.index() < status.epoch {
+        let identity = header.epoch.get_identity(context.view.chain.genesis_epoch());
+        // Another incarnation can have other terms, and its promises bind nobody in this one.
+        if identity.generation != status.position.generation || identity.epoch < status.epoch {
             return;
         }
         let statements = batch.jobs.iter().map(|job| job.statement);

@@ -1,8 +1,7 @@
 //! Compares the pending obligations with what certificates show.
 //!
 //! The newest status replaces whatever the session believed: anything that it shows as open is sent
-//! again, even if a receipt or an earlier status had confirmed it. So a session also follows a chain
-//! that operators have recovered from an older state.
+//! again, even if a receipt or an earlier status had confirmed it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -90,7 +89,9 @@ impl Session {
         validator: ValidatorIndex,
         answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
     ) {
-        self.follow_recovery(context);
+        self.follow_restart(context);
+        // It was verified before the client learned of a restart.
+        let answer = answer.filter(|(it, _)| it.get_incarnation().generation == self.generation);
         let position = answer.as_ref().map(|&(checkpoint, _)| checkpoint.into());
         let is_newest =
             self.poller.record_answer(context, &mut self.sender.route, validator, position);
@@ -104,10 +105,11 @@ impl Session {
             previous.is_postponed |= deadline_round > previous.progress.deadline_round;
             previous.is_postponed
         });
-        self.requeue_lost_proofs(checkpoint, status);
+        self.notice_new_period(checkpoint.period);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
         let progress = SessionProgress {
+            generation: self.generation,
             period: checkpoint.period,
             deadline_round,
             certified_round: checkpoint.commit_round,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Checkpoint, Digest, Obligation, OwedSlot, Period, ProviderStatus, SlotId};
+use proofledger_types::{Digest, Obligation, OwedSlot, Period, SlotId};
 
 use super::pending::Stage;
 use super::{Action, Session};
@@ -89,31 +89,12 @@ impl Session {
         self.review_content_queue(context);
     }
 
-    /// Notices a new period, and returns to the backlog what a recovery of the chain has undone.
-    pub(super) fn requeue_lost_proofs(&mut self, checkpoint: &Checkpoint, status: &ProviderStatus) {
-        let Some(previous) = &self.certified else { return };
-        let mut lost = Vec::new();
-        if (previous.progress.period, previous.period_seed, previous.owed_digest)
-            != (checkpoint.period, checkpoint.period_seed, status.owed_digest)
-        {
-            self.is_period_open = false;
-            if checkpoint.period != previous.progress.period + 1 {
-                self.proof_schedule.clear_period();
-            }
-            lost.extend(self.pending.keys().filter_map(|&obligation| match obligation {
-                Obligation::Proof { slot, period } if period >= checkpoint.period => {
-                    Some((slot, period))
-                }
-                _ => None,
-            }));
-        } else if self.is_period_open && previous.proved != status.proved {
-            let indexes = previous.proved.iter_ones();
-            let unproved = indexes.filter(|&index| !status.proved.contains(index));
-            lost.extend(unproved.map(|index| (self.owed_slot_ids[index], checkpoint.period)));
-        }
-        for (slot, period) in lost {
-            self.remove_pending(Obligation::Proof { slot, period });
-            self.backlog.entry(period).or_default().push_back(slot);
+    /// Makes the session open `period`, unless it is that of the previous status.
+    pub(super) fn notice_new_period(&mut self, period: Period) {
+        let Some(previous) = self.certified.as_ref().map(|it| it.progress.period) else { return };
+        self.is_period_open &= period == previous;
+        if period > previous + 1 {
+            self.proof_schedule.clear_period();
         }
     }
 

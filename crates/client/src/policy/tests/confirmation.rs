@@ -1,10 +1,12 @@
 //! What certified receipts, plain receipts and statuses confirm.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::*;
 
+use super::chain_model::build_receipt_answer;
 use super::scripted::*;
 use crate::policy::{Answer, Route, Session, SessionEvent};
 
@@ -159,13 +161,14 @@ fn streams_and_responses_reach_an_honest_validator_without_certificates() {
 #[test]
 fn session_proves_again_whatever_a_recovery_has_lost() {
     let lost = build_checkpoint(Round(2500));
-    for recovered in [
+    for mut recovered in [
         build_checkpoint(Round(500)),
         build_checkpoint(Round(2400)),
         build_checkpoint(Round(2600)),
         Checkpoint { period_seed: Digest([9; 32]), ..lost.clone() },
     ] {
-        let mut script = Script::with_session(3, Session::new(Route::new(None, 0), true), 3);
+        let session = Session::new(Route::new(None, 0), true);
+        let mut script = Script::with_session(LATEST_PROTOCOL_VERSION, session, 3);
         script.take_attempts();
         script.serve_status(&lost);
         let attempts = script.take_attempts();
@@ -177,8 +180,8 @@ fn session_proves_again_whatever_a_recovery_has_lost() {
 
         script.now += Duration::from_secs(60);
         script.status.proved = Bitmap::new(3);
-        let commit_time_ms = lost.commit_time_ms + 60_000;
-        script.serve_status(&Checkpoint { commit_time_ms, ..recovered.clone() });
+        recovered.extension.as_mut().unwrap().identity = Some(build_identity(1));
+        script.serve_status(&recovered);
         script.advance_time(Duration::from_secs(1));
         script.serve_load_tables(|_| 0);
         // A validator that serves the abandoned history changes nothing.
@@ -195,6 +198,21 @@ fn session_proves_again_whatever_a_recovery_has_lost() {
             _ => None,
         });
         assert_eq!(opened, Some(period));
+
+        // The promises of the abandoned incarnation confirm nothing, whatever their epoch.
+        let confirmed_count = script.count_confirmations();
+        for (generation, attempt) in [0, 2, 1].into_iter().zip(script.take_attempts()) {
+            let mut answer =
+                build_receipt_answer(&attempt.batch, Some((recovered.round, recovered.round + 64)));
+            let certified = Arc::make_mut(answer.certified.as_mut().unwrap());
+            let identity = build_identity(generation);
+            certified.certified_receipt.header.epoch = FragmentEpoch::V5 { identity };
+            script.update_session(|session, context| {
+                session.handle_answer(context, &attempt, answer)
+            });
+            let expected = confirmed_count + usize::from(generation == 1);
+            assert_eq!(script.count_confirmations(), expected, "generation {generation}");
+        }
     }
 }
 

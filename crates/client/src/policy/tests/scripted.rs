@@ -56,6 +56,12 @@ pub fn build_checkpoint(round: Round) -> Checkpoint {
     }
 }
 
+/// Returns the identity of epoch 1, which a restart to `generation` has begun.
+pub fn build_identity(generation: u32) -> EpochIdentity {
+    let (incarnation_id, committee_digest) = Default::default();
+    EpochIdentity { epoch: EpochIndex(1), generation, incarnation_id, committee_digest }
+}
+
 impl Script {
     /// Returns a session that knows period 0 at `FIRST_ROUND`, and proves only on request.
     pub fn new(version: ProtocolVersion, salt: u32, slot_count: u32) -> Self {
