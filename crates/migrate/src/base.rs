@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_consensus::{BlockHeader, DecidedCommits};
+use proofledger_consensus::{BlockHeader, Cutoff, DecidedCommits};
 use proofledger_ledger::Shortfall;
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
@@ -27,6 +27,7 @@ pub struct Base {
     pub(crate) restart: Restart,
     pub(crate) grace_rounds: u64,
     pub(crate) replayer: Replayer,
+    pub(crate) cutoffs: Vec<Cutoff>,
     /// The blocks of the commits that no certificate covers, each with its epoch.
     pub(crate) decided_headers: Vec<(EpochIndex, BlockHeader)>,
     pub(crate) applied: AppliedSubmissions,
@@ -113,6 +114,7 @@ impl Base {
             restart: bundle.restart,
             grace_rounds: bundle.grace_rounds,
             replayer: Replayer::new(network, &bundle.handovers, snapshot.as_ref())?,
+            cutoffs: bundle.cutoffs.clone(),
             decided_headers: Vec::new(),
             applied: AppliedSubmissions::default(),
             used_sequences: 0..0,

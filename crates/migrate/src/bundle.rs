@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
+use proofledger_consensus::{BlockEnvelope, BlockRef, Commit, Cutoff};
 use proofledger_types::{
     CertifiedCheckpoint, CommitIndex, Digest, Fragment, Handover, Incarnation,
     LATEST_PROTOCOL_VERSION, OrderedSubmission, Restart, RestartKind, ValidatorId, encode,
@@ -25,6 +25,8 @@ pub struct Bundle {
     pub grace_rounds: u64,
     pub selected_operations: Vec<Digest>,
     pub handovers: Vec<Handover>,
+    /// Those of protocol version 4. They can only make a validator refuse.
+    pub cutoffs: Vec<Cutoff>,
     /// A certified snapshot, unless the replay starts at genesis.
     pub snapshot: Option<(CertifiedCheckpoint, Vec<u8>)>,
     /// The commits from the snapshot through that of `certified`, which authenticates them.
@@ -159,6 +161,7 @@ impl BundleBuilder {
             grace_rounds: 0,
             selected_operations: request.selected_operations,
             handovers: self.handovers,
+            cutoffs: self.log.cutoffs.clone(),
             snapshot: self.log.snapshot.map(|snapshot| (snapshot.certified, snapshot.bytes)),
             commits,
             certified: certified.cloned(),
@@ -176,7 +179,8 @@ impl BundleBuilder {
             {
                 return Err(RestartError::ConflictingExport { validator, index });
             }
-            if index > last_index && validator != self.log.export.validator {
+            // A recovery that goes back one commit can end before the directory's own checkpoint.
+            if index > last_index.max(self.log.replayer.get_checkpoint_index()) {
                 return Err(RestartError::NewerExport { validator, index, base: last_index });
             }
         }

@@ -13,7 +13,7 @@ use proofledger_types::{
 use proofledger_validator::ArchiveCommand;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{import_history, write_history};
+use crate::history::{import_history, list_gaps, write_history};
 use crate::record_stream::{BUNDLE, EXPORT, RecordReader, RecordWriter};
 use crate::{
     Base, BaseSummary, Bundle, BundleBuilder, Confirmation, Export, Manifest, Network, ReplayedLog,
@@ -95,6 +95,8 @@ pub struct PreparedBundle {
     pub claimed_commits: Vec<(ValidatorId, CommitIndex)>,
     /// Those validators have more than 2/3 of stake.
     pub has_quorum: bool,
+    /// The checkpoints whose records the bundle of a recovery lacks.
+    pub lost_ranges: Vec<RangeInclusive<CheckpointIndex>>,
 }
 
 /// Derives a restart, and writes its inputs to `output_file`. No data directory changes.
@@ -137,12 +139,25 @@ pub fn prepare_bundle(
     let manifest_digest = manifest.compute_digest();
 
     writer.append_record(&(&bundle, manifest_digest))?;
+    let mut lost_ranges = Vec::new();
+    // The replay yields the records after the snapshot.
     if let Some(history) = history {
-        write_history(&mut writer, &history, summary.status.checkpoint_index)?;
+        let snapshot = bundle.snapshot.map(|(certified, _)| certified.checkpoint);
+        let last_index = snapshot.as_ref().map(|checkpoint| checkpoint.index).unwrap_or_default();
+        write_history(&mut writer, &history, last_index)?;
+        snapshot.into_iter().for_each(|checkpoint| history.set_snapshot_checkpoint(checkpoint));
+        lost_ranges = list_gaps(&history)?;
     }
     writer.finish()?;
     let shortfalls = manifest.shortfalls;
-    Ok(PreparedBundle { base: summary, manifest_digest, shortfalls, claimed_commits, has_quorum })
+    Ok(PreparedBundle {
+        base: summary,
+        manifest_digest,
+        shortfalls,
+        claimed_commits,
+        has_quorum,
+        lost_ranges,
+    })
 }
 
 /// The validator that applies a bundle.
@@ -309,9 +324,9 @@ impl<'a> OpenBundle<'a> {
             if kind == RestartKind::Recovery {
                 import_history(&mut reader, storage, &manifest.chain)?;
             }
-            anyhow::Ok(storage.history().read_gaps()?)
+            list_gaps(storage.history())
         };
-        let gaps = complete_history().map_err(|error| match error.downcast_ref() {
+        let lost_ranges = complete_history().map_err(|error| match error.downcast_ref() {
             Some(StorageError::History { cause: HistoryError::Fork(_), .. }) => {
                 RestartError::ConflictingHistory.into()
             }
@@ -322,7 +337,6 @@ impl<'a> OpenBundle<'a> {
         }
         let handovers = manifest.chain.iter_handovers().cloned();
         replacement.install(handovers, &manifest.pending, is_disk_lost)?;
-        let lost_ranges = gaps.iter().map(|gap| gap.first_index..=gap.last_index).collect();
         Ok(Installation::Replaced { is_disk_lost, lost_ranges })
     }
 }

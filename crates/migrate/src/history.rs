@@ -1,10 +1,12 @@
 //! The verdict history in the bundle of a recovery, for the validators that have lost theirs.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_storage::{History, Storage};
 use proofledger_types::{Certificate, Chain, CheckpointIndex, CheckpointRecord, CustomerId};
-use proofledger_validator::ArchiveCommand;
+use proofledger_validator::{ArchiveCommand, HistoryGap};
 use rayon::prelude::*;
 
 use crate::RestartError;
@@ -46,6 +48,19 @@ pub fn write_history(
         writer.append_record(&group)?;
     }
     writer.append_record(&Vec::<Entry>::new())
+}
+
+/// Returns the checkpoints, up to that of its snapshot, whose records `history` lacks or cannot prove.
+pub fn list_gaps(history: &History) -> Result<Vec<RangeInclusive<CheckpointIndex>>> {
+    let widen_gap = |gap: HistoryGap| {
+        // The certificate that covered such a record was in the gap.
+        let mut first_index = gap.first_index;
+        while let Some((_, None)) = history.read_checkpoint(first_index - 1)? {
+            first_index -= 1;
+        }
+        Ok(first_index..=gap.last_index)
+    };
+    history.read_gaps()?.into_iter().map(widen_gap).collect()
 }
 
 /// Fills the gaps in the history of `storage` with the records that `reader` holds.

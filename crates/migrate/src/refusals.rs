@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use proofledger_types::{Certificate, CheckpointIndex, OrderedSubmission, RestartKind};
+use proofledger_types::{Certificate, CheckpointIndex, Handover, OrderedSubmission, RestartKind};
 
 use crate::error::Result;
 use crate::unordered::{describe_submission, get_sequence, hash_operation};
@@ -65,7 +65,24 @@ impl Base {
             headers.any(|(epoch, header)| cutoff.abandons_block(*epoch, header))
                 || checkpoints.values().any(|checkpoint| cutoff.abandons_checkpoint(checkpoint))
         });
-        if is_abandoned || digests.is_some_and(|(own, replayed)| own != replayed) {
+        // The checkpoints of an abandoned history can all precede the bundle's snapshot.
+        let chain = &self.replayer.chain;
+        let is_own_abandoned = log.replayer.checkpoints.values().any(|checkpoint| {
+            chain.check_history(checkpoint).is_err()
+                || self.cutoffs.iter().any(|cutoff| cutoff.abandons_checkpoint(checkpoint))
+        });
+        let has_other_handover =
+            log.export.handovers.iter().any(|Handover { certified, .. }| {
+                certified.checkpoint.index <= self.get_checkpoint_index()
+                    && chain
+                        .iter_handovers()
+                        .all(|known| known.certified.checkpoint != certified.checkpoint)
+            });
+        if is_abandoned
+            || is_own_abandoned
+            || has_other_handover
+            || digests.is_some_and(|(own, replayed)| own != replayed)
+        {
             return Err(RestartError::ConflictingHistory);
         }
         Ok(())

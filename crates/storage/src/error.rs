@@ -54,6 +54,9 @@ pub enum StorageError {
         path.display()
     )]
     Corrupt { path: PathBuf, cause: String },
+    #[error("{} is damaged: {cause}. Copy the data directory again, or use another survivor's. If there is \
+         none, start its node once, which keeps the intact records", path.display())]
+    DamagedSource { path: PathBuf, cause: String },
     #[error("{} holds a history that an earlier recovery abandoned; use another survivor", .0.display())]
     AbandonedSource(PathBuf),
     #[error("{} exists, but the replaced files need that name; move it away", .0.display())]

@@ -60,6 +60,11 @@ impl History {
         Ok(Database::create(path)?.close()?)
     }
 
+    /// Fails if the file is damaged.
+    pub(crate) fn check_file(path: &Path) -> Result<()> {
+        repair::check_database(path)
+    }
+
     /// Opens or creates the database file at `path`, which no other process may use. A damaged
     /// file is renamed, and replaced with one that has its intact records.
     pub fn open(path: &Path) -> Result<Self> {

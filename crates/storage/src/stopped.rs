@@ -7,12 +7,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, Commit, Cutoff};
+use proofledger_directory::resolve_display_path;
 use proofledger_types::{
     Chain, Checkpoint, CommitIndex, Handover, Round, ValidatorId, ValidatorIndex, decode,
 };
 use proofledger_validator::{LoggedFragment, PendingRestart, PrefixFragment, Snapshot};
 
-use crate::History;
 use crate::cutoffs::read_cutoffs;
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history, access_path, report_corruption};
@@ -23,6 +23,7 @@ use crate::pending_restart::read_pending_restart;
 use crate::replacement::get_kept_name;
 use crate::snapshots::Snapshots;
 use crate::storage::RETENTION_MARGIN_ROUNDS;
+use crate::{History, StorageError};
 
 /// Everything in a data directory that a restart depends on, apart from the history.
 #[derive(Clone, Default)]
@@ -141,11 +142,21 @@ impl StoppedDirectory {
         })
     }
 
-    /// Opens a copy of the history in the empty directory `target`. Opening repairs what a crash or
-    /// damage has left, so it would change the original.
+    /// Opens a copy of the history in the empty directory `target`, because opening repairs what a
+    /// crash has left. A damaged or missing file is an error: another copy may have all its records.
     pub fn open_history_copy(&self, target: &Path) -> Result<History> {
         let path = self.copy_history(target)?;
-        access_history(&path, || History::open(&path))
+        let directory = self.state.as_ref().map_or(&self.directory, |(directory, _)| directory);
+        let cause = match directory.contains_file(HISTORY_FILE)?.then(|| History::check_file(&path))
+        {
+            None => "the file is missing".to_owned(),
+            Some(Err(cause)) if cause.is_damage() => cause.to_string(),
+            Some(result) => {
+                return access_history(&path, || result.and_then(|()| History::open(&path)));
+            }
+        };
+        let path = resolve_display_path(&directory.path().join(HISTORY_FILE));
+        Err(StorageError::DamagedSource { path, cause })
     }
 
     /// Copies the history and its checksums, if there are any, and returns the database's new path.

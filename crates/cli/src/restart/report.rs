@@ -77,6 +77,14 @@ pub fn print_prepared(prepared: &PreparedBundle) -> Result<()> {
             shortfall.uncovered_slot_count
         );
     }
+    for range in &prepared.lost_ranges {
+        print_diagnostic!(
+            "warning: the directory lacks the verdicts of checkpoints {} to {}. If another survivor \
+             holds them, prepare from its directory instead",
+            range.start(),
+            range.end()
+        );
+    }
     if prepared.base.restart.kind == RestartKind::Recovery {
         return Ok(());
     }

@@ -3,7 +3,7 @@
 use proofledger_types::{ProofScheme, Round, ValidatorIndex};
 use serde_json::Value;
 
-use crate::harness::{assert_contains, wait_until};
+use crate::harness::wait_until;
 use crate::network::Network;
 
 const LOST_VALIDATORS: [u16; 3] = [0, 1, 2];
@@ -25,6 +25,22 @@ impl Network {
             let path = format!("{name}/{}", entry.file_name().display());
             self.directory.write_file(&path, std::fs::read(entry.path()).unwrap());
         }
+    }
+
+    /// Prepares the bundle `{name}.bundle` from the directory `name`.
+    fn prepare_recovery(&mut self, name: &str, options: &str) {
+        let config_option = self.get_config_option(3);
+        self.directory.run_command(&format!(
+            "recover prepare {config_option} --from {name} --output {name}.bundle {options}"
+        ));
+    }
+
+    /// Runs `command` as an operator does: first for its report, and then with the confirmation.
+    fn run_with_confirmation(&self, command: &str) -> u64 {
+        let report = self.directory.try_command(command).unwrap_err();
+        let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+        self.directory.run_command(&format!("{command} --checkpoint {index}"));
+        index.trim().parse().unwrap()
     }
 
     fn query_consensus_status(&self) -> Value {
@@ -71,34 +87,49 @@ fn chain_continues_from_the_only_surviving_disk() {
     wait_until(|| network.directory.run_command("status --validator 0").contains("3 of 4 stake"));
     assert_eq!(network.query_consensus_status()["round"], 0);
 
-    let [command, survivor_command] =
-        [0, 3].map(|index| format!("recover {}", network.get_config_option(index)));
-    network.directory.assert_error(&command, "is in use by another process");
+    let [option, survivor_option] = [0, 3].map(|index| network.get_config_option(index));
+    let export = format!("recover export {option} --output 0.export");
+    network.directory.assert_error(&export, "is in use by another process");
     network.kill_all();
-    network.directory.assert_error(&survivor_command, "needs no recovery");
-    for (options, expected) in [
-        ("", "holds no certified checkpoint"),
-        ("--from slots-0", "cannot recover from slots-0"),
-        ("--from outdated --certificate period-0.json", "which has been certified"),
-        ("--from outdated --certificate verdict.json", "which has been certified"),
-        ("--from newest --certificate genesis.json", "genesis.json holds no certificate"),
-        ("--from newest --exclude 1 2", "leaves 2 of 4 stake"),
-        ("--from newest --exclude 4", "is not the index of another validator"),
-        ("--from newest --checkpoint 1", "confirm with --checkpoint"),
+    network.directory.assert_output(
+        &format!("recover export {survivor_option} --output 3.export"),
+        "validator  3",
+    );
+    network.prepare_recovery("outdated", "");
+    network.prepare_recovery("newest", "3.export");
+    let prepare = format!("prepare {survivor_option} --output");
+    for (arguments, expected) in [
+        (format!("{option} --from newest --exclude 1 2"), "recover prepare --output bundle"),
+        (format!("{option} {survivor_option}"), "have stake 2 of 4"),
+        (format!("export {survivor_option} --output genesis.json"), "is not an export"),
+        (format!("{prepare} newest.bundle"), "may have applied it"),
+        (format!("{prepare} other --from slots-0"), "slots-0 holds no data"),
+        (format!("{prepare} other genesis.json"), "genesis.json is not an export"),
+        (format!("{prepare} other --from outdated 3.export"), "directory of validator 3"),
+        (format!("apply 3.export {option}"), "3.export is not a bundle"),
+        (format!("apply outdated.bundle {survivor_option}"), "has been signed"),
+        (format!("apply outdated.bundle {option} --certificate period-0.json"), "has been signed"),
+        (format!("apply outdated.bundle {option} --certificate verdict.json"), "has been signed"),
+        (
+            format!("apply newest.bundle {option} --certificate genesis.json"),
+            "holds no certificate",
+        ),
+        (format!("apply newest.bundle {option} --checkpoint 1"), "confirm with --checkpoint"),
     ] {
-        network.directory.assert_error(&format!("{command} {options}"), expected);
+        network.directory.assert_error(&format!("recover {arguments}"), expected);
     }
+    let migrate = format!("migrate apply newest.bundle {option}");
+    network.directory.assert_error(&migrate, "is the bundle of a recovery");
+    network.directory.assert_error(&format!("migrate {prepare} other"), "needs no migration");
 
-    let report = network.directory.try_command(&format!("{command} --from newest")).unwrap_err();
-    assert_contains(&report, "of validator 3");
-    let checkpoint_index = report.split_whitespace().last().unwrap();
-    for index in LOST_VALIDATORS {
+    for index in 0..4 {
         let config_option = network.get_config_option(index);
-        network.directory.run_command(&format!(
-            "recover {config_option} --from newest --certificate period-0.json --checkpoint {checkpoint_index}"
+        network.run_with_confirmation(&format!(
+            "recover apply newest.bundle {config_option} --certificate period-0.json"
         ));
     }
-    network.directory.assert_error(&format!("{command} --from outdated"), "already holds commit");
+    let command = format!("recover apply outdated.bundle {option}");
+    network.directory.assert_error(&command, "is not above generation 1");
     network.devnet.start_all().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
     assert_eq!(network.collect_slashes(1), []);
@@ -122,12 +153,11 @@ fn a_certificate_that_the_chain_has_not_ordered_is_the_checkpoint_to_confirm() {
     network.copy_survivor_data("newest");
     network.devnet.get_validator(ValidatorIndex(0)).wipe_data().unwrap();
 
+    network.prepare_recovery("newest", "--certificate latest.json");
     let config_option = network.get_config_option(0);
-    let command = format!("recover {config_option} --from newest --certificate latest.json");
-    let report = network.directory.try_command(&command).unwrap_err();
-    let index: u64 = report.split_whitespace().last().unwrap().parse().unwrap();
-    assert!(index >= certified["checkpoint"]["index"].as_u64().unwrap(), "{report}");
-    network.directory.run_command(&format!("{command} --checkpoint {index}"));
+    let command = format!("recover apply newest.bundle {config_option} --certificate latest.json");
+    let index = network.run_with_confirmation(&command);
+    assert!(index >= certified["checkpoint"]["index"].as_u64().unwrap());
 }
 
 /// The agents have seen periods that the recovered chain has yet to open, with other seeds.
@@ -145,14 +175,11 @@ fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
     }
 
     network.kill_all();
-    network.copy_survivor_data("survivor");
     for index in LOST_VALIDATORS {
         network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
-        let command = format!("recover {} --from survivor", network.get_config_option(index));
-        let report = network.directory.try_command(&command).unwrap_err();
-        let checkpoint_index = report.split_whitespace().last().unwrap();
-        network.directory.run_command(&format!("{command} --checkpoint {checkpoint_index}"));
     }
+    let config_options = [0, 1, 2, 3].map(|index| network.get_config_option(index));
+    network.run_with_confirmation(&format!("recover {}", config_options.join(" ")));
     network.devnet.start_all().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
     assert_eq!(network.collect_slashes(3), []);
