@@ -15,7 +15,7 @@ use crate::output::print_json;
 use crate::query::{QueryOptions, StateDocument, describe_deadline, print_state};
 use crate::slashes::wait_for_period;
 
-const CONCURRENT_REQUEST_COUNT: usize = 8;
+const CONCURRENT_REQUEST_COUNT: usize = 32;
 /// The most periods in a page of `GET /v1/slots/{slot}/history`.
 const PAGE_PERIOD_COUNT: Period = 256;
 
@@ -164,8 +164,11 @@ async fn fetch_entry(
     period: Period,
     slash: Option<Slash>,
 ) -> Result<SlotHistoryEntry> {
-    let fetch =
-        async |client: Client| Ok(client.get_verdict(Obligation::Proof { slot, period }).await?);
+    // Verifying the certificate takes most of the time, and a task can use another core for that.
+    let fetch = async |client: Client| {
+        let obligation = Obligation::Proof { slot, period };
+        Ok(tokio::spawn(async move { client.get_verdict(obligation).await }).await??)
+    };
     let VerdictInfo { proof, .. } = connection.fetch_verified(fetch).await?;
     if let Some(slash) = &slash {
         verify_slash(connection, &proof, slash).await?;

@@ -23,6 +23,7 @@ pub enum ErrorCode {
     IdempotencyKeyReused,
     AmbiguousRepetition,
     AdoptionPending,
+    Fork,
     Failed,
 }
 
@@ -58,6 +59,9 @@ impl ErrorCode {
     fn classify_cause(cause: &(dyn std::error::Error + 'static)) -> Option<Self> {
         if let Some(CodedError { code, .. }) = cause.downcast_ref() {
             return Some(*code);
+        }
+        if cause.is::<crate::slashes::Fork>() {
+            return Some(Self::Fork);
         }
         if let Some(error) = cause.downcast_ref::<ClientError>() {
             return Some(match *error {

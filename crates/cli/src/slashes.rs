@@ -221,7 +221,7 @@ struct FollowPosition {
     "FORK: the chain no longer contains checkpoint {0}, as after `recover`, so some of the printed \
      slashes may not exist; export the list again from the start"
 )]
-struct Fork(proofledger_types::CheckpointIndex);
+pub struct Fork(proofledger_types::CheckpointIndex);
 
 impl FollowPosition {
     /// Fails with [`Fork`] if the slashes that were read are not a prefix of those of `head`.

@@ -1,5 +1,6 @@
 //! The checkpoint with which `migrate` or `recover` closes an epoch between two deadlines.
 
+use proofledger_types::SEQUENCES_PER_GENERATION;
 use proofledger_types::{
     Amount, CheckpointExtension, CheckpointRecord, CheckpointTiming, LATEST_PROTOCOL_VERSION,
     MissingSet, ProviderId, Restart, RestartKind,
@@ -7,9 +8,6 @@ use proofledger_types::{
 
 use crate::Ledger;
 use crate::seed_chain::NextSeed;
-
-/// A recovery raises the market's next sequence number to its generation times this.
-const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
 
 /// A provider whose collateral does not cover all the slots that it owes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,8 @@ pub type ProtocolVersion = u32;
 
 /// Every version from 1 to this one is supported, and a new network starts in this one.
 pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 5;
+/// A recovery raises the market's next sequence number to its generation times this.
+pub const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.

@@ -108,17 +108,10 @@ impl Session {
     pub async fn apply_batch(&mut self, is_resumed: bool) -> Result<()> {
         let batch = self.journal.state.batch.clone();
         let results = self.submit_operations(&batch, None).await?;
-        let Some((index, mut reason)) = find_rejection(&results, ItemResult::Applied) else {
+        let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) else {
             self.record_results(&results);
             return Ok(());
         };
-        // Validators leave an operation of a later version undecided until its sequence is used.
-        if reason == Rejection::Undecided
-            && matches!(batch[index].operation, MarketOperation::AdoptCompactScheme(_))
-            && self.fetch_state().await.is_ok_and(|state| state.version < 3)
-        {
-            reason = Rejection::InactiveKind;
-        }
         if reason.is_retryable() {
             return Err(report_unknown_result(&batch[index], reason));
         }

@@ -150,8 +150,9 @@ impl Session {
         // A deposit that is credited after this takes a sequence number of the plan, which then fails.
         let state = self.fetch_state().await?;
         anyhow::ensure!(
-            state.version >= 4,
-            "protocol version {} has no deposit references; upgrade the network first",
+            state.version >= 5,
+            "the network runs protocol version {}, which can pay a deposit twice; see `proofledger \
+             migrate`",
             state.version
         );
         let mut states = fetch_states(&self.connection, deposits).await?;

@@ -8,7 +8,7 @@ use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, Digest, MarketOperation, Period, ProofScheme, ProtocolVersion,
-    ScheduledUpgrade, SigningKey, ValidatorIndex, files,
+    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, ValidatorIndex, files,
 };
 
 use super::MarketArguments;
@@ -219,9 +219,14 @@ impl Session {
         let Some(last) = self.journal.state.runs[run_index].last_applied.clone() else {
             return Ok(());
         };
-        if last.sequence < next_sequence
-            && (!self.is_retained(&last, next_sequence) || self.is_applied(&last).await?)
-        {
+        let is_in_chain = match get_deposit(&last) {
+            _ if last.sequence >= next_sequence => false,
+            Some(deposit) if precedes_recovery(&last, next_sequence) => {
+                fetch_states(&self.connection, &[deposit]).await? != [DepositState::Unused]
+            }
+            _ => !self.is_retained(&last, next_sequence) || self.is_applied(&last).await?,
+        };
+        if is_in_chain {
             return Ok(());
         }
         let run = &mut self.journal.state.runs[run_index];
@@ -240,8 +245,15 @@ impl Session {
 
     /// Validators recognize an applied operation only while they retain it.
     fn is_retained(&self, planned: &PlannedOperation, next_sequence: u64) -> bool {
+        use MarketOperation::{AddCollateral, Deposit};
         let config = self.connection.client.chain().latest_epoch().config();
-        let distance = next_sequence.checked_sub(planned.sequence);
+        let distance = match precedes_recovery(planned, next_sequence) {
+            // A recovery skips sequence numbers, which leaves only a lower bound of the distance.
+            // That must not decide whether money is paid again.
+            true if matches!(planned.operation, AddCollateral { .. } | Deposit { .. }) => None,
+            true => Some(next_sequence % SEQUENCES_PER_GENERATION),
+            false => next_sequence.checked_sub(planned.sequence),
+        };
         distance.is_some_and(|distance| distance <= config.retained_operation_count as u64)
     }
 
@@ -311,6 +323,10 @@ impl Session {
         }
         Ok(())
     }
+}
+
+fn precedes_recovery(planned: &PlannedOperation, next_sequence: u64) -> bool {
+    planned.sequence / SEQUENCES_PER_GENERATION < next_sequence / SEQUENCES_PER_GENERATION
 }
 
 fn report_batch(batch: &[PlannedOperation]) {

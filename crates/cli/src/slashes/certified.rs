@@ -143,9 +143,10 @@ impl<'a> CertifiedSlashReader<'a> {
                 VerificationError::BrokenHashChain(checkpoint.index)
             );
         }
-        ensure!(
+        ensure_coded!(
             first_index == 1
                 || checkpoints[0].previous_digest == self.last_checkpoint.compute_digest(),
+            Fork,
             "FORK: certified checkpoint {first_index} does not follow the certified one before it"
         );
         self.checkpoints = checkpoints.into();

@@ -228,12 +228,3 @@ fn schedule_upgrade_warns_of_the_slots_that_it_will_release() {
     let expected = json!([{"provider": 1, "uncovered_slot_count": 2, "missing_collateral": INITIAL_COLLATERAL}]);
     assert_eq!(result["collateral_shortfalls"], expected);
 }
-
-#[test]
-fn operation_of_a_later_version_is_cancelled_and_blocks_no_other_command() {
-    let network = Network::start_with(ProofScheme::Merkle, |config| config.protocol_version = 2);
-    let directory = &network.directory;
-    directory.assert_error("market adopt-compact", "was rejected: the active protocol version");
-    directory.assert_output("market add-collateral --provider 0 --amount 1", "Added 1");
-    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 2);
-}

@@ -59,7 +59,9 @@ fn follower_reports_that_printed_slashes_were_discarded() {
     follower.wait_for_output(&format!("\"period\":{period}"));
     // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
     network.restart_all(|validator| validator.roll_back_data("early"));
-    follower.wait_for_output("error: FORK: the chain no longer contains checkpoint");
+    follower.wait_for_output(
+        r#"{"code":"fork","message":"FORK: the chain no longer contains checkpoint"#,
+    );
 }
 
 #[test]

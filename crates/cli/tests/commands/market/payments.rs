@@ -1,15 +1,18 @@
 //! A payment is credited once, however its file is edited, saved, split or repeated.
 
-use proofledger_types::{Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody};
+use proofledger_types::{
+    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, files,
+};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::resume::{edit_journal, get_deposit, interrupt_after_signing, start_network};
-use crate::harness::assert_contains;
+use crate::harness::{BINARY, Process, WorkingDirectory, assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::RewritingProxy;
+use crate::upgrade::stored_network::StoredNetwork;
 
 const COMMAND: &str = "market add-collateral --from-csv deposits.csv";
 const HEADER: &str = "provider,amount,deposit_reference\n";
@@ -171,19 +174,43 @@ fn validator_that_reports_a_payment_as_credited_cannot_suppress_it() {
     assert_eq!(get_deposits(&network), [5, 0]);
 }
 
-/// Credits `amounts` to provider 0 as release 0.4.0 did for the first rows of a file.
-fn credit_as_version_4(
-    network: &Network,
-    name: Option<&str>,
-    table: Option<&str>,
-    amounts: &[u64],
-) {
+/// Release 0.4.0 stored this network while a named deposit of 7 to provider 3 was in flight.
+fn start_migrated_network() -> (StoredNetwork, [Process; 4]) {
+    let network = StoredNetwork::extract(4);
+    let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
+    network.directory.run_command(&format!("migrate --config{}", String::from_iter(configs)));
+    let validators = network.start_validators(BINARY);
+    wait_until(|| {
+        network.directory.try_command("status").is_ok_and(|text| !text.contains("STALE"))
+    });
+    (network, validators)
+}
+
+fn get_balance(directory: &WorkingDirectory) -> u64 {
+    let account = directory.query_json("provider list --cursor 3 --limit 1");
+    account["collateral"].as_u64().unwrap() + account["pending_deposit"].as_u64().unwrap()
+}
+
+#[test]
+fn deposit_interrupted_by_migration_is_credited_once() {
+    let (network, _validators) = start_migrated_network();
+    let command = "market add-collateral --provider 3 --amount 7 --idempotency-key interrupted";
+    for journal in ["lost", "market.key.journal", "market.key.journal"] {
+        let command = format!("{command} --journal-directory {journal}");
+        network.directory.assert_output(&command, "It was applied earlier, and not again");
+        assert_eq!(get_balance(&network.directory), 777);
+    }
+}
+
+/// Credits the first two rows of a file with the references that release 0.4.0 gave them.
+fn credit_as_version_4(directory: &WorkingDirectory, name: Option<&str>, table: Option<&str>) {
     let file_digest = table.map(|table| Digest::hash_bytes(table.as_bytes()));
-    let (chain, key) = (network.devnet.chain(), network.seed.derive_market_seed().to_signing_key());
+    let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
+    let key = files::read_key_file(&directory.get_path("market.key")).unwrap().to_signing_key();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
-        for (index, &amount) in (0u64..).zip(amounts) {
-            let (provider, amount) = (ProviderId(0), Amount(amount));
+        let client = proofledger_client::Client::new(chain.into(), Default::default()).unwrap();
+        for (index, amount) in [(0u64, Amount(1)), (1, Amount(10))] {
+            let provider = ProviderId(3);
             let row = (MarketOperation::AddCollateral { provider, amount }, true);
             let identity =
                 (name, file_digest, index, Digest::hash_value("proofledger/v1/market-row", &row));
@@ -196,20 +223,37 @@ fn credit_as_version_4(
 
 #[test]
 fn rows_with_references_of_release_4_are_not_credited_again() {
-    let network = Network::start_with(ProofScheme::Token, |config| {
-        (config.protocol_version, config.parameters.period_rounds) = (4, 72_000);
-    });
-    let (directory, table) = (&network.directory, "provider,amount\n0,1\n0,10\n0,100\n");
+    let (network, _validators) = start_migrated_network();
+    let (directory, table) = (&network.directory, "provider,amount\n3,1\n3,10\n3,100\n");
     directory.write_file("deposits.csv", table);
-    credit_as_version_4(&network, Some("may"), None, &[1, 10]);
+    credit_as_version_4(directory, Some("may"), None);
     directory.run_command(&format!("{COMMAND} --idempotency-key may"));
-    assert_eq!(get_deposits(&network), [111, 0]);
+    assert_eq!(get_balance(directory), 777 + 111);
 
-    credit_as_version_4(&network, None, Some(table), &[1, 10]);
+    credit_as_version_4(directory, None, Some(table));
     let command = format!("{COMMAND} --idempotency-key june");
     directory.assert_error(&command, "If they are the same payments, add --first-row 4");
     directory.run_command(&format!("{command} --first-row 4"));
-    assert_eq!(get_deposits(&network), [222, 0]);
+    assert_eq!(get_balance(directory), 777 + 222);
+}
+
+#[test]
+fn payment_is_refused_while_the_network_runs_an_earlier_version() {
+    let network = start_network(ProofScheme::Token);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| {
+        let (status, body) = request.forward();
+        if request.path != "/v1/status" {
+            return (status, body);
+        }
+        let mut document: Value = serde_json::from_slice(&body).unwrap();
+        document["protocol"]["version"] = 3.into();
+        (status, document.to_string().into())
+    });
+    network.directory.write_file("deposits.csv", format!("{HEADER}0,5,a\n"));
+    network
+        .directory
+        .assert_error(&format!("{COMMAND} --genesis proxied.json"), "runs protocol version 3");
 }
 
 /// Before protocol version 4, only the journal knows the credited rows.

@@ -323,26 +323,17 @@ fn assign_reads_the_compact_column_and_ignores_a_validator_that_hides_offers() {
 }
 
 #[test]
-fn assign_takes_the_keyed_commitment_only_if_the_protocol_version_has_it() {
+fn assign_takes_the_keyed_commitment_and_recognizes_the_unkeyed_one() {
     let [digest, unkeyed, keyed] = [1, 2, 3].map(|byte| Digest([byte; 32]));
-    for (version, expected) in [(3, unkeyed), (4, keyed)] {
-        let configure =
-            |config: &mut proofledger_devnet::DevnetConfig| config.protocol_version = version;
-        let network = Network::start_with(ProofScheme::Compact, configure);
-        let header = "provider,commitment,size_bytes,compact_commitment,keyed_commitment";
-        network
-            .directory
-            .write_file("slots.csv", format!("{header}\n0,{digest},9,{unkeyed},{keyed}\n"));
-        network.directory.run_command("market assign --from-csv slots.csv");
-        let slot = network.directory.query_json("slot 6");
-        assert_eq!(slot["content"]["commitment"], expected.to_string(), "version {version}");
-        // A slot from before the upgrade has the other commitment of its row.
-        let row = format!("0,{digest},9,{keyed},{unkeyed}");
-        network.directory.write_file("other.csv", format!("{header}\n{row}\n"));
-        network
-            .directory
-            .assert_output("market assign --from-csv other.csv", "Applied 0 operations");
-    }
+    let network = start_network(ProofScheme::Compact);
+    let directory = &network.directory;
+    let header = "provider,commitment,size_bytes,compact_commitment,keyed_commitment";
+    directory.write_file("slots.csv", format!("{header}\n0,{digest},9,{unkeyed},{keyed}\n"));
+    directory.run_command("market assign --from-csv slots.csv");
+    assert_eq!(directory.query_json("slot 6")["content"]["commitment"], keyed.to_string());
+    // A slot from before protocol version 4 has the other commitment of its row.
+    directory.write_file("other.csv", format!("{header}\n0,{digest},9,{keyed},{unkeyed}\n"));
+    directory.assert_output("market assign --from-csv other.csv", "Applied 0 operations");
 }
 
 /// Kills `command` once it has signed operations, which no validator receives.
@@ -449,12 +440,35 @@ fn deposits_are_paid_once_without_their_journal() {
     assert_eq!(get_deposit(&network, 1), 3000);
 }
 
-/// This version has no references, so a repetition without the journal would pay twice.
+/// `recover` continues from copies that lack the later commands, and skips sequence numbers.
 #[test]
-fn deposit_file_is_refused_in_version_3() {
-    let network = Network::start_with(ProofScheme::Token, |config| config.protocol_version = 3);
-    network.directory.write_file("deposits.csv", "provider,amount\n0,1\n");
-    network.directory.assert_error(DEPOSIT_COMMAND, "version 3 has no deposit references");
+fn commands_that_a_recovery_has_discarded_are_applied_by_their_repetition() {
+    let mut network = start_network(ProofScheme::Token);
+    let assign = format!("assign --provider 0 --commitment {} --size-bytes 1", Digest::default());
+    let build_commands = |name| {
+        [&assign, "add-collateral --provider 0 --amount 10"]
+            .map(|command| format!("market {command} --idempotency-key {name}-{}", &command[..3]))
+    };
+    let (kept, discarded) = (build_commands("kept"), build_commands("discarded"));
+    kept.iter().for_each(|command| drop(network.directory.run_command(command)));
+    network.restart_all(|validator| validator.back_up_data("early"));
+    discarded.iter().for_each(|command| drop(network.directory.run_command(command)));
+    interrupt_after_signing(&network, "market release --slot 0");
+
+    let validators = network.devnet.validators_mut();
+    validators.iter_mut().for_each(|validator| validator.roll_back_data("early").unwrap());
+    let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
+    let command = format!("recover --config{}", String::from_iter(configs));
+    let report = network.directory.try_command(&command).unwrap_err();
+    let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+    network.directory.run_command(&format!("{command} --checkpoint {index}"));
+    network.restart_all(|_| Ok(()));
+
+    for command in [&kept, &discarded, &kept, &discarded].into_iter().flatten() {
+        network.directory.run_command(command);
+    }
+    assert_eq!(get_deposit(&network, 0), 20);
+    assert_eq!(network.directory.query_json("status")["ledger"]["slot_count"], 8);
 }
 
 #[test]
@@ -502,29 +516,19 @@ fn first_row_after_the_applied_part_of_a_batch_cancels_nothing() {
 
 #[test]
 fn commands_are_repeated_after_the_epoch_has_changed() {
-    let network = Network::start_with(ProofScheme::Merkle, |config| {
-        (config.protocol_version, config.parameters.period_rounds) = (3, 40);
-    });
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 40);
     let directory = &network.directory;
     let [digest, unkeyed, keyed] = [1, 2, 3].map(|byte| Digest([byte; 32]));
     let header = "provider,commitment,size_bytes,compact_commitment,keyed_commitment";
     directory.write_file("slots.csv", format!("{header}\n0,{digest},9,{unkeyed},{keyed}\n"));
     let named_assignment = "market assign --from-csv slots.csv --idempotency-key slots";
     directory.assert_output(named_assignment, "Assigned slot 6");
-    for (command, status, expected) in [
-        ("adopt-compact", "new slots are compact", "New slots need `compact` commitments"),
-        (
-            "schedule-upgrade --protocol-version 4 --first-period 0",
-            "version 4 (epoch",
-            "Protocol version 4 has started",
-        ),
-    ] {
-        let named_command = format!("market {command} --idempotency-key {}", &command[..5]);
-        directory.run_command(&named_command);
-        wait_until(|| directory.run_command("status").contains(status));
-        directory.assert_output(&named_command, expected);
-    }
-    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 3);
+    let named_adoption = "market adopt-compact --idempotency-key adoption";
+    directory.run_command(named_adoption);
+    wait_until(|| directory.run_command("status").contains("new slots are compact"));
+    directory.assert_output(named_adoption, "New slots need `compact` commitments");
+    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 2);
     directory.assert_output("market assign --from-csv slots.csv", "Applied 0 operations");
     // The row now stands for another commitment.
     directory.assert_output(named_assignment, "applied_earlier  6");
