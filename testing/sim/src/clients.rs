@@ -353,8 +353,8 @@ impl Clients {
             2 => MarketOperation::ReleaseSlot { slot },
             _ => {
                 let slot = SlotId(ledger.count_slots());
-                let Genesis { parameters, version, .. } = self.chain.genesis();
-                let content = crate::slots::derive_content(parameters, *version, self.seed, slot);
+                let Genesis { parameters, .. } = self.chain.genesis();
+                let content = crate::slots::derive_content(parameters, self.seed, slot);
                 let record = SlotRecord { provider, content };
                 MarketOperation::AssignSlot { slot, record }
             }

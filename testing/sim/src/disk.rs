@@ -11,8 +11,8 @@ use proofledger_types::{
     decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PayloadPosition, PrefixFragment,
-    Snapshot, SnapshotPins, Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment, Snapshot, SnapshotPins,
+    Store, StoreResult,
 };
 use rand::RngExt;
 
@@ -121,17 +121,6 @@ impl Disk {
 
     pub fn write_log(&mut self, command: LogCommand) {
         self.unsynced_log.push_back(command);
-    }
-
-    /// Durably appends `bytes` to the prefix with the label `round`, as a release before version 3 did.
-    pub fn extend_prefix(&mut self, author: ValidatorIndex, round: Round, bytes: Vec<u8>) {
-        let logged = self.read_fragments(round).expect("the disk is in memory").into_iter();
-        let earlier =
-            logged.filter(|(other, fragment)| (*other, fragment.start.round) == (author, round));
-        let offset = earlier.map(|(_, fragment)| fragment.bytes.len() as u32).sum();
-        let start = PayloadPosition { round, offset };
-        let fragment = PrefixFragment { start, provider_count: 0, bytes: bytes.into() };
-        self.log.push_back(LogEntry::PrefixFragment(author, fragment));
     }
 
     /// Makes the commands before the oldest pending `Sync` durable.

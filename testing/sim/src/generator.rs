@@ -53,12 +53,6 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         snapshot_threshold_commits: generator.choose_value([1, 10, 30, u64::MAX]),
         retained_rounds: generator.choose_value([0, 5, 30, u64::MAX]),
         load: generator.draw_load(&defaults, &limits),
-        genesis_version: match seed % 12 {
-            1 => 1,
-            2 => 2,
-            3 => 3,
-            _ => defaults.genesis_version,
-        },
         stakes,
         parameters,
         limits,
@@ -79,11 +73,6 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     }
     if generator.0.random_bool(0.3) {
         generator.add_upgrades(&mut schedule);
-    }
-    // Only version 3 postpones a deadline for which the queues have no room.
-    if schedule.load.sdk.is_some() && schedule.genesis_version < 3 {
-        let Limits { signer_queue_bytes, mempool_bytes, .. } = Limits::default();
-        schedule.limits = Limits { signer_queue_bytes, mempool_bytes, ..schedule.limits };
     }
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {

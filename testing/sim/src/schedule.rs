@@ -20,7 +20,6 @@ pub struct Schedule {
     /// Determines the keys and every random choice during the run.
     pub seed: u64,
     pub stakes: Vec<Stake>,
-    pub genesis_version: ProtocolVersion,
     pub parameters: Parameters,
     pub limits: Limits,
     pub leader_timeout: Duration,
@@ -98,7 +97,8 @@ pub struct Load {
     /// The market sends one request with this many deposits, once.
     pub deposit_count: u64,
     pub sdk: Option<SdkLoad>,
-    /// The market schedules one protocol version after another until this epoch starts.
+    /// The market schedules one protocol version after another until this epoch starts. Those
+    /// versions exist only in tests.
     pub last_epoch: EpochIndex,
     /// The market cancels an upgrade once, this many rounds before it is due, and schedules it again.
     pub cancellation_lead_rounds: Option<u64>,
@@ -193,9 +193,6 @@ pub enum FaultKind {
     Crash(DiskFault),
     /// The validators restart with a binary whose latest version is this one, and again at the end.
     OldBinary(ProtocolVersion),
-    /// The validators act as authors of a release before version 3 that never propose their clients'
-    /// submissions. Every peer logs those as a promised prefix, and reads it at its next start.
-    OldPromises,
     Pause,
     /// Cuts the links to the other validators. Unless `is_detected`, connections stay open.
     Partition {
@@ -323,7 +320,6 @@ impl Schedule {
         Self {
             seed,
             stakes: vec![Stake(1); validator_count],
-            genesis_version: LATEST_PROTOCOL_VERSION,
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -378,11 +374,9 @@ impl Schedule {
         let owners = (0..load.slot_count).map(|slot| ProviderId(slot % load.provider_count));
         let mut registry = seed.build_registry(load.provider_count, load.customer_count, owners);
         for (record, slot) in registry.slots.iter_mut().zip((0..).map(SlotId)) {
-            record.content =
-                crate::slots::derive_content(&self.parameters, self.genesis_version, seed, slot);
+            record.content = crate::slots::derive_content(&self.parameters, seed, slot);
         }
-        let mut genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
-        genesis.version = self.genesis_version;
+        let genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
         let chain = Chain::new(genesis).expect("the schedule has valid parameters");
         (chain.with_limits(self.limits).expect("the schedule has valid limits"), registry)
     }
@@ -394,7 +388,7 @@ impl Schedule {
 
     /// Returns the latest version of the validators' binary.
     pub fn get_last_version(&self) -> ProtocolVersion {
-        LATEST_PROTOCOL_VERSION.max(self.genesis_version + self.load.last_epoch.0)
+        LATEST_PROTOCOL_VERSION + self.load.last_epoch.0
     }
 
     /// Returns whether no Byzantine fault names `validator` at any time.

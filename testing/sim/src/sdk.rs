@@ -283,8 +283,7 @@ impl SdkClient {
                 let epoch = self.view.chain.genesis_epoch();
                 // These counts keep a submission within the lowest valid `Limits::submit_bytes`.
                 let max_count = match epoch.parameters().proof_scheme {
-                    ProofScheme::Compact if epoch.config().has_keyed_commitments => 3,
-                    ProofScheme::Compact => 5,
+                    ProofScheme::Compact => 3,
                     _ => 20,
                 };
                 let max_count = epoch.limits().submit_items.min(max_count);
@@ -332,7 +331,7 @@ impl SdkClient {
 
     fn derive_content(&self, slot: SlotId) -> SlotContent {
         let genesis = self.view.chain.genesis();
-        crate::slots::derive_content(&genesis.parameters, genesis.version, self.seed, slot)
+        crate::slots::derive_content(&genesis.parameters, self.seed, slot)
     }
 
     /// `jobs` is one response, or proofs of one period.

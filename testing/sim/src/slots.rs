@@ -3,10 +3,10 @@
 use std::io::{Cursor, Read};
 use std::sync::LazyLock;
 
-use proofledger_types::compact::{FileKeys, IndexHeader, KEYED_COMMITMENT_VERSION, write_index};
+use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Digest, Evidence, Parameters, ProofScheme, ProtocolVersion, SlotContent, SlotId, Statement,
+    Digest, Evidence, Parameters, ProofScheme, SlotContent, SlotId, Statement,
 };
 
 /// The file of every `compact` slot. Its index is only a header.
@@ -22,14 +22,9 @@ static INDEX_HEADER: LazyLock<IndexHeader> = LazyLock::new(|| {
 static KEYED_CONTENT: LazyLock<SlotContent> =
     LazyLock::new(|| INDEX_HEADER.compute_keyed_content());
 
-/// If `genesis_version` has keyed commitments, every second `compact` slot has one.
-pub fn derive_content(
-    parameters: &Parameters,
-    genesis_version: ProtocolVersion,
-    seed: TestnetSeed,
-    slot: SlotId,
-) -> SlotContent {
-    let is_keyed = genesis_version >= KEYED_COMMITMENT_VERSION && slot.0 % 2 == 1;
+/// Every second `compact` slot has a keyed commitment.
+pub fn derive_content(parameters: &Parameters, seed: TestnetSeed, slot: SlotId) -> SlotContent {
+    let is_keyed = slot.0 % 2 == 1;
     match parameters.proof_scheme {
         ProofScheme::Compact if is_keyed => *KEYED_CONTENT,
         ProofScheme::Compact => INDEX_HEADER.get_content(),

@@ -1,4 +1,4 @@
-//! Draws what the streams of protocol version 3 need: long deadlines, finite machines and attackers.
+//! Draws what the streams need: long deadlines, finite machines and attackers.
 
 use proofledger_types::ProofScheme;
 use rand::RngExt;
@@ -26,11 +26,11 @@ impl Generator {
         load.period_count = self.0.random_range(1..=2);
     }
 
-    /// Gives some schedules of version 3 `compact` evidence or a low limit on each provider's
+    /// Gives some schedules `compact` evidence or a low limit on each provider's
     /// openings, and some coalitions forged lists.
     pub(super) fn add_stream_variants(&mut self, schedule: &mut Schedule) {
         let (is_compact, has_forged_lists) = (self.0.random_bool(0.25), self.0.random_bool(0.25));
-        if is_compact && schedule.genesis_version >= 3 {
+        if is_compact {
             // Each further sample would cost another hash of a leaf.
             schedule.parameters.proof_sample_count = Some(1);
             schedule.parameters = schedule.parameters.clone().with_scheme(ProofScheme::Compact);

@@ -1,6 +1,6 @@
 //! Draws upgrades, and aims faults at their boundaries.
 
-use proofledger_types::{EpochIndex, Round, TEST_PROTOCOL_VERSION, ValidatorIndex};
+use proofledger_types::{EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorIndex};
 use rand::RngExt;
 
 use super::Generator;
@@ -11,10 +11,8 @@ use crate::*;
 const MAX_OLD_BINARY_ROUNDS: u32 = 200;
 
 impl Generator {
-    pub(super) fn add_upgrades(&mut self, Schedule { genesis_version, load, .. }: &mut Schedule) {
-        *genesis_version = self.choose_value([1, 2, 2, 3, TEST_PROTOCOL_VERSION - 1]);
-        load.last_epoch =
-            EpochIndex(self.0.random_range(1..=TEST_PROTOCOL_VERSION - *genesis_version));
+    pub(super) fn add_upgrades(&mut self, Schedule { load, .. }: &mut Schedule) {
+        load.last_epoch = EpochIndex(self.choose_value([1, 1, 2, 3]));
         load.cancellation_lead_rounds = self.0.random_bool(0.1).then(|| self.0.random_range(0..8));
     }
 
@@ -34,7 +32,7 @@ impl Generator {
         schedule: &Schedule,
         everyone: &[ValidatorIndex],
     ) -> Vec<Fault> {
-        let version = schedule.genesis_version + self.0.random_range(0..schedule.load.last_epoch.0);
+        let version = LATEST_PROTOCOL_VERSION + self.0.random_range(0..schedule.load.last_epoch.0);
         let (kind, validators) = (FaultKind::OldBinary(version), self.draw_subset(everyone));
         if self.0.random() {
             return vec![self.draw_timing(schedule, kind, validators)];

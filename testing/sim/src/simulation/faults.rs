@@ -31,7 +31,6 @@ pub struct Impairments {
     is_down: bool,
     pub is_paused: bool,
     pub loses_blocks: bool,
-    pub has_old_promises: bool,
     pub send_delay: Duration,
     pub link_bytes_per_second: Option<u64>,
     sync_delay: Duration,
@@ -245,7 +244,6 @@ impl<'a> Simulation<'a> {
                 FaultKind::SlowDisk(delay) => impairments.sync_delay += delay,
                 FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
                 FaultKind::Byzantine(ref attack) => attacks.push(attack.clone()),
-                FaultKind::OldPromises => impairments.has_old_promises = true,
                 FaultKind::Partition { .. }
                 | FaultKind::ApiOutage { .. }
                 | FaultKind::Reconnect

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_types::api::SubmitRequest;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, ValidatorIndex, ValidatorKeys, encode};
+use proofledger_types::{Chain, ValidatorIndex, ValidatorKeys};
 use proofledger_validator::{CertifiedView, Config, restore};
 use tracing::{info, info_span};
 
@@ -110,25 +110,10 @@ impl Simulation<'_> {
         {
             return coalition.add_submissions(request.submissions);
         }
-        if self.get_host(validator).impairments.has_old_promises {
-            return self.log_old_promises(validator, &request);
-        }
         // The clients trust no plain receipt, so a censor's false one needs no model.
         match self.get_host(validator).is_censoring() {
             true => self.increment_counter(Counter::CensoredRequests),
             false => self.push_input(validator.into(), Input::Request(request.into())),
-        }
-    }
-
-    /// Appends the evidence of `request` to the prefix of the next block of `author`, at every peer.
-    fn log_old_promises(&mut self, author: ValidatorIndex, request: &SubmitRequest) {
-        let evidence =
-            request.submissions.iter().filter(|each| each.body.get_obligation(0).is_some());
-        let bytes = Vec::from_iter(evidence.flat_map(encode));
-        let round = self.checker.blocks.get_round() + 1;
-        let validators = self.chain.genesis_epoch().committee().iter_validators();
-        for peer in validators.filter(|&peer| peer != author) {
-            self.get_host(peer).disk.extend_prefix(author, round, bytes.clone());
         }
     }
 

@@ -113,8 +113,7 @@ impl Simulation<'_> {
         let epoch = self.chain.latest_epoch();
         let config = epoch.config();
         let promise_rounds = config.max_promise_rounds + config.clearing_lookahead_rounds;
-        let recovery_rounds =
-            get_securing_distance(epoch) + promise_rounds * u64::from(config.uses_streams);
+        let recovery_rounds = get_securing_distance(epoch) + promise_rounds;
         if is_recovering && round < *target_round + recovery_rounds {
             *target_time = self.now;
         }

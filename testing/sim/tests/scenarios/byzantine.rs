@@ -3,20 +3,13 @@
 use std::time::Duration;
 
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report, Schedule};
-use proofledger_types::{
-    LATEST_PROTOCOL_VERSION, ProtocolVersion, Round, SignatureMode, Stake, ValidatorIndex,
-};
+use proofledger_types::{Round, SignatureMode, Stake, ValidatorIndex};
 
 use crate::{assert_only_cheaters_missed, run_variants, sum_counter};
 
 /// Runs `attack` at two of six validators, with stake 33 of 100, and asserts correct verdicts.
 fn run_attack(attack: Attack) -> Vec<Report> {
-    run_attack_in(LATEST_PROTOCOL_VERSION, attack)
-}
-
-fn run_attack_in(version: ProtocolVersion, attack: Attack) -> Vec<Report> {
     let reports = run_variants(4, |schedule| {
-        schedule.genesis_version = version;
         schedule.stakes = vec![Stake(16), Stake(17), Stake(16), Stake(17), Stake(17), Stake(17)];
         schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack.clone()), [0, 1], Round(1))];
     });
@@ -94,15 +87,10 @@ fn blocks_with_invalid_payloads_are_ordered_and_ignored() {
     for defect in
         [BadClientSignature, Malformed { byte_count: 7 }, ForgedCertificate, InvalidReveal]
     {
-        let count_ignored = |version| {
-            sum_counter(
-                &run_attack_in(version, Attack::InvalidPayload(defect)),
-                Counter::IgnoredBlocks,
-            )
-        };
-        assert!(count_ignored(2) > 0, "{defect:?}");
-        // In version 3, trailing bytes only make the stream header count as empty.
-        assert_eq!(count_ignored(3) > 0, matches!(defect, ForgedCertificate | InvalidReveal));
+        let ignored_count =
+            sum_counter(&run_attack(Attack::InvalidPayload(defect)), Counter::IgnoredBlocks);
+        // Trailing bytes only make the stream header count as empty.
+        assert_eq!(ignored_count > 0, matches!(defect, ForgedCertificate | InvalidReveal));
     }
 }
 

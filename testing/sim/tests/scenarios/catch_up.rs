@@ -36,24 +36,20 @@ fn false_and_slow_answers_neither_corrupt_nor_stop_a_catch_up() {
 
 #[test]
 fn power_cut_during_a_catch_up_leaves_a_usable_disk() {
-    for (version, min_commit_count) in [(2, 1000), (3, 500)] {
-        let reports = run_variants(24, |schedule| {
-            schedule.genesis_version = version;
-            add_long_absence(schedule);
-            let crash = Fault::new(POWER_CUT, [0], Round(135)).with_trigger(Trigger::CatchUp);
-            let delay = Duration::from_millis(schedule.seed.pow(2));
-            schedule.faults.push(Fault { delay, ..crash.with_duration_ms(50) });
-        });
-        assert!(sum_counter(&reports, Counter::FetchedCommits) > min_commit_count);
-        assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
-    }
+    let reports = run_variants(24, |schedule| {
+        add_long_absence(schedule);
+        let crash = Fault::new(POWER_CUT, [0], Round(135)).with_trigger(Trigger::CatchUp);
+        let delay = Duration::from_millis(schedule.seed.pow(2));
+        schedule.faults.push(Fault { delay, ..crash.with_duration_ms(50) });
+    });
+    assert!(sum_counter(&reports, Counter::FetchedCommits) > 500);
+    assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 12);
 }
 
 /// The slow evaluator leaves a full window of attested commits, and no snapshot exists yet.
 #[test]
 fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
     let reports = run_variants(4, |schedule| {
-        schedule.genesis_version = 2 + (schedule.seed / 2) as u32;
         add_long_absence(schedule);
         (schedule.retained_rounds, schedule.parameters.snapshot_interval_checkpoints) = (0, 34);
         let limits = &mut schedule.limits;
@@ -66,35 +62,7 @@ fn catch_up_switches_to_a_new_snapshot_when_attested_commits_are_pruned() {
     assert!(sum_counter(&reports, Counter::InstalledSnapshots) >= 4);
 }
 
-/// One author's padding makes the missed history about 400 MiB, which only the blocks of version 2
-/// allow.
-#[test]
-fn catch_up_with_a_slow_evaluator_stays_within_a_memory_limit() {
-    let reports = run_variants(1, |schedule| {
-        (schedule.genesis_version, schedule.max_heap_bytes) = (2, 160 << 20);
-        // Commits stop two periods ahead of the evaluator, so short periods would bound the heap too.
-        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
-        schedule.parameters.snapshot_interval_checkpoints = 1000;
-        // With short periods, the commit limit would bound the backlog too.
-        (schedule.parameters.period_rounds, schedule.load.period_count) = (500, 1);
-        let padding = Attack::InvalidPayload(PayloadDefect::Malformed { byte_count: 1 << 20 });
-        let slow_evaluator = FaultKind::SlowEvaluator(Duration::from_millis(400));
-        // The second crash measures the heap in the middle of the catch-up.
-        schedule.faults = vec![
-            Fault::new(FaultKind::Byzantine(padding), [1], Round(1)),
-            Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(40_000),
-            Fault::new(slow_evaluator, [0], Round(10)).with_duration_ms(50_000),
-            Fault {
-                delay: Duration::from_secs(50),
-                ..Fault::new(POWER_CUT, [0], Round(10)).with_duration_ms(10)
-            },
-        ];
-    });
-    assert!(reports[0].counters.get(Counter::IgnoredBlocks) > 400);
-    assert!(reports[0].counters.get(Counter::FetchedCommits) > 250);
-}
-
-/// In version 3, two small members put about 380 MiB into the fragments of the missed history.
+/// Two small members put about 380 MiB into the fragments of the missed history.
 #[test]
 fn catch_up_through_large_fragments_stays_within_a_memory_limit() {
     let reports = run_variants(1, |schedule| {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, EpochIndex, Round, ValidatorIndex};
+use proofledger_types::{Checkpoint, EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorIndex};
 
 use crate::{
     POWER_CUT, assert_only_cheaters_missed_until, build_strategy, run_variants, sum_counter,
@@ -14,20 +14,19 @@ const CLOSE: Round = Round(80);
 const SECOND_CLOSE: Round = Round(160);
 const PERIOD_ROUNDS: u64 = 40;
 
-/// Runs schedules that upgrade once: from version 1 for an even seed, otherwise from version 2.
+/// Runs schedules that upgrade once.
 fn run_upgrades(seed_count: u64, edit_schedule: impl Fn(&mut Schedule)) -> Vec<Report> {
     run_variants(seed_count, |schedule| {
-        schedule.genesis_version = 1 + schedule.seed as u32 % 2;
         schedule.load.last_epoch = EpochIndex(1);
         edit_schedule(schedule);
     })
 }
 
 fn upgrade_twice(schedule: &mut Schedule) {
-    (schedule.genesis_version, schedule.load.last_epoch) = (1, EpochIndex(2));
+    schedule.load.last_epoch = EpochIndex(2);
 }
 
-/// Selects one of `values` for each pair of seeds, so that both versions get each value.
+/// Selects one of `values` for each pair of seeds.
 fn select_variant<T: Clone>(schedule: &Schedule, values: &[T]) -> T {
     values[schedule.seed as usize / 2 % values.len()].clone()
 }
@@ -71,7 +70,6 @@ fn healthy_network_upgrades_twice_at_the_earliest_deadlines() {
 #[test]
 fn response_receipted_just_before_the_close_is_counted() {
     let reports = run_upgrades(8, |schedule| {
-        schedule.genesis_version += 1;
         use_single_attempt_responses(schedule);
         let crash = Fault::new(POWER_CUT, 0..4, CLOSE).with_trigger(Trigger::Handover);
         schedule.faults = vec![crash.with_duration_ms(100)];
@@ -82,16 +80,21 @@ fn response_receipted_just_before_the_close_is_counted() {
 /// The certificate needs the slow validator's vote, so the old DAG grows well beyond the close.
 #[test]
 fn validator_that_has_not_evaluated_the_last_opening_stays_within_the_epoch() {
-    let reports = run_upgrades(8, |schedule| {
+    let use_short_periods = |schedule: &mut Schedule| {
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (16, 60);
         use_single_attempt_responses(schedule);
+    };
+    // The first period is longer, because a validator clears nothing in its first 20 blocks.
+    let close = get_last_close(&run_upgrades(1, use_short_periods)[0]).round;
+    let reports = run_upgrades(8, |schedule| {
+        use_short_periods(schedule);
         let slow = FaultKind::SlowEvaluator(Duration::from_secs(4));
         schedule.faults = vec![
-            Fault::new(slow, [0], CLOSE - 17).with_duration_ms(4000),
-            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [3], CLOSE),
+            Fault::new(slow, [0], close - 17).with_duration_ms(4000),
+            Fault::new(FaultKind::Byzantine(Attack::BadVotes), [3], close),
         ];
     });
-    assert!(reports.iter().all(|report| get_last_close(report).round == CLOSE));
+    reports.iter().for_each(|report| assert_eq!(get_last_close(report).round, close));
 }
 
 /// If the coalition leads the closing round, it sends the deciding precommit to one validator and
@@ -192,8 +195,11 @@ fn open_challenge_keeps_its_window_across_a_slow_handover() {
 fn validator_that_is_absent_for_two_epochs_returns_by_commits_or_by_snapshot() {
     let reports = run_upgrades(4, |schedule| {
         upgrade_twice(schedule);
-        (schedule.retained_rounds, schedule.snapshot_threshold_commits) =
-            [(0, 10), (u64::MAX, u64::MAX)][schedule.seed as usize % 2];
+        match schedule.seed % 2 {
+            0 => (schedule.retained_rounds, schedule.snapshot_threshold_commits) = (0, 10),
+            // A snapshot that exists is preferred, because it is smaller than the commits.
+            _ => schedule.parameters.snapshot_interval_checkpoints = 1000,
+        }
         let cut = FaultKind::Partition { direction: Direction::Both, is_detected: true };
         let kind = select_variant(schedule, &[POWER_CUT, cut]);
         schedule.faults = vec![Fault::new(kind, [0], CLOSE - 10).with_duration_ms(25_000)];
@@ -218,7 +224,7 @@ fn disk_that_is_wiped_or_rolled_back_at_the_boundary_signs_no_round_twice() {
 #[test]
 fn validator_that_lacks_the_version_stops_and_rejoins_with_a_new_binary() {
     let reports = run_upgrades(4, |schedule| {
-        let old = Fault::new(FaultKind::OldBinary(schedule.genesis_version), [0], Round(1));
+        let old = Fault::new(FaultKind::OldBinary(LATEST_PROTOCOL_VERSION), [0], Round(1));
         let duration = select_variant(schedule, &[None, Some(Duration::from_secs(30))]);
         schedule.faults = vec![Fault { duration, ..old }];
         // A restart within the delay before the stop fails at once.
@@ -233,7 +239,7 @@ fn validator_that_lacks_the_version_stops_and_rejoins_with_a_new_binary() {
 #[test]
 fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
     let reports = run_upgrades(2, |schedule| {
-        let kind = FaultKind::OldBinary(schedule.genesis_version);
+        let kind = FaultKind::OldBinary(LATEST_PROTOCOL_VERSION);
         let build_fault = |(index, duration_ms)| {
             Fault::new(kind.clone(), [index], Round(1)).with_duration_ms(duration_ms)
         };
@@ -244,41 +250,6 @@ fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
     }
     assert_eq!(sum_counter(&reports, Counter::OutdatedStops), 0);
     reports.iter().for_each(assert_only_cheaters_missed);
-}
-
-/// Validator 0 keeps its old binary, and the proofs of period 0 exist only as its promised prefixes
-/// in the other logs, due in rounds 27 to 29. The others restart in turn with the new binary, which
-/// reads those. In the last case all restart too late, which shows that nothing else orders the proofs.
-#[test]
-fn promises_in_old_logs_are_kept_during_a_rolling_upgrade() {
-    for (restart_rounds, missing_count) in
-        [([15, 18, 21], 0), ([18, 33, 36], 0), ([32, 34, 36], 16)]
-    {
-        for report in run_upgrades(2, |schedule| {
-            schedule.load = Load {
-                last_epoch: EpochIndex(3 - schedule.genesis_version),
-                slot_count: 16,
-                dark_slot_count: 0,
-                challenges_per_round: 0,
-                cheating_probability: 0.0,
-                late_probability: 1.0,
-                late_rounds: 30,
-                min_lead_rounds: 28,
-                target_count: Some(1),
-                ..schedule.load
-            };
-            let build_restart =
-                |(index, round)| Fault::new(POWER_CUT, [index], Round(round)).with_duration_ms(10);
-            schedule.faults = (1..4).zip(restart_rounds).map(build_restart).collect();
-            schedule.faults.extend([
-                Fault::new(FaultKind::OldBinary(schedule.genesis_version), [0], Round(1)),
-                Fault::new(FaultKind::OldPromises, [0], Round(9)).with_duration_ms(2500),
-            ]);
-        }) {
-            assert_eq!(crate::get_first_close(&report).missing_proof_count, missing_count);
-            assert_eq!(report.counters.get(Counter::OutdatedStops), 1);
-        }
-    }
 }
 
 /// A block holds one submission, and a period has four times as many proofs as blocks.

@@ -3,9 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, LATEST_PROTOCOL_VERSION, Round, Stake, ValidatorIndex};
+use proofledger_types::{Checkpoint, Round, Stake, ValidatorIndex};
 
 use crate::*;
 
@@ -107,16 +106,6 @@ fn check_stampede_seeds(
 #[test]
 fn one_provider_at_ten_times_the_link_capacity_misses_nothing() {
     check_stampede(LIMITED_LINKS, 4, 1, 2.0);
-}
-
-#[test]
-fn known_issue_versions_1_and_2_miss_honest_proofs_under_overload() {
-    for version in [1, 2] {
-        let mut schedule = Schedule::new(0, 4);
-        start_stampede(&mut schedule, LIMITED_LINKS, 1);
-        schedule.genesis_version = version;
-        expect_failure("the SDK missed", || _ = run_checked(&schedule));
-    }
 }
 
 #[test]
@@ -293,9 +282,9 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
 
 /// Returns the number of missed challenges if the providers reach only one of four validators, which
 /// has `fault` for 15 s.
-fn count_misses_at_one_validator(version: u32, fault: FaultKind) -> usize {
+fn count_misses_at_one_validator(max_pause_rounds: Option<u64>, fault: FaultKind) -> usize {
     let mut schedule = Schedule::new(0, 4);
-    (schedule.genesis_version, schedule.max_heap_bytes) = (version, 64 << 20);
+    (schedule.parameters.max_pause_rounds, schedule.max_heap_bytes) = (max_pause_rounds, 64 << 20);
     let parameters = &mut schedule.parameters;
     (parameters.period_rounds, parameters.response_window_rounds) = (250, 60);
     schedule.load = Load {
@@ -319,9 +308,9 @@ fn count_misses_at_one_validator(version: u32, fault: FaultKind) -> usize {
 /// The validator's link is slower than the responses.
 #[test]
 fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
-    let [latest, released] = [LATEST_PROTOCOL_VERSION, 3]
-        .map(|version| count_misses_at_one_validator(version, FaultKind::LimitedLinks(100_000)));
-    assert!(latest == 0 && released > 0, "{latest} are missed, and {released} in version 3");
+    let [moved, unmoved] = [None, Some(0)]
+        .map(|limit| count_misses_at_one_validator(limit, FaultKind::LimitedLinks(100_000)));
+    assert!(moved == 0 && unmoved > 0, "{moved} are missed, and {unmoved} with fixed deadlines");
 }
 
 /// A validator whose blocks are ordered too late equals a crashed one, so it moves no deadline for the
@@ -330,7 +319,7 @@ fn response_backlog_at_a_quarter_of_stake_causes_no_miss() {
 fn slow_disk_at_a_quarter_of_stake_causes_misses_only_while_its_blocks_are_late() {
     let [within, beyond] = [100, 1000].map(|sync_ms| {
         let fault = FaultKind::SlowDisk(Duration::from_millis(sync_ms));
-        count_misses_at_one_validator(LATEST_PROTOCOL_VERSION, fault)
+        count_misses_at_one_validator(None, fault)
     });
     assert!(within == 0 && beyond > 0, "{within} and {beyond} challenges are missed");
 }

@@ -76,8 +76,6 @@ fn sessions_resend_proofs_despite_late_certificates() {
 /// response window and the checkpoint interval are the defaults. The checker allows the SDK no miss.
 fn run_sessions_with_late_certificates(interval: Duration) {
     run_variants(4, |schedule| {
-        // In version 2 the censor's plain receipt stops the session's timer.
-        schedule.genesis_version = 2 + schedule.seed as u32 % 2;
         schedule.parameters = Parameters {
             signatures: schedule.parameters.signatures,
             period_rounds: 1200,
@@ -98,9 +96,8 @@ fn run_sessions_with_late_certificates(interval: Duration) {
     });
 }
 
-fn run_commit_stall(genesis_version: u32) -> Vec<Report> {
+fn run_commit_stall() -> Vec<Report> {
     let reports = run_variants(6, |schedule| {
-        schedule.genesis_version = genesis_version;
         schedule.parameters.period_rounds = 12;
         schedule.leader_timeout /= 100;
         schedule.load.period_count = 6;
@@ -114,33 +111,21 @@ fn run_commit_stall(genesis_version: u32) -> Vec<Report> {
 
 #[test]
 fn commits_that_stall_across_deadlines_postpone_them() {
-    let reports = run_commit_stall(2);
+    let reports = run_commit_stall();
     assert!(sum_counter(&reports, Counter::PostponedRounds) > 0);
     reports.iter().for_each(assert_no_cheater_escaped);
-}
-
-#[test]
-fn commits_that_stall_across_deadlines_void_the_unannounced_periods_of_version_1() {
-    let reports = run_commit_stall(1);
-    assert!(sum_counter(&reports, Counter::VoidPeriods) > 0);
-    assert_eq!(sum_counter(&reports, Counter::PostponedRounds), 0);
 }
 
 #[test]
 fn healthy_run_postpones_only_for_the_first_checkpoint_even_with_the_shortest_periods() {
     for period_rounds in [8, 9, 12, 45] {
         let reports = run_variants(6, |schedule| {
-            schedule.genesis_version = 2 + schedule.seed as u32 / 3;
             (schedule.parameters.period_rounds, schedule.load.period_count) = (period_rounds, 4);
         });
-        for (seed, report) in reports.iter().enumerate() {
+        for report in &reports {
             let first_delay = crate::get_first_close(report).round.0 - period_rounds;
-            // In version 3, a validator clears nothing in its first 20 blocks.
-            let max_delay = match (period_rounds, seed) {
-                (45.., _) => 0,
-                (_, ..3) => report.records[0].checkpoint.round.0,
-                _ => 25 - period_rounds,
-            };
+            // A validator clears nothing in its first 20 blocks.
+            let max_delay = 25_u64.saturating_sub(period_rounds);
             assert!(first_delay <= max_delay, "{period_rounds} rounds: {first_delay} later");
             let postponed_rounds = report.counters.get(Counter::PostponedRounds);
             assert_eq!(postponed_rounds, first_delay, "{period_rounds} rounds");

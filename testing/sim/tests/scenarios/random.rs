@@ -42,8 +42,6 @@ fn random_schedules_keep_every_promise() {
     for counter in [ReceiptedObligations, CertifiedBatches, Slashes] {
         assert!(sum_counter(&reports, counter) > 0, "no `compact` schedule had any {counter:?}");
     }
-    let has_keyed_slots = |each: &Schedule| is_compact(each) && each.genesis_version >= 4;
-    assert!(schedules.iter().any(has_keyed_slots), "no schedule had a keyed commitment");
     let has_small_backlog = |each: &Schedule| each.limits.backlog_bytes < 100;
     assert!(schedules.iter().any(has_small_backlog), "no schedule had `backlog_bytes` below 100");
 }

@@ -122,7 +122,7 @@ fn proofs_in_collected_blocks_are_proposed_again() {
 #[test]
 fn validator_whose_blocks_are_never_ordered_refuses_its_clients() {
     let mut schedule = Schedule::new(0, 4);
-    (schedule.genesis_version, schedule.parameters.gc_depth) = (2, 3);
+    schedule.parameters.gc_depth = 3;
     (schedule.parameters.response_window_rounds, schedule.max_heap_bytes) = (2000, 8 << 20);
     schedule.load =
         Load { late_probability: 1.0, late_rounds: 2100, min_lead_rounds: 2100, ..schedule.load };

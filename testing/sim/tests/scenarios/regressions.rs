@@ -45,24 +45,12 @@ fn backfill_without_attested_customers_ends_in_time() {
     }
 }
 
-/// Blocks hold one item each, and 8 of 11 validators are down, so the load exceeds the capacity.
+/// Blocks hold one item each, so the load exceeds the capacity. In the first, 8 of 11 validators are down.
 #[test]
-fn known_issue_schedule_that_overloads_version_2_causes_a_miss_only_there() {
-    let schedule = load_schedule(5_001_470);
-    expect_violation("the SDK missed", &schedule);
-    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
-    run_checked(&Schedule { limits, ..schedule.clone() });
-    run_checked(&Schedule { genesis_version: 4, ..schedule });
-}
-
-/// Blocks hold one item each here too.
-#[test]
-fn known_issue_schedule_with_small_blocks_causes_a_miss_only_before_version_4() {
-    let schedule = load_schedule(12_083_042);
-    expect_violation("the SDK missed", &schedule);
-    let limits = Limits { block_items: Limits::default().block_items, ..schedule.limits };
-    run_checked(&Schedule { limits, ..schedule.clone() });
-    run_checked(&Schedule { genesis_version: 4, ..schedule });
+fn small_blocks_cause_no_miss() {
+    for seed in [5_001_470, 12_083_042] {
+        run_checked(&load_schedule(seed));
+    }
 }
 
 /// Seven restarts, each shorter than the interval of the progress check, hold a deadline back.
@@ -97,12 +85,12 @@ fn known_issue_wait_for_a_late_signer_outlasts_its_fault() {
     expect_failure("no commit followed", || _ = run_checked(&load_schedule(12_014_650)));
 }
 
-/// No node can have that limit, with which each sync drops the blocks that arrive meanwhile.
+/// With a `backlog_bytes` of 1, each sync drops the blocks that arrive meanwhile.
 #[test]
-fn known_issue_backlog_limit_of_one_byte_delays_commits() {
+fn backlog_limit_of_one_byte_stops_no_commit() {
     let schedule = load_schedule(12_018_708);
     assert_eq!(schedule.limits.backlog_bytes, 1);
-    expect_failure("no commit followed", || _ = run_checked(&schedule));
+    run_checked(&schedule);
     run_checked(&load_with_usual_backlog(12_018_708));
 }
 

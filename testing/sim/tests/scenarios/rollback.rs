@@ -2,7 +2,7 @@
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::{EpochIndex, Round};
+use proofledger_types::{EpochIndex, LATEST_PROTOCOL_VERSION, Round};
 
 use crate::{POWER_CUT, run_variants};
 
@@ -14,10 +14,9 @@ const CLOSE: Round = Round(80);
 #[test]
 fn upgrade_waits_for_a_supporter_that_stopped_shortly_before_it() {
     let reports = run_variants(12, |schedule| {
-        schedule.genesis_version = 1 + schedule.seed as u32 % 3;
         schedule.load.last_epoch = EpochIndex(1);
         let stop_round = CLOSE - [50, 20, 5, 4][schedule.seed as usize / 3];
-        let old_binary = FaultKind::OldBinary(schedule.genesis_version);
+        let old_binary = FaultKind::OldBinary(LATEST_PROTOCOL_VERSION);
         schedule.faults = vec![
             Fault::new(old_binary.clone(), [3], Round(1)).with_duration_ms(40_000),
             Fault::new(POWER_CUT, [2], stop_round).with_duration_ms(20_000),
@@ -39,10 +38,11 @@ fn upgrade_waits_for_a_supporter_that_stopped_shortly_before_it() {
 #[test]
 fn upgrade_waits_for_a_supporter_that_has_just_lost_its_disk() {
     let reports = run_variants(3, |schedule| {
-        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        schedule.load.last_epoch = EpochIndex(1);
         let stop_round = CLOSE - [6, 8, 10][schedule.seed as usize];
         schedule.faults = vec![
-            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(FaultKind::OldBinary(LATEST_PROTOCOL_VERSION), [3], Round(1))
+                .with_duration_ms(40_000),
             Fault::new(FaultKind::Crash(DiskFault::Wipe), [2], stop_round).with_duration_ms(10),
         ];
     });
@@ -57,9 +57,10 @@ fn upgrade_waits_for_a_supporter_that_has_just_lost_its_disk() {
 /// rounds earlier. If `has_lagged`, that validator has also paused briefly before.
 fn is_stop_unnoticed(has_lagged: bool) -> bool {
     let reports = run_variants(1, |schedule| {
-        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        schedule.load.last_epoch = EpochIndex(1);
         schedule.faults = vec![
-            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(FaultKind::OldBinary(LATEST_PROTOCOL_VERSION), [3], Round(1))
+                .with_duration_ms(40_000),
             Fault::new(POWER_CUT, [2], CLOSE - 6).with_duration_ms(20_000),
         ];
         let pause = Fault::new(FaultKind::Pause, [2], CLOSE - 30).with_duration_ms(1_000);
@@ -84,9 +85,10 @@ fn known_issue_upgrade_starts_without_a_supporter_that_lagged_and_then_stopped()
 #[test]
 fn known_issue_supporter_that_lags_at_the_deadline_delays_the_upgrade_by_a_period() {
     let reports = run_variants(1, |schedule| {
-        (schedule.genesis_version, schedule.load.last_epoch) = (3, EpochIndex(1));
+        schedule.load.last_epoch = EpochIndex(1);
         schedule.faults = vec![
-            Fault::new(FaultKind::OldBinary(3), [3], Round(1)).with_duration_ms(40_000),
+            Fault::new(FaultKind::OldBinary(LATEST_PROTOCOL_VERSION), [3], Round(1))
+                .with_duration_ms(40_000),
             Fault::new(FaultKind::Pause, [2], CLOSE - 4).with_duration_ms(1_000),
         ];
     });

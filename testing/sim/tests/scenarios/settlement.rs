@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::{LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Round, Stake};
+use proofledger_types::{Parameters, Round, Stake};
 
 use crate::*;
 
@@ -72,10 +72,9 @@ fn late_evidence_in_every_round_does_not_hold_its_own_deadline_back() {
 
 /// The coalition's fragments are promised and never listed. They hold evidence that must be
 /// forwarded through the same small windows, or proofs for a period that never opens.
-fn run_with_filled_windows(seed_count: u64, version: ProtocolVersion) -> Vec<Report> {
+fn run_with_filled_windows(seed_count: u64) -> Vec<Report> {
     run_variants(seed_count, |schedule| {
         use_long_deadlines(schedule, 70, 45);
-        schedule.genesis_version = version;
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
         let limits = &mut schedule.limits;
         (limits.submit_bytes, limits.submit_items, limits.receive_window_bytes) = (1024, 16, 1);
@@ -88,18 +87,10 @@ fn run_with_filled_windows(seed_count: u64, version: ProtocolVersion) -> Vec<Rep
     })
 }
 
-/// The version is part of the chain id, which decides the ranking and so the outcome.
+/// A delayed proof can count late enough to move the deadline.
 #[test]
 fn deadline_passes_although_overdue_promises_fill_the_windows() {
-    let reports = run_with_filled_windows(4, 3);
-    assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
-    reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
-}
-
-/// Under the rankings of this version, a delayed proof can count late enough to move the deadline.
-#[test]
-fn moved_deadline_passes_although_overdue_promises_fill_the_windows_in_the_latest_version() {
-    let reports = run_with_filled_windows(4, LATEST_PROTOCOL_VERSION);
+    let reports = run_with_filled_windows(8);
     assert!(sum_counter(&reports, Counter::HostilePromises) > 0);
     for report in &reports {
         let checkpoints = report.records.iter().map(|record| &record.checkpoint);
@@ -115,7 +106,7 @@ fn moved_deadline_passes_although_overdue_promises_fill_the_windows_in_the_lates
 /// causes that move, so the verdicts are still late.
 #[test]
 fn known_issue_filled_windows_delay_the_close_under_some_rankings() {
-    let reports = run_with_filled_windows(16, LATEST_PROTOCOL_VERSION);
+    let reports = run_with_filled_windows(16);
     expect_failure("rounds late", || {
         reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
     });
@@ -233,14 +224,9 @@ fn add_distant_validators(schedule: &mut Schedule) {
 
 #[test]
 fn rounds_slow_down_until_distant_validators_can_clear_the_deadline() {
-    for version in [3, LATEST_PROTOCOL_VERSION] {
-        let reports = run_variants(6, |schedule| {
-            add_distant_validators(schedule);
-            schedule.genesis_version = version;
-        });
-        assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 16));
-        reports.iter().for_each(|report| assert_deadline_passed_within(report, 64));
-    }
+    let reports = run_variants(12, add_distant_validators);
+    assert!(reports.iter().any(|report| get_first_close(report).round > LONG_DEADLINE + 16));
+    reports.iter().for_each(|report| assert_deadline_passed_within(report, 64));
 }
 
 /// The reference ledger checks the seed of the next period, and that every challenge gets a verdict.
