@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Message};
 use proofledger_types::{
-    BlsSignature, Digest, Epoch, Round, StreamHeader, ValidatorIndex, ValidatorKeys, Vote, encode,
+    BlsSignature, Digest, Epoch, Round, ValidatorIndex, ValidatorKeys, Vote, encode,
 };
 use proofledger_validator::{PeerMessage, StreamMessage, decode_stream_header};
 
@@ -114,10 +114,7 @@ impl Adversary {
 
 /// Returns the payload of `block` without the last entry of its list, if it has one.
 fn remove_last_fragment(epoch: &Epoch, block: &Block) -> Vec<u8> {
-    let mut header = match epoch.config().uses_streams {
-        true => decode_stream_header(block, epoch.config()),
-        false => StreamHeader::default(),
-    };
+    let mut header = decode_stream_header(block, epoch.config());
     let header_bytes = encode(&header).len();
     match header.fragments.pop() {
         Some(_) => {

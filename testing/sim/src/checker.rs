@@ -155,10 +155,8 @@ impl<'a> Checker<'a> {
 
     /// Records what a block that its author logs has cleared.
     pub fn record_own_block(&mut self, epoch: &Epoch, block: &Block) {
-        if epoch.config().uses_streams {
-            let cleared_round = order::read_stream_header(epoch, block).cleared_round;
-            self.evidence.record_cleared(block.author(), (epoch.index(), cleared_round));
-        }
+        let cleared_round = order::read_stream_header(epoch, block).cleared_round;
+        self.evidence.record_cleared(block.author(), (epoch.index(), cleared_round));
     }
 
     pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {
@@ -227,7 +225,6 @@ impl<'a> Checker<'a> {
         let (round, closed_round) = (record.checkpoint.round, record.checkpoint.get_closed_round());
         let (period, deadline_round) = (self.ledger.period, self.ledger.deadline_round);
         tracing::debug!(%round, %closed_round, period, %deadline_round, "a new checkpoint");
-        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         let proofs =
             uncounted.proofs.iter().map(|&(slot, period, _)| Obligation::Proof { slot, period });
         let responses = uncounted.challenges.iter();
@@ -237,8 +234,7 @@ impl<'a> Checker<'a> {
         self.evidence.check_misses(&record.checkpoint, payload, &missed)?;
         self.evidence.check_releases(&self.ledger, record.checkpoint.commit_index, &missed)?;
         let load = &self.schedule.load;
-        let proof =
-            uncounted.proofs.iter().find(|&&(.., provider)| !is_void && load.uses_sdk(provider));
+        let proof = uncounted.proofs.iter().find(|&&(.., provider)| load.uses_sdk(provider));
         let response = uncounted.challenges.iter().find(|miss| load.uses_sdk(miss.provider));
         ensure!(
             Punctuality,
@@ -252,7 +248,6 @@ impl<'a> Checker<'a> {
             self.chain.genesis_epoch().limits().slashes_per_checkpoint,
         )?;
         self.penalties.add_misses(&record, uncounted)?;
-        self.report.counters.add(Counter::VoidPeriods, is_void.into());
         let previous =
             self.report.records.last().map(|last| last.checkpoint.get_postponed_rounds());
         let shift = record.checkpoint.get_postponed_rounds().checked_sub(previous.unwrap_or(0));

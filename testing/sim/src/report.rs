@@ -39,7 +39,6 @@ pub enum Counter {
     /// Certified receipts of `Attack::NonCoveringReceipts`.
     NonCoveringReceipts,
     Slashes,
-    VoidPeriods,
     PostponedRounds,
     /// Blocks and fragments with an invalid payload in the agreed order.
     IgnoredBlocks,

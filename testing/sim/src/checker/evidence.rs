@@ -336,7 +336,7 @@ impl EvidenceChecker {
             cleared_rounds: payload.cleared_rounds.clone(),
             start_counts: self.start_counts.clone(),
         });
-        for &obligation in obligations.iter().filter(|_| epoch.config().uses_streams) {
+        for &obligation in obligations {
             self.misses.insert(obligation, close.clone());
             for claim in self.claims.remove(&obligation).into_iter().flatten() {
                 self.add_claim(obligation, claim)?;

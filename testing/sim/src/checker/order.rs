@@ -86,16 +86,6 @@ impl ReferenceOrder {
             self.cleared_rounds = vec![Round(0); committee.size()];
             (self.entries, self.pause_requests) = Default::default();
         }
-        if !epoch.config().uses_streams {
-            let (fragments, cleared_rounds) = Default::default();
-            let (settled_round, saturated_stake) = (Round::MAX, Stake(0));
-            return Ok(ReferencePayload {
-                fragments,
-                settled_round,
-                saturated_stake,
-                cleared_rounds,
-            });
-        }
         let headers = commit.blocks.iter().map(|block| (block, read_stream_header(epoch, block)));
         let headers = Vec::from_iter(headers);
         headers.iter().for_each(|(block, header)| self.add_block(epoch, block, header));
@@ -128,10 +118,8 @@ impl ReferenceOrder {
         let cleared_round = &mut self.cleared_rounds[author.to_usize()];
         *cleared_round = header.cleared_round.max(*cleared_round);
         if self.pause_requests.get(&author).is_none_or(|&(latest, _)| latest < round) {
-            let is_requested = match split_payload(block.payload(), epoch.config()) {
-                Some((own, _)) if epoch.config().version >= 5 => own.is_pause_requested,
-                _ => header.queue_delay >= QueueDelay::SATURATED,
-            };
+            let own_header = split_payload(block.payload(), epoch.config());
+            let is_requested = own_header.is_some_and(|(own, _)| own.is_pause_requested);
             self.pause_requests.insert(author, (round, is_requested));
         }
         if round + epoch.config().payload_lifetime_rounds >= self.leader_round {

@@ -43,7 +43,6 @@ impl PenaltyChecker {
     /// Checks `uncounted` against the receipts, and derives the slashes that must follow.
     pub fn add_misses(&mut self, record: &CheckpointRecord, uncounted: Uncounted) -> Checked {
         let checkpoint = record.checkpoint.index;
-        let is_void = record.checkpoint.closed_period.is_some_and(|closed| closed.is_void);
         let amount = Amount::default();
         let proofs = uncounted.proofs.into_iter().map(|miss| (miss, None));
         let challenges = uncounted.challenges.into_iter();
@@ -57,7 +56,7 @@ impl PenaltyChecker {
             self.uncounted_obligations.insert(obligation);
             self.check_obligation(obligation)?;
             let sequence = self.penalized.len() as u64;
-            if (challenge.is_some() || !is_void) && self.penalized.insert((slot, period)) {
+            if self.penalized.insert((slot, period)) {
                 let slash = Slash {
                     sequence,
                     slot,

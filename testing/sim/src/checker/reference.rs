@@ -31,7 +31,6 @@ use super::finality::ItemKey;
 
 /// The obligations that closed at one checkpoint without valid evidence in the agreed order.
 pub struct Uncounted {
-    /// Those of a void period are included.
     pub proofs: Vec<(SlotId, Period, ProviderId)>,
     pub challenges: Vec<MissedChallenge>,
 }
@@ -95,9 +94,9 @@ impl ReferenceLedger {
             seeds: Seeds::new(chain.genesis_epoch()),
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
-            opening_index: CheckpointIndex((chain.genesis().version >= 2).into()),
+            opening_index: CheckpointIndex(1),
             opening_round: Round(0),
-            announcement_round: (chain.genesis().version == 1).then_some(Round(0)),
+            announcement_round: None,
             deadline_round: chain.genesis_epoch().parameters().get_deadline_round(0),
             settled_round: Round(0),
             overload: Overload::default(),
@@ -111,7 +110,7 @@ impl ReferenceLedger {
             epoch: chain.genesis_epoch().clone(),
             chain,
         };
-        ledger.enforce_collateral(&[]);
+        ledger.release_uncovered_slots(&[]);
         ledger
     }
 
@@ -125,9 +124,7 @@ impl ReferenceLedger {
 
     /// Returns the deadline of `period` once only overload can move it, within its limit.
     pub fn get_announced_deadline(&self) -> Option<Round> {
-        self.announcement_round
-            .filter(|_| self.epoch.config().uses_streams)
-            .map(|_| self.deadline_round)
+        self.announcement_round.map(|_| self.deadline_round)
     }
 
     /// Returns whether `obligation` is open and has no valid evidence.
@@ -191,7 +188,7 @@ impl ReferenceLedger {
         let uncounted =
             Uncounted { challenges, proofs: self.close_period(checkpoint, closed_round)? };
         self.close_epoch(checkpoint, closed_round)?;
-        let timing = (self.epoch.config().version >= 3).then(|| CheckpointTiming {
+        let timing = Some(CheckpointTiming {
             closed_round,
             saturated_rounds: self.overload.saturated_rounds,
             period_opened_round: self.opening_round,
@@ -205,8 +202,7 @@ impl ReferenceLedger {
             actual == expected,
             "checkpoint {index} has the deadline and timing {actual:?}, expected {expected:?}"
         );
-        let is_owed = checkpoint.closed_period.is_some_and(|closed| !closed.is_void);
-        let slots = uncounted.proofs.iter().filter(|_| is_owed).map(|&(slot, ..)| slot).collect();
+        let slots = uncounted.proofs.iter().map(|&(slot, ..)| slot).collect();
         let expected = MissingSet { slots, challenges: uncounted.challenges.clone() };
         ensure!(
             Verdict,
@@ -226,7 +222,7 @@ impl ReferenceLedger {
 
     /// Returns the round up to which deadlines pass at the current checkpoint.
     fn compute_closed_round(&self) -> Round {
-        let lacks_seed = self.epoch.config().version >= 3 && self.seeds.next_period_seed.is_none();
+        let lacks_seed = self.seeds.next_period_seed.is_none();
         let seed_limit = if lacks_seed { self.deadline_round - 1 } else { Round::MAX };
         self.checkpoint_round.min(self.settled_round).min(seed_limit)
     }
@@ -252,11 +248,9 @@ impl ReferenceLedger {
 
         let mut groups = Vec::new();
         for block in &commit.blocks {
-            let bodies = self.apply_block(commit, block);
-            if bodies.is_none() {
+            if self.apply_block(commit, block).is_none() {
                 self.announcements.record_offense(block.author(), leader_round);
             }
-            groups.push((bodies, false));
         }
         for fragment in &payload.fragments {
             let bodies = self.authenticate_fragment(fragment);
@@ -269,24 +263,17 @@ impl ReferenceLedger {
         for (bodies, is_delayed) in groups {
             bodies.into_iter().flatten().for_each(|body| self.apply_submission(body, is_delayed));
         }
-        self.apply_overload(payload.saturated_stake, previous_round);
+        self.apply_overload(previous_round);
         self.seed_challenges(covering_index);
         self.announce_challenges(covering_index - 1);
         self.announce_period();
     }
 
-    /// Applies the header of `block`. Returns its submissions, unless it is ignored.
-    fn apply_block(&mut self, commit: &Commit, block: &Block) -> Option<Vec<SubmissionBody>> {
+    /// Applies the header of `block`. Returns `None` if the block is ignored.
+    fn apply_block(&mut self, commit: &Commit, block: &Block) -> Option<()> {
         let (epoch, author) = (self.epoch.clone(), block.author());
-        let (header, rest) = split_payload(block.payload(), epoch.config())?;
-        let bodies =
-            self.authenticate_inline(if epoch.config().version >= 3 { &[] } else { rest })?;
-        let max_version = match epoch.config().version {
-            ..5 => header.votes.iter().filter_map(Vote::get_announced_version).max(),
-            _ => header.supported_version,
-        };
-        let has_seed_chain = epoch.config().version >= 2 || self.upgrades.schedule.is_some();
-        let reveal = (has_seed_chain && block.reference() == commit.leader().reference())
+        let (header, _) = split_payload(block.payload(), epoch.config())?;
+        let reveal = (block.reference() == commit.leader().reference())
             .then(|| self.seeds.find_reveal(&epoch, block, &header))
             .flatten();
         if reveal.is_some_and(|vote| !epoch.verify_aggregate(&[author], &vote.digest, &vote.share))
@@ -304,7 +291,7 @@ impl ReferenceLedger {
         if let Some(vote) = reveal {
             self.seeds.add_reveal(vote.share);
         }
-        self.record_support(author, max_version);
-        Some(bodies)
+        self.record_support(author, header.supported_version);
+        Some(())
     }
 }

@@ -115,7 +115,7 @@ impl BlockFactory {
             header.announce_version(config.version + 1, config);
         }
         for vote in self.next_votes.drain(..) {
-            if vote.index == 0 && config.has_header_fields {
+            if vote.index == 0 {
                 header.set_reveal(vote, config);
             } else {
                 header.votes.push(vote);
@@ -123,16 +123,14 @@ impl BlockFactory {
         }
         header.is_pause_requested = self.headers.claims_overload();
         let mut payload = header.encode(config);
-        if self.epoch.config().uses_streams {
-            let (position, members) = ((round, author), self.keys.keys().copied());
-            payload.extend(encode(&self.headers.draw_header(
-                &self.epoch,
-                position,
-                members,
-                parents.iter().copied().filter(|parent| self.keys.contains_key(&parent.author)),
-                random,
-            )));
-        }
+        let (position, members) = ((round, author), self.keys.keys().copied());
+        payload.extend(encode(&self.headers.draw_header(
+            &self.epoch,
+            position,
+            members,
+            parents.iter().copied().filter(|parent| self.keys.contains_key(&parent.author)),
+            random,
+        )));
         let payload = self.payload_override.clone().unwrap_or(payload).into();
         let block =
             Block::sign(&self.epoch, key, author, round, random.random(), &parents, payload);

@@ -41,7 +41,7 @@ impl Strategy {
     }
 }
 
-/// What the members do as authors and witnesses, in protocol version 3. Their fragments carry the
+/// What the members do as authors and witnesses. Their fragments carry the
 /// evidence that clients have sent to them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StreamStrategy {

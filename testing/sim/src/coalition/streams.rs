@@ -132,9 +132,6 @@ impl Coalition {
 
     /// Opens each member's windows, and sends its fragments of this round.
     pub(super) fn send_fragments(&mut self, state: &Consensus) {
-        if !self.dag.epoch.config().uses_streams {
-            return;
-        }
         self.members.shuffle(&mut self.random);
         for author in self.members.clone() {
             let audience = choose_item(&self.strategy.streams.audiences, &mut self.random);

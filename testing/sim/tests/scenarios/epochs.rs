@@ -195,17 +195,15 @@ fn open_challenge_keeps_its_window_across_a_slow_handover() {
 fn validator_that_is_absent_for_two_epochs_returns_by_commits_or_by_snapshot() {
     let reports = run_upgrades(4, |schedule| {
         upgrade_twice(schedule);
-        match schedule.seed % 2 {
-            0 => (schedule.retained_rounds, schedule.snapshot_threshold_commits) = (0, 10),
-            // A snapshot that exists is preferred, because it is smaller than the commits.
-            _ => schedule.parameters.snapshot_interval_checkpoints = 1000,
-        }
+        (schedule.retained_rounds, schedule.snapshot_threshold_commits) =
+            [(0, 10), (u64::MAX, u64::MAX)][schedule.seed as usize % 2];
         let cut = FaultKind::Partition { direction: Direction::Both, is_detected: true };
         let kind = select_variant(schedule, &[POWER_CUT, cut]);
         schedule.faults = vec![Fault::new(kind, [0], CLOSE - 10).with_duration_ms(25_000)];
     });
     let has_skipped = |report: &Report| report.counters.get(Counter::LaterEpochSnapshots) > 0;
-    assert!(reports.iter().map(has_skipped).eq([true, false, true, false]));
+    // After a partition the commits are already overdue, and a snapshot arrives before their fragments.
+    assert_eq!(Vec::from_iter(reports.iter().map(has_skipped)), [true, false, true, true]);
     reports.iter().for_each(assert_only_cheaters_missed);
 }
 

@@ -26,7 +26,6 @@ fn withheld_votes_during_one_crash_only_delay_the_verdicts() {
             Fault::new(POWER_CUT, [2], Round(38)).with_duration_ms(9000),
         ];
     });
-    assert_eq!(sum_counter(&reports, Counter::VoidPeriods), 0, "the cheaters escaped");
     for report in &reports {
         assert!(report.counters.get(Counter::PostponedRounds) > 0);
         crate::assert_only_cheaters_missed(report);

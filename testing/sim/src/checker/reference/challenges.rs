@@ -10,8 +10,7 @@ pub struct Challenge {
     pub miss: MissedChallenge,
     customer: CustomerId,
     commit_round: Round,
-    /// `None` under the rules of protocol version 1.
-    interval_end: Option<Round>,
+    interval_end: Round,
     /// The number of reveals after the commit that ended the interval.
     reveal_count: Option<u64>,
     seed: Option<Digest>,
@@ -47,24 +46,22 @@ impl ReferenceLedger {
         nonce: u64,
         expiry_round: Round,
     ) {
-        let (_, commit_digest, leader_round) = self.last_commit;
+        let (.., leader_round) = self.last_commit;
         let max_expiry_round = leader_round + self.epoch.parameters().challenge_lifetime_rounds;
         let Some(provider) = self.slots[slot.to_usize()].owner else { return };
         let config = self.epoch.config();
         let length = config.opening_interval_rounds;
         let is_end = |round: &Round| round % length == u64::from(slot.0) % length;
         let interval_end =
-            Round::iter(leader_round + 1..).find(is_end).filter(|_| config.version >= 2);
+            Round::iter(leader_round + 1..).find(is_end).expect("the range is unbounded");
         let mut earlier = self.challenges[self.closed_challenge_count..].iter();
         let latest =
             earlier.rfind(|other| (other.miss.slot, other.miss.period) == (slot, self.period));
-        let joined = latest.filter(|other| match config.version {
-            1 => false,
-            2 => other.interval_end == interval_end,
-            _ => other.reveal_count.is_none_or(|count| count == self.seeds.reveal_count),
+        let joined = latest.filter(|other| {
+            other.reveal_count.is_none_or(|count| count == self.seeds.reveal_count)
         });
         if !(leader_round..=max_expiry_round).contains(&expiry_round)
-            || !self.has_challenge_capacity(customer, provider)
+            || !self.has_challenge_capacity(customer)
             || (joined.is_none() && !self.has_provider_capacity(customer, provider))
             || self.filed_nonces.contains(&(customer, nonce))
         {
@@ -87,7 +84,7 @@ impl ReferenceLedger {
             commit_round: leader_round,
             interval_end: joined.map_or(interval_end, |other| other.interval_end),
             reveal_count: joined.and_then(|other| other.reveal_count),
-            seed: interval_end.is_none().then_some(commit_digest),
+            seed: None,
             covering_index: CheckpointIndex::MAX,
             announcement: None,
             window_rounds: config.parameters.response_window_rounds,
@@ -96,11 +93,11 @@ impl ReferenceLedger {
         });
     }
 
-    /// Iterates over the customer that created each unanswered opening. Version 1 records none.
-    pub(super) fn iter_opening_creators(&self) -> impl Iterator<Item = Option<CustomerId>> {
+    /// Iterates over the customer that created each unanswered opening.
+    pub(super) fn iter_opening_creators(&self) -> impl Iterator<Item = CustomerId> {
         let unclosed = self.challenges[self.closed_challenge_count..].iter();
         let open = unclosed.filter(|each| each.miss.first_challenge.is_none() && !each.is_answered);
-        open.map(|each| each.interval_end.and(Some(each.customer)))
+        open.map(|each| each.customer)
     }
 
     /// Ends a commit after which `newest_index` is the last checkpoint.
@@ -108,7 +105,7 @@ impl ReferenceLedger {
         let (parameters, certified_index) = (self.epoch.parameters(), self.announcements.index);
         let age = newest_index - certified_index;
         let is_recent = age < 8 || age * parameters.checkpoint_interval_rounds < 80;
-        if self.epoch.config().version >= 2 && !is_recent {
+        if !is_recent {
             return;
         }
         let mut previous_deadline = Round(0);
@@ -144,13 +141,11 @@ impl ReferenceLedger {
         let delay_reveals = self.epoch.config().seed_delay_reveals;
         let unclosed = &mut self.challenges[self.closed_challenge_count..];
         for challenge in unclosed.iter_mut() {
-            if challenge.interval_end.is_some_and(|end| end <= leader_round)
+            if challenge.interval_end <= leader_round
                 && reveal_count
                     >= *challenge.reveal_count.get_or_insert(reveal_count) + delay_reveals
             {
-                challenge
-                    .seed
-                    .get_or_insert_with(|| self.seeds.derive_seed(&self.epoch, "opening"));
+                challenge.seed.get_or_insert_with(|| self.seeds.derive_seed("opening"));
             }
         }
         let commits =
@@ -173,7 +168,7 @@ impl ReferenceLedger {
         evidence: Evidence,
         is_delayed: bool,
     ) {
-        let named @ &Challenge { miss, seed, interval_end, is_answered, .. } =
+        let named @ &Challenge { miss, seed, is_answered, .. } =
             &self.challenges[challenge.to_usize()];
         let Some(seed) = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)
         else {
@@ -186,7 +181,7 @@ impl ReferenceLedger {
             content,
             self.epoch.parameters().proof_scheme,
         );
-        statement.shared_slot = interval_end.map(|_| miss.slot);
+        statement.shared_slot = Some(miss.slot);
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
             if is_delayed && !is_answered {
                 let window_rounds = self.epoch.parameters().response_window_rounds;
@@ -194,7 +189,6 @@ impl ReferenceLedger {
                 if deadline.is_some_and(|round| round <= self.last_commit.2 + window_rounds / 2) {
                     self.overload.urgent_response_count += 1;
                 }
-                self.overload.delayed_response_count += 1;
             }
             for other in &mut self.challenges[self.closed_challenge_count..] {
                 other.is_answered |= other.get_first() == first;
@@ -212,9 +206,7 @@ impl ReferenceLedger {
                 .min(512 * window_ms / 1000)
                 .max(slot_count * window_ms / 256_000);
         let is_counted = |each: &&Challenge| {
-            each.miss.provider == provider
-                && each.miss.first_challenge.is_none()
-                && each.interval_end.is_some()
+            each.miss.provider == provider && each.miss.first_challenge.is_none()
         };
         let unclosed = self.challenges[self.closed_challenge_count..].iter().filter(is_counted);
         let own_count = unclosed.clone().filter(|each| each.customer == customer).count();
@@ -223,27 +215,18 @@ impl ReferenceLedger {
         let window_index = (self.last_commit.2.0 / parameters.response_window_rounds) as usize;
         let is_in_group = customer.to_usize() % group_count == window_index % group_count;
         let reserve_count = usize::from(has_share) + usize::from(is_in_group && own_count == 0);
-        self.epoch.config().version < 4 || unclosed.count() < limit + reserve_count * (limit / 4)
+        unclosed.count() < limit + reserve_count * (limit / 4)
     }
 
-    fn has_challenge_capacity(&self, customer: CustomerId, provider: ProviderId) -> bool {
-        let (limits, unclosed) =
-            (self.epoch.limits(), &self.challenges[self.closed_challenge_count..]);
-        if self.epoch.config().shares_openings {
-            let (retained, limit) =
-                (&self.challenges[self.pruned_challenge_count..], limits.retained_challenges);
-            let is_held =
-                |each: &&Challenge| each.customer == customer && each.interval_end.is_some();
-            let held_count = retained.iter().filter(is_held).count();
-            return retained.len() < limit
-                && (held_count < (limit / 4 / self.customer_keys.len()).max(1)
-                    || held_count + retained.len() < limit - limit / 4);
-        }
-        let open = unclosed.iter().filter(|challenge| !challenge.is_answered);
-        self.challenges.len() - self.pruned_challenge_count < limits.retained_challenges
-            && open.clone().count() < limits.open_challenges
-            && open.filter(|challenge| challenge.miss.provider == provider).count()
-                < limits.open_challenges_per_provider
+    fn has_challenge_capacity(&self, customer: CustomerId) -> bool {
+        let limits = self.epoch.limits();
+        let (retained, limit) =
+            (&self.challenges[self.pruned_challenge_count..], limits.retained_challenges);
+        let is_held = |each: &&Challenge| each.customer == customer;
+        let held_count = retained.iter().filter(is_held).count();
+        retained.len() < limit
+            && (held_count < (limit / 4 / self.customer_keys.len()).max(1)
+                || held_count + retained.len() < limit - limit / 4)
     }
 
     /// The challenges of one commit are forgotten together.

@@ -9,34 +9,28 @@ impl ReferenceLedger {
     /// Call it before the period of `record` closes.
     pub(super) fn check_details(&self, record: &CheckpointRecord) -> Checked {
         let CheckpointRecord { checkpoint, details, .. } = record;
-        let mut expected = VerdictDetails::default();
-        if self.epoch.config().has_verdict_details {
-            let slot_count =
-                checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
-            let mut unowed_slots = Bitmap::new(slot_count);
-            for (index, slot) in self.slots.iter().enumerate().take(slot_count) {
-                if slot.owner.is_none() {
-                    unowed_slots.insert(index);
-                }
+        let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
+        let mut unowed_slots = Bitmap::new(slot_count);
+        for (index, slot) in self.slots.iter().enumerate().take(slot_count) {
+            if slot.owner.is_none() {
+                unowed_slots.insert(index);
             }
-            let challenges = self
-                .challenges
-                .iter()
-                .take(checkpoint.closed_challenge_end.to_usize())
-                .skip(self.closed_challenge_count);
-            expected = VerdictDetails::new(
-                &unowed_slots,
-                challenges.map(|challenge| challenge.miss.slot).collect(),
-            );
         }
-        if self.epoch.config().version >= 3 {
-            let groups = self.slots.chunks(VERDICT_CHUNK_SPAN as usize);
-            for (chunk, slots) in expected.chunks.iter_mut().zip(groups) {
-                if let DetailChunk::UnowedSlots(unowed_slots) = chunk.clone() {
-                    let unproved = slots.iter().filter(|slot| !slot.is_proved);
-                    let missing_providers = unproved.filter_map(|slot| slot.owner).collect();
-                    *chunk = DetailChunk::Slots { unowed_slots, missing_providers };
-                }
+        let challenges = self
+            .challenges
+            .iter()
+            .take(checkpoint.closed_challenge_end.to_usize())
+            .skip(self.closed_challenge_count);
+        let mut expected = VerdictDetails::new(
+            &unowed_slots,
+            challenges.map(|challenge| challenge.miss.slot).collect(),
+        );
+        let groups = self.slots.chunks(VERDICT_CHUNK_SPAN as usize);
+        for (chunk, slots) in expected.chunks.iter_mut().zip(groups) {
+            if let DetailChunk::UnowedSlots(unowed_slots) = chunk.clone() {
+                let unproved = slots.iter().filter(|slot| !slot.is_proved);
+                let missing_providers = unproved.filter_map(|slot| slot.owner).collect();
+                *chunk = DetailChunk::Slots { unowed_slots, missing_providers };
             }
         }
         let index = checkpoint.index;

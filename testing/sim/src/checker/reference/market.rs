@@ -23,8 +23,7 @@ impl ReferenceLedger {
     /// Judges the `operation` that has the next sequence number.
     pub(super) fn judge_operation(&mut self, operation: MarketOperation) {
         // The other operations that simulated clients get rejected exceed a limit or name a version.
-        let uses_sequence_if_rejected =
-            self.epoch.config().version >= 4 && operation != MarketOperation::CancelUpgrade;
+        let uses_sequence_if_rejected = operation != MarketOperation::CancelUpgrade;
         let is_applied = self.apply_operation(operation.clone());
         if is_applied {
             self.effective_items.insert(ItemKey::from_operation(self.market_sequence, &operation));

@@ -21,10 +21,6 @@ pub struct Market {
     accounts: Vec<Account>,
     offers: BTreeMap<SlotId, Offer>,
     offer_count: u64,
-    /// The owner of each slot in the last closed period.
-    previous_owners: Vec<Option<ProviderId>>,
-    /// The slot and the owner that each operation of version 1 named.
-    assignments: Vec<(SlotId, Option<ProviderId>)>,
 }
 
 impl Market {
@@ -62,10 +58,6 @@ impl ReferenceLedger {
         SlotAcceptance { slot, sequence, evidence: self.build_evidence(obligation, slot, seed) }
     }
 
-    fn get_config(&self) -> &ProtocolConfig {
-        self.epoch.config()
-    }
-
     fn list_owed_slots(&self, provider: ProviderId) -> Vec<SlotId> {
         self.iter_owed_slots().filter(|owed| owed.1 == provider).map(|owed| owed.0).collect()
     }
@@ -73,7 +65,7 @@ impl ReferenceLedger {
     fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
         let account = &self.market.accounts[provider.to_usize()];
         account.collateral + account.deposit
-            >= self.get_config().parameters.slash_amount * slash_count as u64 + account.debt
+            >= self.epoch.config().parameters.slash_amount * slash_count as u64 + account.debt
     }
 
     /// Returns the slots that `provider` owes, plus the slashes that it has yet to pay.
@@ -94,9 +86,7 @@ impl ReferenceLedger {
             let expected = epoch.parameters().slash_amount.min(account.collateral);
             ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
             account.collateral -= slash.amount;
-            if self.epoch.config().requires_collateral {
-                account.debt += epoch.parameters().slash_amount - slash.amount;
-            }
+            account.debt += epoch.parameters().slash_amount - slash.amount;
             account.slash_count += 1;
         }
         Ok(())
@@ -105,7 +95,7 @@ impl ReferenceLedger {
     /// Returns false if the offer would exceed a limit.
     fn add_offer(&mut self, slot: SlotId, provider: ProviderId, origin: OfferOrigin) -> bool {
         let others = self.iter_offers().filter(|offer| offer.slot != slot);
-        let limits = self.get_config().limits;
+        let limits = self.epoch.config().limits;
         if others.clone().count() >= limits.offers
             || others.filter(|offer| offer.provider == provider).count()
                 >= limits.offers_per_provider
@@ -121,14 +111,10 @@ impl ReferenceLedger {
 
     /// Applies a market operation that names `next_owner`. Returns false if it is rejected.
     pub(super) fn assign_slot(&mut self, slot: SlotId, next_owner: Option<ProviderId>) -> bool {
-        let offeree = next_owner.filter(|_| self.get_config().requires_acceptance);
-        if !self.get_config().requires_acceptance {
-            self.market.assignments.push((slot, next_owner));
-        }
         let state = &mut self.slots[slot.to_usize()];
-        match offeree {
+        match next_owner {
             None => state.next_owner = Some(next_owner),
-            Some(_) if (state.owner, state.next_owner) == (offeree, None) => {}
+            Some(_) if (state.owner, state.next_owner) == (next_owner, None) => {}
             Some(provider) => {
                 return self
                     .market
@@ -156,7 +142,6 @@ impl ReferenceLedger {
 
     /// Runs at a period's close, before the owners change.
     pub(super) fn schedule_accepted_offers(&mut self) {
-        self.market.previous_owners = self.slots.iter().map(|slot| slot.owner).collect();
         let mut gained_counts = BTreeMap::<_, usize>::new();
         for (slot, offer @ Offer { provider, .. }) in std::mem::take(&mut self.market.offers) {
             let gained_count = gained_counts.entry(provider).or_default();
@@ -180,50 +165,8 @@ impl ReferenceLedger {
         }
     }
 
-    /// Runs at the last close of protocol version 1, before the owners change.
-    pub(super) fn restore_releases(&mut self, is_evicted: impl Fn(&Slot) -> bool) {
-        let is_pending = |slot: SlotId| {
-            let state = &self.slots[slot.to_usize()];
-            state.next_owner.is_some() || is_evicted(state)
-        };
-        let recent = self.market.assignments.iter().rev().take_while(|entry| is_pending(entry.0));
-        let released: BTreeSet<_> =
-            recent.filter_map(|&(slot, owner)| owner.is_none().then_some(slot)).collect();
-        for slot in (0..self.count_slots()).map(SlotId) {
-            let state = &mut self.slots[slot.to_usize()];
-            if let (Some(owner), Some(Some(provider))) = (state.owner, state.next_owner)
-                && owner != provider
-                && (released.contains(&slot) || is_evicted(state))
-            {
-                state.next_owner = Some(None);
-                self.add_offer(slot, provider, OfferOrigin::Market);
-            }
-        }
-    }
-
     /// Runs at a period's close, after the owners have changed.
-    pub(super) fn enforce_collateral(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
-        if self.get_config().requires_collateral {
-            self.release_uncovered_slots(unproved);
-        }
-    }
-
-    /// The period that follows protocol version 1 has only accepted or earlier slots, all covered.
-    pub(super) fn close_market_epoch(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
-        if self.get_config().requires_acceptance {
-            return;
-        }
-        for (slot, previous_owner) in (0..).map(SlotId).zip(self.market.previous_owners.clone()) {
-            let state = &mut self.slots[slot.to_usize()];
-            if let Some(provider) = state.owner.filter(|_| state.owner != previous_owner) {
-                state.owner = previous_owner;
-                self.add_offer(slot, provider, OfferOrigin::Market);
-            }
-        }
-        self.release_uncovered_slots(unproved);
-    }
-
-    fn release_uncovered_slots(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
+    pub(super) fn release_uncovered_slots(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
         let mut released = BTreeMap::new();
         let mut owed_slots = BTreeMap::<_, Vec<_>>::new();
         for (slot, provider) in self.iter_owed_slots() {

@@ -26,7 +26,7 @@ impl ReferenceLedger {
 
     pub(super) fn postpone_unannounced_period(&mut self) {
         let config = self.epoch.config();
-        if config.version >= 2 && self.announcement_round.is_none() {
+        if self.announcement_round.is_none() {
             let window_end = self.last_commit.2 + config.min_proof_window_rounds;
             self.deadline_round = window_end.max(self.deadline_round);
         }
@@ -37,11 +37,9 @@ impl ReferenceLedger {
             return;
         }
         self.announcement_round = Some(self.last_commit.2);
-        if self.epoch.config().version >= 3 {
-            let step = self.epoch.parameters().period_rounds.div_ceil(4).min(1024);
-            let seed_round = Round(self.deadline_round.0 / step * step);
-            self.seeds.next_period_terms = Some((seed_round, self.seeds.reveal_count + 1));
-        }
+        let step = self.epoch.parameters().period_rounds.div_ceil(4).min(1024);
+        let seed_round = Round(self.deadline_round.0 / step * step);
+        self.seeds.next_period_terms = Some((seed_round, self.seeds.reveal_count + 1));
     }
 
     pub(super) fn close_period(
@@ -50,71 +48,47 @@ impl ReferenceLedger {
         closed_round: Round,
     ) -> Checked<Vec<(SlotId, Period, ProviderId)>> {
         let (parameters, period) = (self.epoch.parameters(), self.period);
-        let window_rounds = parameters.period_rounds.div_ceil(4);
-        let is_void = (self.deadline_round <= closed_round).then(|| {
-            self.announcement_round.is_none_or(|round| round + window_rounds > self.deadline_round)
-        });
+        let is_due = self.deadline_round <= closed_round;
         let actual = checkpoint.closed_period.map(|closed| (closed.period, closed.is_void));
-        let expected = is_void.map(|is_void| (period, is_void));
+        let expected = is_due.then_some((period, false));
         ensure!(
             Verdict,
             actual == expected,
             "checkpoint {} closes the (period, is_void) {actual:?}, expected {expected:?}",
             checkpoint.index
         );
-        if is_void.is_none() {
+        if !is_due {
             return Ok(Vec::new());
         }
 
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
-        if is_void == Some(false) {
-            unproved.iter().for_each(|&miss| self.market.add_miss(miss));
-        }
+        unproved.iter().for_each(|&miss| self.market.add_miss(miss));
         let eviction_miss_count = parameters.eviction_miss_count;
         self.schedule_accepted_offers();
         for slot in &mut self.slots {
             let is_proved = std::mem::take(&mut slot.is_proved);
-            if is_void == Some(false) {
-                slot.consecutive_miss_count =
-                    if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
-            }
+            slot.consecutive_miss_count =
+                if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
         }
-        let is_evicted = |slot: &Slot| {
-            is_void == Some(false)
-                && (1..=slot.consecutive_miss_count).contains(&eviction_miss_count)
-        };
-        let ends_version_1 =
-            self.epoch.config().version == 1 && checkpoint.get_next_epoch_digest().is_some();
-        if ends_version_1 && self.upgrades.keeps_releases {
-            self.restore_releases(is_evicted);
-        }
+        let is_evicted =
+            |slot: &Slot| (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
         for slot in &mut self.slots {
             let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted(slot)));
             if owner != slot.owner {
                 *slot = Slot::new(slot.content, owner);
             }
         }
-        self.enforce_collateral(&unproved);
-        if checkpoint.get_next_epoch_digest().is_some() {
-            self.close_market_epoch(&unproved);
-        }
-        let uses_seed_chain =
-            self.epoch.config().uses_seed_chain || checkpoint.get_next_epoch_digest().is_some();
-        let seed = if uses_seed_chain {
-            self.seeds.derive_seed(&self.epoch, "period")
-        } else {
-            self.last_commit.1
-        };
-        let seed = self.seeds.next_period_seed.unwrap_or(seed);
+        self.release_uncovered_slots(&unproved);
+        let seed =
+            self.seeds.next_period_seed.expect("no period closes without its successor's seed");
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
-        self.seeds.open_period(&self.epoch, actual)?;
+        self.seeds.open_period(actual)?;
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
-        (self.overload.balance, self.overload.added_rounds, self.overload.unpaid_rounds) =
-            (None, 0, 0);
+        self.overload.added_rounds = 0;
         (self.overload.draining_proof_count, self.overload.has_late_proof) = (0, false);
         self.overload.credited_rounds.clear();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;

@@ -13,7 +13,7 @@ pub struct Seeds {
     commit_state: CommitState,
     seed: Digest,
     pub reveal_count: u64,
-    /// The digests of the commits of protocol version 3 whose index is a multiple of 64.
+    /// The digests of the commits whose index is a multiple of 64.
     delayed_digests: Vec<Digest>,
     /// The round and the number of reveals from which the next period's seed is taken.
     pub next_period_terms: Option<(Round, u64)>,
@@ -55,15 +55,8 @@ impl Seeds {
         let (round, message) = (leader.round(), hash_reveal(epoch, leader.round()));
         let is_due = epoch.config().is_reveal_round(round)
             && self.commit_state.get_first_leader(epoch, round) == leader.author();
-        let reveal = match epoch.config().version {
-            ..5 => header.votes.iter().copied().find(|vote| vote.digest == message),
-            _ => header.reveal.map(|share| Vote {
-                index: CheckpointIndex(0),
-                digest: message,
-                share,
-            }),
-        };
-        reveal.filter(|_| is_due)
+        let build_vote = |share| Vote { index: CheckpointIndex(0), digest: message, share };
+        header.reveal.filter(|_| is_due).map(build_vote)
     }
 
     pub fn add_reveal(&mut self, reveal: BlsSignature) {
@@ -72,23 +65,20 @@ impl Seeds {
     }
 
     /// Returns the seed for `purpose`, which is `opening` or `period`.
-    pub fn derive_seed(&self, epoch: &Epoch, purpose: &str) -> Digest {
-        match epoch.config().version {
-            ..4 => self.seed,
-            _ => Digest::hash_value(&format!("proofledger/v4/{purpose}-seed"), &self.seed),
-        }
+    pub fn derive_seed(&self, purpose: &str) -> Digest {
+        Digest::hash_value(&format!("proofledger/v4/{purpose}-seed"), &self.seed)
     }
 
     /// Follows the reveal of `commit`, if it has one.
     pub fn finish_commit(&mut self, epoch: &Epoch, commit: &Commit) {
         self.commit_state.apply_commit(epoch, commit);
-        if epoch.config().version >= 3 && commit.index % 64 == 0 {
+        if commit.index % 64 == 0 {
             if let Some(digest) = self.delayed_digests.last() {
                 self.seed = Digest::hash_value("proofledger/v3/seed", &(self.seed, digest));
             }
             self.delayed_digests.push(commit.compute_digest());
         }
-        let period_seed = self.derive_seed(epoch, "period");
+        let period_seed = self.derive_seed("period");
         self.reveal_counts.insert(period_seed, self.reveal_count);
         let terms = self.next_period_terms;
         if terms.is_some_and(|(round, count)| {
@@ -98,19 +88,18 @@ impl Seeds {
         }
     }
 
-    /// Checks that seeds advance, whatever rule selects them: from protocol version 3 on, the `seed`
-    /// of a period holds a reveal that was not ordered when its predecessor opened. From version 4 on,
-    /// no opening has published it.
-    pub fn open_period(&mut self, epoch: &Epoch, seed: Digest) -> Checked {
+    /// Checks that seeds advance, whatever rule selects them: the `seed` of a period holds a reveal that
+    /// was not ordered when its predecessor opened, and no opening has published it.
+    pub fn open_period(&mut self, seed: Digest) -> Checked {
         ensure!(
             Verdict,
-            epoch.config().version < 4 || !self.published_seeds.contains(&seed),
+            !self.published_seeds.contains(&seed),
             "the period seed {seed} was published for an opening"
         );
         let (actual, known_count) = (self.reveal_counts.get(&seed), self.opening_reveal_count);
         ensure!(
             Verdict,
-            epoch.config().version < 3 || actual.is_some_and(|&count| count > known_count),
+            actual.is_some_and(|&count| count > known_count),
             "the period seed {seed} holds {actual:?} reveals, expected more than {known_count}"
         );
         self.opening_reveal_count = self.reveal_count;

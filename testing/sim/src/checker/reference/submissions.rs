@@ -1,21 +1,10 @@
 //! The reference ledger's rules for reading and applying submissions.
 
-use borsh::BorshDeserialize;
 use proofledger_types::*;
 
 use super::ReferenceLedger;
 
 impl ReferenceLedger {
-    /// Returns the bodies of the concatenated submissions in `bytes`, unless their block is ignored.
-    pub(super) fn authenticate_inline(&self, mut bytes: &[u8]) -> Option<Vec<SubmissionBody>> {
-        let mut submissions = Vec::new();
-        while !bytes.is_empty() {
-            let Submission { body, signature } = Submission::deserialize(&mut bytes).ok()?;
-            submissions.push(OrderedSubmission { body, signature: Some(signature) });
-        }
-        self.authenticate_submissions(submissions)
-    }
-
     /// Returns the bodies in `fragment`, unless it is ignored.
     pub(super) fn authenticate_fragment(&self, fragment: &Fragment) -> Option<Vec<SubmissionBody>> {
         let submissions = fragment.submissions.iter().map(|bytes| decode(bytes).ok());

@@ -14,10 +14,6 @@ pub struct Upgrades {
     pub schedule: Option<ScheduledUpgrade>,
     /// The leader round of each validator's last counted block, if it announced support.
     support_rounds: BTreeMap<ValidatorIndex, Round>,
-    /// The same for each validator's last counted block that announced version 3 or a later one.
-    version_3_rounds: BTreeMap<ValidatorIndex, Round>,
-    /// One commit has held such blocks of more than 1/3 of stake.
-    pub keeps_releases: bool,
     /// The successor of an epoch that has closed.
     pub next_epoch: Option<EpochDescriptor>,
     /// A closing commit emits no further checkpoint, so the next one waits for a commit.
@@ -34,13 +30,6 @@ impl ReferenceLedger {
             true => self.upgrades.support_rounds.insert(author, self.last_commit.2),
             false => self.upgrades.support_rounds.remove(&author),
         };
-        if max_version >= Some(3) {
-            let (committee, rounds) = (self.epoch.committee(), &mut self.upgrades.version_3_rounds);
-            rounds.insert(author, self.last_commit.2);
-            rounds.retain(|_, round| *round == self.last_commit.2);
-            let tally = StakeTally::from_validators(committee, rounds.keys().copied());
-            self.upgrades.keeps_releases |= committee.exceeds_one_third(tally.stake());
-        }
     }
 
     fn has_quorum_support(&self) -> bool {
