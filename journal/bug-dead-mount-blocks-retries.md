@@ -15,3 +15,5 @@
 **Rejected.** Exempting healthy mounts from the reserve fails when a probe of the dead mount heads the retries' queue, and lets files that hang on NFS take every worker.
 
 **Not covered.** Both disks below one mount, as in a union file system.
+
+**Replaced** by [volumes](provider-volumes.md), which keep a worker for a first retry within one mount too.

@@ -17,3 +17,5 @@ If the lane is not full, workers may be short, and a dead mount must not take th
 a dead mount, for example by recent calls that returned, or challenges would take the last workers. By reading, the four permits go in order of arrival, so a burst of challenges may still be late.
 
 **Rejected.** If killed workers did not count, a dead directory would get every new worker.
+
+**Replaced** by [volumes](provider-volumes.md), in which responses have their own workers. That fixed both open cases.

@@ -44,4 +44,4 @@ The notes said that a builder finds two files with one root in 2^64 hashes. That
 computes from a file, the salt and the mask change with every byte of it. Two files then need a collision of all 32 bytes, and other leaves for one file need a second preimage of a
 salted 16-byte node. Both take 2^128 hashes. Wider nodes would double the evidence and protect nobody.
 
-One use of 128 bits remains, and has not been tried: the daemon names a tree by its salt. A customer that spends 2^64 hashes on two large files with one salt could make it rebuild that tree in turn.
+One use of 128 bits remains, and has not been tried: the daemon names a tree by its salt. A customer that spends 2^64 hashes on two large files with one salt could make it rebuild that tree in turn. A [second name](bug-trees-share-a-salt.md) now prevents that.

@@ -1,5 +1,6 @@
 //! `proofledger provider`.
 
+mod drain;
 mod index;
 mod offers;
 mod run;
@@ -35,6 +36,7 @@ pub enum ProviderCommand {
     Status(status::StatusArguments),
     Index(index::IndexArguments),
     Scrub(scrub::ScrubArguments),
+    Drain(drain::DrainArguments),
     /// Start the disk workers of another `provider` command
     #[command(hide = true)]
     Workers,
@@ -73,6 +75,7 @@ impl ProviderCommand {
             Self::Status(arguments) => run_async(arguments.run()),
             Self::Index(arguments) => run_disk_command(arguments.run()),
             Self::Scrub(arguments) => run_disk_command(arguments.run()),
+            Self::Drain(arguments) => run_disk_command(arguments.run()),
             Self::Workers => Ok(proofledger_provider::serve_workers()?),
             Self::Slots { provider, due, unkeyed, list, network } => run_async(async {
                 let contents = unkeyed.as_deref().map(read_unkeyed_contents).transpose()?;

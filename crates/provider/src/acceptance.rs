@@ -4,6 +4,7 @@
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler, ProviderSession};
@@ -16,7 +17,12 @@ use tokio::sync::{mpsc, watch};
 
 use crate::content_key::ContentKey;
 use crate::observer::OpenPeriod;
+use crate::poll_timer::wait_for_poll;
 use crate::prover::Prover;
+
+/// What an honest validator has admitted is ordered and certified within this many rounds.
+const SETTLING_ROUNDS: u64 = 64;
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the operator has chosen to owe at most.
 #[derive(Clone, Copy)]
@@ -145,6 +151,19 @@ impl PeriodState {
     }
 }
 
+/// A previous process may have sent acceptances that no certificate shows yet, and they count too.
+async fn wait_for_earlier_acceptances(session: &ProviderSession) {
+    let mut first_round = None;
+    loop {
+        wait_for_poll(PROGRESS_CHECK_INTERVAL).await;
+        let Some(round) = session.get_progress().map(|it| it.certified_round.0) else { continue };
+        // A recovery can lower the round.
+        if round.abs_diff(*first_round.get_or_insert(round)) >= SETTLING_ROUNDS {
+            return;
+        }
+    }
+}
+
 /// The session's evidence source. It passes proofs and responses straight to the prover.
 pub struct AcceptanceGate {
     limits: SlotLimits,
@@ -186,6 +205,9 @@ impl AcceptanceGate {
         session: &ProviderSession,
         chain: &Chain,
     ) -> Infallible {
+        if self.limits.max_slots.is_some() {
+            wait_for_earlier_acceptances(session).await;
+        }
         while let Some(requests) = batches.recv().await {
             let Obligation::Proof { period, .. } = requests[0].statement().obligation else {
                 continue;

@@ -20,6 +20,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::content_key::ContentKey;
 use crate::disk::{ProgressReader, WirePath, report_progress};
+use crate::trees::MAX_SMALL_FILE_BYTES;
+
+pub const CATALOG_NAME: &str = "files-v1.jsonl";
 
 /// The metadata that changes when a file is written or replaced.
 #[derive(
@@ -53,6 +56,10 @@ impl From<&Metadata> for FileVersion {
 }
 
 impl FileVersion {
+    pub fn is_large(self) -> bool {
+        self.size_bytes > MAX_SMALL_FILE_BYTES
+    }
+
     /// Returns the part that a rename does not change.
     pub fn without_ctime(self) -> Self {
         Self { ctime: (0, 0), ..self }
@@ -131,7 +138,7 @@ pub struct Catalog {
 
 impl Catalog {
     pub fn new(state_directory: &Path) -> Self {
-        Self { path: state_directory.join("files-v1.jsonl").into() }
+        Self { path: state_directory.join(CATALOG_NAME).into() }
     }
 
     /// The lock excludes appends during a compaction. It is released when the file is dropped.

@@ -13,28 +13,29 @@ use proofledger_client::{Client, ProviderSession};
 use proofledger_types::{OwedSlot, ProviderId, Round, SlotId};
 use tokio::sync::watch;
 
-use crate::catalog::{Catalog, CatalogCursor, FileRecord};
+use crate::catalog::{CATALOG_NAME, Catalog, CatalogCursor, FileRecord};
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, Job, Scheduler, WirePath, report_progress};
+use crate::disk::{Class, Demand, Job, Scheduler, WirePath, report_progress};
 use crate::get_slot_path;
 use crate::metrics::Metrics;
 use crate::needs::ProviderNeeds;
 use crate::observer::OpenPeriod;
 use crate::prover::Prover;
-use crate::state_file::STATE_DEMAND;
+use crate::state_directory::StateDirectory;
 use crate::trees::{SECRET_FILE_MODE, TreeName, TreeStore};
 
 /// Returns the stored trees and summaries, and then the catalog. The path of this job and of
 /// [`RemoveState`] is the catalog, so that their timeouts keep no proof from the state directory.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct ListState(TreeStore);
+pub struct ListState;
 
 impl Job for ListState {
     type Output = (Vec<(TreeName, WirePath)>, Vec<FileRecord>);
 
-    fn run(self, _: &Arc<Path>) -> Result<Self::Output> {
+    fn run(self, catalog_path: &Arc<Path>) -> Result<Self::Output> {
+        let directory = catalog_path.parent().expect("the file is in a state directory");
         // A record is written before its tree, so every tree in this list has its record below.
-        let files = self.0.list_files()?;
+        let files = TreeStore::new(directory).list_files()?;
         for (name, path) in &files {
             // Earlier releases left these files readable for every user.
             if matches!(name, TreeName::Content(key) if key.is_compact())
@@ -45,8 +46,10 @@ impl Job for ListState {
             }
             report_progress();
         }
-        let catalog = Catalog::new(&self.0.state_directory);
-        let files = files.into_iter().map(|(name, path)| (name, WirePath(path.into())));
+        let catalog = Catalog::new(directory);
+        let to_relative =
+            |path: &Path| WirePath(path.strip_prefix(directory).unwrap_or(path).into());
+        let files = files.iter().map(|(name, path)| (*name, to_relative(path)));
         Ok((files.collect(), catalog.read_records(&mut CatalogCursor::default())?))
     }
 }
@@ -65,7 +68,7 @@ impl Job for CheckExistence {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct RemoveState {
-    store: TreeStore,
+    /// Relative to the state directory.
     files: Vec<WirePath>,
     obsolete_keys: HashSet<ContentKey>,
 }
@@ -73,16 +76,17 @@ pub struct RemoveState {
 impl Job for RemoveState {
     type Output = ();
 
-    fn run(self, _: &Arc<Path>) -> Result<()> {
+    fn run(self, catalog_path: &Arc<Path>) -> Result<()> {
+        let directory = catalog_path.parent().expect("the file is in a state directory");
         for path in &self.files {
             // An earlier attempt may have removed it.
-            fs::remove_file(&**path).or_else(|error| match error.kind() {
+            fs::remove_file(directory.join(&**path)).or_else(|error| match error.kind() {
                 std::io::ErrorKind::NotFound => Ok(()),
                 _ => Err(error),
             })?;
             report_progress();
         }
-        Catalog::new(&self.store.state_directory).compact_records(&self.obsolete_keys)
+        Catalog::new(directory).compact_records(&self.obsolete_keys)
     }
 }
 
@@ -100,7 +104,9 @@ impl UnusedState {
         let kept: Vec<_> = kept.flatten().collect();
         keys.extend(kept);
         self.files.retain(|(name, _)| match name {
-            TreeName::Content(key) => !keys.contains(key),
+            TreeName::Content(key) => {
+                !ContentKey::list_for_commitment(key.0).iter().any(|key| keys.contains(key))
+            }
             TreeName::Slot(slot) => !slots.contains(slot),
         });
     }
@@ -118,7 +124,7 @@ impl UnusedState {
 
 pub struct Cleanup<'a> {
     pub scheduler: &'a Arc<Scheduler>,
-    pub store: TreeStore,
+    pub state_directory: &'a StateDirectory,
     pub slot_directories: &'a [PathBuf],
 }
 
@@ -159,9 +165,7 @@ impl Cleanup<'_> {
         fetch_kept_slots: impl AsyncFnOnce() -> Option<Vec<OwedSlot>>,
         is_needed: impl Fn(ContentKey) -> bool,
     ) -> Result<HashSet<ContentKey>> {
-        let (store, catalog) = (self.store.clone(), Catalog::new(&self.store.state_directory));
-        let job = ListState(store.clone());
-        let (files, records) = self.scheduler.run_job(&catalog.path, STATE_DEMAND, &job).await?;
+        let (files, records) = self.state_directory.run_job(CATALOG_NAME, ListState).await?;
         let latest: HashMap<_, _> = records.iter().map(|record| (&record.path.0, record)).collect();
         let record_keys = records.iter().map(FileRecord::list_keys).collect();
         let mut unused = UnusedState { files, record_keys };
@@ -176,13 +180,11 @@ impl Cleanup<'_> {
         if unused.is_empty() && records.len() <= 2 * latest.len() {
             return Ok(HashSet::new());
         }
-        let job = RemoveState {
-            store,
-            files: unused.files.into_iter().map(|(_, path)| path).collect(),
-            obsolete_keys: unused.record_keys.into_iter().flatten().collect(),
-        };
-        self.scheduler.run_job(&catalog.path, STATE_DEMAND, &job).await?;
-        Ok(job.obsolete_keys)
+        let files = unused.files.into_iter().map(|(_, path)| path).collect();
+        let obsolete_keys: HashSet<_> = unused.record_keys.into_iter().flatten().collect();
+        let job = RemoveState { files, obsolete_keys: obsolete_keys.clone() };
+        self.state_directory.run_job(CATALOG_NAME, job).await?;
+        Ok(obsolete_keys)
     }
 
     /// Examines one file at a time, so that a dead mount takes one worker.
@@ -192,7 +194,7 @@ impl Cleanup<'_> {
         latest: &HashMap<&Arc<Path>, &FileRecord>,
     ) {
         let may_exist = async |path: &Arc<Path>| {
-            let demand = Demand::new_short(Round::MAX);
+            let demand = Demand::new(Class::Background, Round::MAX);
             self.scheduler.run_job(path, demand, &CheckExistence).await.unwrap_or(true)
         };
         let (mut keys, mut slots) = (HashSet::new(), HashSet::new());

@@ -39,6 +39,14 @@ impl ContentKey {
         Self::from_commitment(scheme, commitment)
     }
 
+    /// Returns the names to try for the tree of `commitment`. A salt has 128 bits, so a customer can
+    /// build two files with the same one. The tree of the second is named by its whole commitments.
+    pub fn list_tree_names(scheme: ProofScheme, commitment: Digest) -> Vec<Self> {
+        let mut names = vec![Self(commitment), Self::from_commitment(scheme, commitment)];
+        names.dedup();
+        names
+    }
+
     /// Returns whether it is a padded salt.
     pub fn is_compact(self) -> bool {
         self == Self::from_commitment(ProofScheme::Compact, self.0)

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::SlotId;
 
 use crate::account::ACCOUNT_FILE_NAME;
+use crate::catalog::CATALOG_NAME;
 use crate::disk::{WirePath, report_progress};
 use crate::offers::OFFERS_FILE_NAME;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY};
@@ -21,7 +22,7 @@ const STATE_NAMES: [&str; 9] = [
     SUMMARY_DIRECTORY,
     RECEIPT_DIRECTORY,
     CERTIFIED_RECEIPT_DIRECTORY,
-    "files-v1.jsonl",
+    CATALOG_NAME,
     "files-v1.lock",
     "files-v1.partial",
     ACCOUNT_FILE_NAME,

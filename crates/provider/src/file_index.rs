@@ -22,6 +22,9 @@ pub struct FileIndex {
     paths_by_key: HashMap<ContentKey, Vec<Arc<Path>>>,
     /// Every path that has had a record of a hash with the content.
     hashed_paths: HashMap<ContentKey, HashSet<Arc<Path>>>,
+    /// The first digest with each `compact` key, and the keys that a second digest has too.
+    digests_by_key: HashMap<ContentKey, Digest>,
+    shared_keys: HashSet<ContentKey>,
     /// The last file whose hash or evidence showed the content. No hint displaces it.
     verified_paths: HashMap<ContentKey, Arc<Path>>,
     /// The last digest and the first path of each version without its ctime.
@@ -81,6 +84,10 @@ impl Extend<FileRecord> for FileIndex {
                 self.insert_verified_path(key, &path);
                 self.hashed_paths.entry(key).or_default().insert(path.clone());
             }
+            let compact_key = record.list_keys()[1];
+            if *self.digests_by_key.entry(compact_key).or_insert(commitment) != commitment {
+                self.shared_keys.insert(compact_key);
+            }
             let entry = self.files_by_version.entry(record.version.without_ctime());
             let (last_commitment, first_path) = entry.or_insert((commitment, path.clone()));
             *last_commitment = commitment;
@@ -110,6 +117,11 @@ impl FileIndex {
 
     pub fn list_hashed_paths(&self, key: ContentKey) -> Vec<Arc<Path>> {
         self.hashed_paths.get(&key).into_iter().flatten().cloned().collect()
+    }
+
+    /// Returns whether a file with another digest has the `compact` key of `record`.
+    pub fn shares_salt(&self, record: &FileRecord) -> bool {
+        self.shared_keys.contains(&record.list_keys()[1])
     }
 
     pub fn get_located_paths(&self, key: ContentKey) -> &[Arc<Path>] {
@@ -215,6 +227,8 @@ impl FileIndex {
         self.latest_records.retain(|_, record| is_kept(record.commitment));
         self.paths_by_key.retain(|key, _| is_kept(key.0));
         self.hashed_paths.retain(|key, _| is_kept(key.0));
+        self.digests_by_key.retain(|key, _| is_kept(key.0));
+        self.shared_keys.retain(|key| is_kept(key.0));
         self.verified_paths.retain(|key, _| is_kept(key.0));
         self.located_paths.retain(|key, _| is_kept(key.0));
         self.locations.retain(|_, record| is_kept(record.commitment));

@@ -13,7 +13,7 @@ use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 use crate::catalog::{CatalogCursor, FileVersion};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::directory::DirectoryEntry;
-use crate::disk::{Demand, Job, Scheduler};
+use crate::disk::{Class, Demand, Job, Scheduler};
 use crate::file_index::FileIndex;
 use crate::jobs::{
     CreateDirectory, IndexFile, IndexedFile, LinkTrees, ReadCatalog, ReadFingerprint,
@@ -32,15 +32,22 @@ pub struct FileSource<'a> {
 }
 
 impl FileSource<'_> {
+    pub(crate) fn start_scheduler(&self) -> Result<Arc<Scheduler>> {
+        let roots: Vec<_> = self.directories.iter().map(absolute).collect::<Result<_, _>>()?;
+        Ok(Scheduler::start(self.build_launcher_command, &roots)?)
+    }
+
     /// Returns `None` without a state directory.
-    async fn run_state_job<J: Job>(
+    pub(crate) async fn run_state_job<J: Job>(
         &self,
         scheduler: &Arc<Scheduler>,
         job: J,
     ) -> Result<Option<J::Output>> {
         let Some(directory) = self.state_directory else { return Ok(None) };
         let path = absolute(directory)?.into();
-        let run = scheduler.run_job(&path, Demand::new_short(Round::MAX), &job);
+        let mut demand = Demand::new(Class::Background, Round::MAX);
+        demand.is_state = true;
+        let run = scheduler.run_job(&path, demand, &job);
         let result = scheduler.run_until_stall(self.timeout, run).await.flatten();
         let describe_failure = || format!("cannot use the state directory {}", directory.display());
         result.map(Some).with_context(describe_failure)
@@ -71,11 +78,11 @@ pub(crate) async fn run_index_jobs(
     jobs: &[(u64, IndexFile)],
 ) -> Vec<Result<IndexedFile>> {
     let run_job = async |(size_bytes, job): &(u64, IndexFile)| {
-        let mut demand = Demand::new_short(Round::MAX);
+        let mut demand = Demand::new(Class::Proof, Round::MAX);
         if *size_bytes > MAX_SMALL_FILE_BYTES {
             // A hung file must not hold one of the few workers for long jobs.
             scheduler.run_job(&job.file, demand, &ReadFingerprint).await?;
-            demand = Demand::new_long(Round::MAX);
+            demand = Demand::new(Class::Hash, Round::MAX);
         }
         scheduler.run_job(&job.file, demand, job).await
     };
@@ -92,7 +99,7 @@ pub async fn index_directories(
     default_scheme: ProofScheme,
     assigned: impl Iterator<Item = Digest>,
 ) -> Result<IndexReport> {
-    let scheduler = Scheduler::start(source.build_launcher_command)?;
+    let scheduler = source.start_scheduler()?;
     let DirectoryWalk { files, mut failures, .. } =
         walk_directories(&scheduler, source.directories, source.timeout).await;
     let catalog = source.read_catalog(&scheduler).await?;
@@ -105,7 +112,8 @@ pub async fn index_directories(
         schemes
     };
     let build_job = |(file, version): &(DirectoryEntry, FileVersion)| {
-        let known = catalog.find_hash(&file.path, *version);
+        // The tree that is named by a shared salt may be the other file's.
+        let known = catalog.find_hash(&file.path, *version).filter(|it| !catalog.shares_salt(it));
         let schemes = known.map(|record| list_schemes(record.get_content())).unwrap_or_default();
         let job = IndexFile::new(&file.path, schemes.first().copied().unwrap_or(default_scheme));
         (version.size_bytes, IndexFile { store: store.clone(), known: known.cloned(), ..job })
@@ -157,7 +165,7 @@ pub async fn index_directories(
 /// Gives the stored Bao trees of `slots` the names under which version 0.1 reads them.
 pub async fn link_slot_trees(source: FileSource<'_>, slots: Vec<(SlotId, Digest)>) -> Result<()> {
     if source.state_directory.is_some() && !slots.is_empty() {
-        let scheduler = Scheduler::start(source.build_launcher_command)?;
+        let scheduler = source.start_scheduler()?;
         source.run_state_job(&scheduler, LinkTrees(slots)).await?;
     }
     Ok(())

@@ -21,11 +21,12 @@ use crate::cleanup::{CheckExistence, ListState, RemoveState};
 use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, WirePath, report_progress};
+use crate::drain::CheckAncestry;
 use crate::fingerprint::FingerprintBuilder;
 use crate::prover::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::receipts::AppendReceipts;
+use crate::state_directory::{InDirectory, LockStateDirectory};
 use crate::state_file::{ReadStateFile, WriteStateFile};
-use crate::state_lock::LockStateDirectory;
 use crate::summary::Summary;
 use crate::trees::{TreeName, TreeStore};
 
@@ -39,11 +40,16 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
             })*
         };
     }
-    try_jobs!(FindTree, SampleFile, HashFile, IndexFile, ReadPath, RebuildTree);
-    try_jobs!(ReadFingerprint, LoadSummary, StoreSummary, ReadCatalog, AppendRecord, FindSlotTrees);
-    try_jobs!(OpenDirectory, LockStateDirectory, AppendReceipts, ReadStateFile, WriteStateFile);
-    try_jobs!(ListState, CheckExistence, RemoveState, CreateDirectory, LinkTrees);
-    try_jobs!(ListSummaryCopies, StoreSummaryCopy, RemoveSummaryCopies);
+    macro_rules! try_state_jobs {
+        ($($job:ty),*) => { try_jobs!($(InDirectory<$job>),*) };
+    }
+    try_jobs!(SampleFile, HashFile, IndexFile, ReadPath, ReadFingerprint, OpenDirectory);
+    try_jobs!(CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
+    try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees);
+    try_state_jobs!(FindTree, RebuildTree, LoadSummary, StoreSummary, FindSlotTrees);
+    try_state_jobs!(ReadCatalog, AppendRecord, AppendReceipts, ReadStateFile, WriteStateFile);
+    try_state_jobs!(ListState, RemoveState);
+    try_state_jobs!(ListSummaryCopies, StoreSummaryCopy, RemoveSummaryCopies);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);
     Err(io::Error::other(format!("unknown job {name}")))
@@ -125,11 +131,13 @@ impl Job for LoadSummary {
     fn run(self, directory: &Arc<Path>) -> Result<Self::Output> {
         let (Self(slot, Statement { scheme, content, .. }), store) =
             (self, TreeStore::new(directory));
-        let key = ContentKey::from_commitment(scheme, content.commitment);
-        let summary = store.read_summary(key).ok().or_else(|| {
-            let mut names = [TreeName::Content(key), TreeName::Slot(slot)].into_iter();
-            let summary =
-                names.find_map(|name| store.summarize_tree(scheme, name, content).ok())?;
+        let keys = ContentKey::list_tree_names(scheme, content.commitment);
+        let is_expected = |summary: &Summary| summary.has_commitment(content.commitment);
+        let stored = keys.iter().flat_map(|&key| store.read_summary(key)).find(is_expected);
+        let summary = stored.or_else(|| {
+            let names = keys.into_iter().map(TreeName::Content).chain([TreeName::Slot(slot)]);
+            let mut summaries = names.flat_map(|name| store.summarize_tree(scheme, name, content));
+            let summary = summaries.find(is_expected)?;
             // A read-only state directory still serves proofs.
             let _ = store.store_summary(scheme, &summary);
             Some(summary)

@@ -11,6 +11,7 @@ mod cleanup;
 mod content_key;
 mod directory;
 mod disk;
+mod drain;
 mod file_index;
 mod fingerprint;
 mod indexer;
@@ -28,8 +29,8 @@ mod receipts;
 mod risk;
 mod scrub;
 mod slashes;
+mod state_directory;
 mod state_file;
-mod state_lock;
 mod summary;
 #[cfg(test)]
 mod test_support;
@@ -57,7 +58,7 @@ use crate::account::{ACCOUNT_FILE_NAME, AccountMonitor};
 use crate::cleanup::Cleanup;
 pub use crate::directory::{DirectoryEntry, get_slot_path};
 pub use crate::disk::serve_workers;
-use crate::disk::{Demand, Scheduler};
+use crate::disk::{Class, Demand, Scheduler};
 pub use crate::indexer::{FileSource, IndexReport, index_directories, link_slot_trees};
 use crate::jobs::OpenDirectory;
 use crate::metrics::Metrics;
@@ -73,9 +74,8 @@ use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, start_rece
 pub use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
+use crate::state_directory::{StateDirectory, StateLock};
 use crate::state_file::StateFile;
-use crate::state_lock::StateLock;
-use crate::trees::TreeStore;
 pub use crate::upgrade_warning::describe_unsupported_version;
 
 /// A hung disk delays the start or the exit by at most this long.
@@ -117,24 +117,24 @@ pub async fn run_agent(
     let AgentConfig { provider, key, slot_directories, state_directory, .. } = config;
     let (parameters, metrics) = (client.chain().latest_epoch().parameters(), Metrics::default());
     let roots: Vec<_> = slot_directories.iter().map(absolute).collect::<Result<_, _>>()?;
-    let state_directory = absolute(state_directory)?;
-    let scheduler = Scheduler::start(config.build_launcher_command)?;
+    let scheduler = Scheduler::start(config.build_launcher_command, &roots)?;
+    let state_directory = StateDirectory::new(&scheduler, &absolute(state_directory)?);
     let chain = client.chain().clone();
     let get_parameters = Box::new(move || chain.latest_epoch().parameters().clone());
     // Its thread starts before any worker, because the workers may take all of a task limit.
     let prover = Prover::start(
         scheduler.clone(),
         roots.clone(),
-        &state_directory,
+        state_directory.clone(),
         get_parameters,
         metrics.clone(),
     )
     .with_context(|| format!("cannot start a thread; {TASK_LIMIT_HINT}"))?;
 
-    let lock = StateLock::new(&scheduler, &state_directory, &metrics);
+    let lock = StateLock::new(&state_directory, &metrics);
     let mut checks = Box::pin(maybe_done(async {
         let check = check_slot_directories(&scheduler, &roots);
-        try_join(check, lock.acquire_lock(true)).await.map(|((), holder)| holder)
+        try_join(check, lock.acquire_lock()).await.map(|((), holder)| holder)
     }));
     // A check that hangs continues beside the proofs.
     while timeout(START_TIMEOUT, checks.as_mut()).await.is_err() && lock.take_contention() {}
@@ -150,13 +150,16 @@ pub async fn run_agent(
         lock.hold_lock(holder).await
     };
 
-    let [plain_path, certified_path] =
-        [RECEIPT_DIRECTORY, CERTIFIED_RECEIPT_DIRECTORY].map(|name| state_directory.join(name));
-    let (plain, plain_writer) =
-        start_receipt_writer(&scheduler, &plain_path, &roots, config.max_receipt_bytes, &metrics);
+    let (plain, plain_writer) = start_receipt_writer(
+        &scheduler,
+        (&state_directory, RECEIPT_DIRECTORY),
+        &roots,
+        config.max_receipt_bytes,
+        &metrics,
+    );
     let (certified, certified_writer) = start_receipt_writer(
         &scheduler,
-        &certified_path,
+        (&state_directory, CERTIFIED_RECEIPT_DIRECTORY),
         &roots,
         config.max_certified_receipt_bytes,
         &metrics,
@@ -164,12 +167,15 @@ pub async fn run_agent(
     let queues = ReceiptQueues { plain, certified };
 
     let observer = Arc::new(Observer::new(prover.clone(), queues, metrics.clone()));
-    let open_file = |name| StateFile::new(&scheduler, &state_directory.join(name), &metrics);
+    let open_file = |name| StateFile::new(&state_directory, name, &metrics);
     let account =
         AccountMonitor::new(client, provider, open_file(ACCOUNT_FILE_NAME), &observer, &metrics);
     let offers = OfferMonitor::new(client.chain().id(), open_file(OFFERS_FILE_NAME), &metrics);
-    let store = TreeStore::new(&state_directory);
-    let cleanup = Cleanup { scheduler: &scheduler, store, slot_directories: &roots };
+    let cleanup = Cleanup {
+        scheduler: &scheduler,
+        state_directory: &state_directory,
+        slot_directories: &roots,
+    };
     let (public_key, periods) = (key.public_key(), observer.watch_periods());
     let (gate, acceptances) = AcceptanceGate::new(config.slot_limits, prover.clone());
     let session = client.start_session(SessionConfig {
@@ -237,9 +243,9 @@ async fn close_session(session: &ProviderSession, shutdown: impl Future<Output =
 /// Fails only if every directory fails, because one lost or hung disk must not stop the others.
 async fn check_slot_directories(scheduler: &Arc<Scheduler>, directories: &[PathBuf]) -> Result<()> {
     let check_directory = async |path: &PathBuf| {
-        let demand = Demand::new_short(Round(0)).with_min_timeout(START_TIMEOUT);
-        let mut lease = scheduler.acquire_worker(path, demand).await;
-        match lease.call(&path.as_path().into(), &OpenDirectory).await {
+        let demand = Demand::new(Class::Background, Round(0)).with_min_timeout(START_TIMEOUT);
+        let root = path.as_path().into();
+        match scheduler.acquire_worker(&root, demand).await.call(&root, &OpenDirectory).await {
             Err(error) if error.kind() == ErrorKind::TimedOut => Ok(()),
             result => result.context(format!("cannot read the slot directory {}", path.display())),
         }

@@ -64,6 +64,7 @@ define_metrics! {
     failed_probes: Gauge = "Paths whose last call timed out",
     tree_summaries: Gauge = "Files above 256 KiB that can be sampled without the state directory",
     longest_disk_call_seconds: Gauge = "The longest time for which the calls on one path have timed out",
+    disk_timeouts: Counter = "Calls that timed out, each of which cost a worker",
     hashed_bytes: Counter = "Bytes of slot files that were read to build trees",
     state_errors: Counter = "Failed reads and writes in the state directory",
     confirmed_proofs: Counter = "Proofs that a certificate shows as counted",

@@ -2,14 +2,13 @@
 
 mod admission;
 mod coarse_summaries;
-mod dispatch;
 mod hashing;
 mod identify;
 mod missing;
 mod preparation;
 mod request;
 mod search;
-mod state_disk;
+mod steps;
 mod summaries;
 mod summary_copies;
 
@@ -21,43 +20,38 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler};
-use proofledger_types::{Evidence, OwedSlot, Parameters};
+use proofledger_types::{Digest, Evidence, OwedSlot, Parameters};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc::error::TrySendError;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OnceCell, Semaphore, mpsc};
 
-use self::admission::WindowPermit;
+use self::admission::{Admission, WindowPermit};
 use self::coarse_summaries::CoarseSummaries;
-use self::dispatch::Dispatcher;
 use self::hashing::HashHistory;
 use self::missing::Deadlines;
 use self::request::Request;
 use self::search::SearchState;
-use self::state_disk::CacheDisk;
-use self::summaries::MAX_SUMMARY_BYTES;
+use self::steps::{MAX_HUNG_STEPS, StepQueues};
+use self::summaries::{CachedSummary, MAX_SUMMARY_BYTES};
 pub use self::summary_copies::{
     COPY_DIRECTORY, ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy,
 };
 use self::summary_copies::{CopyListing, SummaryCopies};
 use crate::TASK_LIMIT_HINT;
 use crate::content_key::ContentKey;
-use crate::disk::Scheduler;
+use crate::disk::{Demand, Job, Scheduler};
 use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::poll_timer::wait_for_poll;
-use crate::summary::Summary;
-use crate::trees::TreeStore;
+use crate::state_directory::StateDirectory;
 use crate::walk::{DirectoryWalk, walk_directories};
 
 const OUTSIDE_PATH_INTERVAL: Duration = Duration::from_secs(2);
 const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A path is logged once its calls have timed out for this long.
 const HUNG_PATH_DURATION: Duration = Duration::from_secs(3);
-/// The proofs that wait for room in the session. A further one parks its lease.
+/// The proofs that wait for room in the session. A further one keeps its worker.
 const MAX_QUEUED_EVIDENCE: usize = 64;
-/// The requests of a smaller batch all start at once.
-const MIN_WINDOWED_REQUESTS: usize = 1024;
 /// The records and trees that wait for the state directory. Further ones are not stored.
 const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
 
@@ -69,35 +63,33 @@ pub struct Prover {
     scheduler: Arc<Scheduler>,
     /// The least timeout of a job on the state directory.
     state_timeout: Duration,
-    state_disk: CacheDisk,
+    state_directory: Arc<StateDirectory>,
     /// One for each of `slot_directories`.
     summary_copies: Vec<Arc<SummaryCopies>>,
     copy_listing: Mutex<CopyListing>,
-    store: TreeStore,
     get_parameters: ParameterSource,
     metrics: Metrics,
     /// Locked before `index`.
     search: Mutex<SearchState>,
     index: Mutex<FileIndex>,
+    steps: Mutex<StepQueues>,
+    hung_step_permits: Arc<Semaphore>,
     hashes: Mutex<HashHistory>,
-    /// Each summary holds a permit for each of its bytes.
-    summaries: Mutex<HashMap<ContentKey, (Arc<Summary>, OwnedSemaphorePermit)>>,
+    summaries: Mutex<HashMap<ContentKey, Vec<CachedSummary>>>,
     summary_permits: Arc<Semaphore>,
     coarse_summaries: Mutex<CoarseSummaries>,
     write_permits: Arc<Semaphore>,
     /// The trees whose replacement has started in this period.
-    rebuilt_keys: Mutex<HashSet<ContentKey>>,
+    rebuilt_commitments: Mutex<HashSet<Digest>>,
     /// These limit the background jobs that load summaries and rebuild trees.
     preload_permits: Semaphore,
     rebuild_permits: Semaphore,
-    /// Each limits one kind of the hashes with which the search checks its hints.
-    rehash_permits: [Semaphore; 2],
     /// The files outside the slot directories that gave evidence: the new and the checked ones.
     outside_paths: Mutex<[HashSet<Arc<Path>>; 2]>,
     evidence_sender: mpsc::Sender<(EvidenceRequest, Evidence)>,
     first_catalog_read: OnceCell<()>,
     runtime: Handle,
-    dispatcher: Arc<Dispatcher>,
+    admission: Admission,
     weak_self: Weak<Self>,
 }
 
@@ -107,14 +99,7 @@ impl EvidenceScheduler for Prover {
         self.runtime.spawn(async move {
             // Without the catalog, every request would report a lost file and start a search.
             prover.first_catalog_read.get_or_init(|| prover.read_catalog()).await;
-            if let Some(proof) = requests.iter().map(Request::from).find(Request::is_proof) {
-                prover.search.lock().proof_deadline = Some(proof.deadline_round);
-            }
-            if requests.len() >= MIN_WINDOWED_REQUESTS {
-                return prover.admit_requests(requests).await;
-            }
-            let serve = |request| prover.clone().serve_request(request, None);
-            prover.dispatcher.spawn_requests(requests, serve).await;
+            prover.queue_requests(requests).await;
         });
     }
 }
@@ -124,7 +109,7 @@ impl Prover {
     pub fn start(
         scheduler: Arc<Scheduler>,
         slot_directories: Vec<PathBuf>,
-        state_directory: &Path,
+        state_directory: Arc<StateDirectory>,
         get_parameters: ParameterSource,
         metrics: Metrics,
     ) -> std::io::Result<Arc<Self>> {
@@ -136,14 +121,17 @@ impl Prover {
             }
         })?;
         let state_timeout = Deadlines::new(&get_parameters()).shortest_window / 8;
+        let (admission, events) = Admission::new();
         let prover = Arc::new_cyclic(|weak_self| Self {
-            summary_copies: slot_directories.iter().map(|root| SummaryCopies::new(root)).collect(),
+            summary_copies: slot_directories
+                .iter()
+                .map(|root| SummaryCopies::new(&scheduler, root))
+                .collect(),
             slot_directories,
             copy_listing: Mutex::default(),
             state_timeout,
-            state_disk: CacheDisk::new(state_directory),
+            state_directory,
             scheduler,
-            store: TreeStore::new(state_directory),
             get_parameters,
             metrics,
             search: Mutex::default(),
@@ -155,15 +143,17 @@ impl Prover {
             write_permits: Semaphore::new(MAX_QUEUED_WRITE_BYTES).into(),
             preload_permits: Semaphore::new(1),
             rebuild_permits: Semaphore::new(2),
-            rehash_permits: [1; 2].map(Semaphore::new),
-            rebuilt_keys: Mutex::default(),
+            steps: Mutex::default(),
+            hung_step_permits: Semaphore::new(MAX_HUNG_STEPS).into(),
+            rebuilt_commitments: Mutex::default(),
             outside_paths: Mutex::default(),
             evidence_sender,
             first_catalog_read: OnceCell::new(),
             runtime: Handle::current(),
-            dispatcher: Arc::default(),
+            admission,
             weak_self: weak_self.clone(),
         });
+        tokio::spawn(prover.clone().admit_proofs(events));
         tokio::spawn(prover.clone().run_scans());
         tokio::spawn(prover.clone().report_outside_paths());
         Ok(prover)
@@ -178,14 +168,24 @@ impl Prover {
         request: &EvidenceRequest,
     ) -> Result<Evidence, EvidenceError> {
         self.first_catalog_read.get_or_init(|| self.read_catalog()).await;
-        tokio::select! {
-            result = self.build_evidence(request.into(), None) => {
-                result.map(|(evidence, _)| evidence).map_err(EvidenceError::Failed)
-            }
-            () = self.dispatcher.wait_for_cancellation(|| request.is_cancelled()) => {
-                Err(EvidenceError::Declined)
-            }
-        }
+        let permit = Mutex::default();
+        let build = self.build_evidence(request.into(), &permit);
+        let result = self.admission.run_until_cancelled(build, || request.is_cancelled()).await;
+        let result = result.ok_or(EvidenceError::Declined)?;
+        result.map(|(evidence, _)| evidence).map_err(EvidenceError::Failed)
+    }
+
+    /// Runs `job` unless the part `name` of the state directory hangs. Reports a failure, and then
+    /// returns `None`.
+    async fn run_state_job<J: Job>(
+        &self,
+        name: &'static str,
+        demand: Demand,
+        job: J,
+    ) -> Option<J::Output> {
+        let demand = demand.with_min_timeout(self.state_timeout);
+        let result = self.state_directory.query_cache(name, demand, job).await;
+        result.map_err(|error| self.metrics.report_state_result(Err(error))).ok()
     }
 
     fn get_deadlines(&self) -> Deadlines {
@@ -197,26 +197,16 @@ impl Prover {
         request: EvidenceRequest,
         permit: Option<WindowPermit>,
     ) {
-        let wait_for_cancellation =
-            self.dispatcher.wait_for_cancellation(|| request.is_cancelled());
-        let result = tokio::select! {
-            result = self.build_evidence(Request::from(&request), permit) => result,
-            () = wait_for_cancellation => return,
-        };
-        match result {
+        let (parsed, permit) = (Request::from(&request), Mutex::new(permit));
+        let build = self.build_evidence(parsed, &permit);
+        match self.admission.run_until_cancelled(build, || request.is_cancelled()).await {
             // Only the completion of a proof blocks.
-            Ok((evidence, _)) if !Request::from(&request).is_proof() => {
-                request.complete(Ok(evidence))
+            Some(Ok((evidence, _lease))) if parsed.is_proof() => {
+                drop(self.evidence_sender.send((request, evidence)).await);
             }
-            Ok((evidence, lease)) => {
-                if let Err(TrySendError::Full(item)) =
-                    self.evidence_sender.try_send((request, evidence))
-                {
-                    let _parked = lease.park_lease();
-                    drop(self.evidence_sender.send(item).await);
-                }
-            }
-            Err(message) => request.complete(Err(EvidenceError::Failed(message))),
+            Some(Ok((evidence, _))) => request.complete(Ok(evidence)),
+            Some(Err(message)) => request.complete(Err(EvidenceError::Failed(message))),
+            None => {}
         }
     }
 
@@ -226,8 +216,8 @@ impl Prover {
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
         self.coarse_summaries.lock().retain_keys(|key| search.is_needed(key));
         drop(search);
-        self.dispatcher.notify_new_period();
-        self.rebuilt_keys.lock().clear();
+        self.admission.open_period();
+        self.rebuilt_commitments.lock().clear();
         self.summary_copies.iter().for_each(|copies| copies.open_period());
         self.reset_copy_listing();
         self.scheduler.refresh_paths();
@@ -251,7 +241,7 @@ impl Prover {
         loop {
             wait_for_poll(REPORT_INTERVAL).await;
             metrics.tree_summaries.set(self.summaries.lock().len() as u64);
-            let withheld_count = self.dispatcher.count_withheld();
+            let withheld_count = self.admission.count_withheld() + self.steps.lock().count_queued();
             let (duration, path) = self.scheduler.update_metrics(metrics, withheld_count).unzip();
             let duration = duration.unwrap_or_default();
             metrics.longest_disk_call_seconds.set(duration.as_secs());

@@ -23,7 +23,7 @@ use self::backlog::Backlog;
 use self::overflow::OverflowWriter;
 use crate::disk::{Job, Scheduler, report_progress};
 use crate::metrics::Metrics;
-use crate::state_file::STATE_DEMAND;
+use crate::state_directory::StateDirectory;
 
 pub const RECEIPT_DIRECTORY: &str = "receipts-v1";
 pub const CERTIFIED_RECEIPT_DIRECTORY: &str = "certified-receipts-v1";
@@ -51,41 +51,41 @@ impl<T: BorshSerialize> ReceiptQueue<T> {
     }
 }
 
-/// Returns a queue, and the task that stores its receipts in `directory` until it is dropped. While
+/// Returns a queue, and the task that stores its receipts in the log `name` until it is dropped. While
 /// that stalls, one of `slot_directories` gets those that would otherwise be dropped.
 pub fn start_receipt_writer<T: Serialize + BorshSerialize + Send + Sync + 'static>(
     scheduler: &Arc<Scheduler>,
-    directory: &Path,
+    (directory, name): (&Arc<StateDirectory>, &'static str),
     slot_directories: &[PathBuf],
     max_bytes: u64,
     metrics: &Metrics,
 ) -> (ReceiptQueue<T>, JoinHandle<()>) {
     let (backlog, (changes, receiver)) = (Arc::new(Mutex::new(Backlog::new())), watch::channel(()));
     let queue = ReceiptQueue { backlog: backlog.clone(), changes };
-    let overflow = OverflowWriter::new(scheduler, directory, slot_directories, max_bytes);
+    let overflow = OverflowWriter::new(scheduler, name, slot_directories, max_bytes);
     tokio::spawn(overflow.write_receipts(backlog.clone(), receiver.clone(), metrics.clone()));
-    let (scheduler, metrics) = (scheduler.clone(), metrics.clone());
-    let write = write_receipts(scheduler, directory.into(), max_bytes, backlog, receiver, metrics);
+    let write =
+        write_receipts(directory.clone(), name, max_bytes, backlog, receiver, metrics.clone());
     (queue, tokio::spawn(write))
 }
 
 /// Runs until `changes` closes. A write that fails before then is repeated.
 async fn write_receipts(
-    scheduler: Arc<Scheduler>,
-    directory: Arc<Path>,
+    directory: Arc<StateDirectory>,
+    name: &str,
     max_bytes: u64,
     backlog: Arc<Mutex<Backlog<impl Serialize + BorshSerialize>>>,
     mut changes: watch::Receiver<()>,
     metrics: Metrics,
 ) {
-    let message = format!("cannot store receipts in {}", directory.display());
+    let message = format!("cannot store receipts in {}", directory.location.join(name).display());
     // The first job creates the directory, even without a receipt.
     let mut segment_number = None;
     loop {
         let is_closed = changes.has_changed().is_err();
         let receipts = backlog.lock().start_batch();
         let job = AppendReceipts { max_bytes, segment_number, lines: encode_lines(receipts) };
-        match scheduler.run_job(&directory, STATE_DEMAND, &job).await {
+        match directory.run_job(name, job).await {
             Ok((next_number, skipped_count)) => {
                 segment_number = next_number;
                 metrics.lost_receipts.inc_by(skipped_count as u64);
@@ -101,7 +101,6 @@ async fn write_receipts(
                 drop(timeout(RETRY_DELAY, changes.wait_for(|()| false)).await);
             }
         }
-        drop(job);
         if changes.wait_for(|()| backlog.lock().count_receipts() > 0).await.is_err() {
             return;
         }

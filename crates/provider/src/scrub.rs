@@ -10,11 +10,13 @@ use anyhow::{Error, Result};
 use proofledger_types::{Digest, Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
+use crate::catalog::FileRecord;
 use crate::content_key::ContentKey;
 use crate::directory::DirectoryEntry;
 use crate::disk::Scheduler;
+use crate::drain::exclude_directory;
 use crate::indexer::{FileSource, run_index_jobs};
-use crate::jobs::{IndexFile, IndexedFile};
+use crate::jobs::{AppendRecord, IndexFile, IndexedFile};
 use crate::walk::walk_directories;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, derive_more::Display)]
@@ -45,14 +47,19 @@ pub struct ScrubReport {
 type FileContents = HashMap<Arc<Path>, Result<IndexedFile>>;
 
 /// Reads only the files below the directories of `source`, and the targets of the links there. It
-/// writes nothing, so the daemon may be running. `epoch` gives the scheme of each slot.
+/// may run beside the daemon. `epoch` gives the scheme of each slot. With a `drained_directory`, only
+/// the files that would outlast it count, and the catalog gets their records. Otherwise it writes nothing.
 pub async fn scrub_slots(
     source: FileSource<'_>,
     epoch: &Epoch,
     slots: &[OwedSlot],
+    drained_directory: Option<&Path>,
 ) -> Result<ScrubReport> {
-    let scheduler = Scheduler::start(source.build_launcher_command)?;
-    let walk = walk_directories(&scheduler, source.directories, source.timeout).await;
+    let scheduler = source.start_scheduler()?;
+    let mut walk = walk_directories(&scheduler, source.directories, source.timeout).await;
+    if let Some(directory) = drained_directory {
+        exclude_directory((&source, &scheduler), directory, &mut walk).await?;
+    }
     let mut index = source.read_catalog(&scheduler).await?;
     let mut paths_by_name: HashMap<_, Vec<_>> = HashMap::new();
     for (file, _) in &walk.files {
@@ -61,7 +68,8 @@ pub async fn scrub_slots(
     }
     let sizes: HashMap<_, _> =
         walk.files.iter().map(|(file, version)| (&file.path.0, version.size_bytes)).collect();
-    let failed_paths: HashSet<&Path> = walk.failures.iter().map(|(it, _)| &**it.path).collect();
+    let failures = walk.failures.iter().filter(|_| drained_directory.is_none());
+    let failed_paths: HashSet<&Path> = failures.map(|(it, _)| &**it.path).collect();
     let is_inside = |path: &Arc<Path>| {
         sizes.contains_key(path)
             || path.parent().is_some_and(|parent| walk.directories.contains(parent))
@@ -115,6 +123,14 @@ pub async fn scrub_slots(
         Some((path.clone(), (size_bytes, *faulty_sizes.get(&size_bytes)?)))
     });
     reader.read_files(other_files.collect(), &mut faulty, is_compact).await;
+
+    for (file, version) in walk.files.iter().filter(|_| drained_directory.is_some()) {
+        let Some(Ok(indexed)) = reader.contents.get(&file.path.0) else { continue };
+        let record = FileRecord::new(file.path.clone(), indexed.plain.commitment, *version);
+        if index.get_record(&file.path) != Some(&record) {
+            source.run_state_job(&reader.scheduler, AppendRecord(record)).await?;
+        }
+    }
 
     let plain_paths = reader.contents.iter();
     let plain_paths = plain_paths

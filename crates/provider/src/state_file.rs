@@ -4,21 +4,16 @@
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::Round;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 
-use crate::disk::{Demand, Job, Scheduler};
+use crate::disk::Job;
 use crate::metrics::Metrics;
-
-/// For a job on a file of the state directory for which no proof waits. A sync can take seconds.
-pub const STATE_DEMAND: Demand =
-    Demand::new_short(Round(0)).with_min_timeout(Duration::from_secs(10));
+use crate::state_directory::StateDirectory;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ReadStateFile;
@@ -38,27 +33,27 @@ impl Job for WriteStateFile {
     type Output = ();
 
     fn run(self, path: &Arc<Path>) -> Result<()> {
-        fs::create_dir_all(path.parent().expect("the file is in a state directory"))?;
         Ok(fs::write(path, self.0)?)
     }
 }
 
 pub struct StateFile {
-    scheduler: Arc<Scheduler>,
-    path: Arc<Path>,
+    directory: Arc<StateDirectory>,
+    name: &'static str,
     /// The newest contents. A task writes them after the previous write has ended.
     contents: watch::Sender<String>,
 }
 
 impl StateFile {
-    pub fn new(scheduler: &Arc<Scheduler>, path: &Path, metrics: &Metrics) -> Self {
+    pub fn new(directory: &Arc<StateDirectory>, name: &'static str, metrics: &Metrics) -> Self {
         let (contents, mut receiver) = watch::channel(String::new());
-        let file = Self { scheduler: scheduler.clone(), path: path.into(), contents };
-        let (scheduler, path, metrics) = (scheduler.clone(), file.path.clone(), metrics.clone());
+        let file = Self { directory: directory.clone(), name, contents };
+        let (directory, metrics) = (directory.clone(), metrics.clone());
         tokio::spawn(async move {
             while receiver.changed().await.is_ok() {
                 let job = WriteStateFile(receiver.borrow_and_update().clone());
-                let result = scheduler.run_job(&path, STATE_DEMAND, &job).await;
+                let result = directory.run_job(name, job).await;
+                let path = directory.location.join(name);
                 let describe_failure = || format!("cannot write: {}", path.display());
                 metrics.report_state_result(result.with_context(describe_failure));
             }
@@ -68,7 +63,7 @@ impl StateFile {
 
     /// Returns `None` if the file is absent or damaged.
     pub async fn read_value<T: DeserializeOwned>(&self) -> Option<T> {
-        let bytes = self.scheduler.run_job(&self.path, STATE_DEMAND, &ReadStateFile).await.ok()?;
+        let bytes = self.directory.run_job(self.name, ReadStateFile).await.ok()?;
         serde_json::from_slice(&bytes).ok()
     }
 

@@ -8,7 +8,7 @@ use std::io::{self, Read, Seek, SeekFrom};
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::compact::{FileKeys, IndexHeader, IndexSummary};
-use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, SlotContent};
+use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, ProofScheme, SlotContent};
 
 use crate::outboard::{Subtree, hash_chunks};
 
@@ -39,6 +39,20 @@ impl Summary {
             || self
                 .find_keys()
                 .is_some_and(|keys| keys.compute_keyed_content(self.content) == content)
+    }
+
+    /// Like [`Self::matches_content`], but ignores the size. Two files can have one [`ContentKey`].
+    ///
+    /// [`ContentKey`]: crate::content_key::ContentKey
+    pub fn has_commitment(&self, commitment: Digest) -> bool {
+        self.matches_content(SlotContent { commitment, ..self.content })
+    }
+
+    /// Returns the commitment of `content`, and under `compact` then the keyed one.
+    pub fn list_commitments(&self, scheme: ProofScheme) -> Vec<Digest> {
+        let keys = self.find_keys().filter(|_| scheme == ProofScheme::Compact);
+        let keyed = keys.map(|keys| keys.compute_keyed_content(self.content));
+        [self.content].into_iter().chain(keyed).map(|content| content.commitment).collect()
     }
 
     pub fn count_bytes(&self) -> u32 {

@@ -1,6 +1,6 @@
 //! Real worker processes for unit tests.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,15 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::disk::{Job, Scheduler, serve_workers};
 
-pub fn start_scheduler() -> Arc<Scheduler> {
-    Scheduler::start(|| {
+pub fn start_scheduler(slot_directories: &[PathBuf]) -> Arc<Scheduler> {
+    let build_command = || {
         let mut command = Command::new("/proc/self/exe");
         command
             .args(["--exact", "test_support::run_launcher", "--ignored"])
             .env("IS_LAUNCHER", "1");
         command
-    })
-    .unwrap()
+    };
+    Scheduler::start(build_command, slot_directories).unwrap()
 }
 
 #[test]

@@ -56,27 +56,39 @@ impl TreeStore {
         self.state_directory.join(SUMMARY_DIRECTORY).join(key.to_string()).into()
     }
 
+    /// Returns the names under which to store `summary`, without replacing another file's.
+    fn choose_names(&self, scheme: ProofScheme, summary: &Summary) -> Vec<ContentKey> {
+        let key = ContentKey::from_commitment(scheme, summary.content.commitment);
+        let is_taken =
+            || self.read_summary(key).is_ok_and(|other| other.content != summary.content);
+        if scheme == ProofScheme::Compact && is_taken() {
+            return summary.list_commitments(scheme).into_iter().map(ContentKey).collect();
+        }
+        vec![key]
+    }
+
     /// Stores `summary`, and the tree if `summary` has all of it.
     pub fn store_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
-        let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         if summary.content.size_bytes > MAX_SMALL_FILE_BYTES {
             self.write_summary(scheme, summary)?;
         }
         let SummaryNodes::Tree(tree) = &summary.nodes else { return Ok(()) };
-        let path = self.get_tree_path(TreeName::Content(key));
-        match scheme {
-            // Unlike a Bao tree, an index does not yield the fingerprint.
-            ProofScheme::Compact => {
-                write_file(&path, scheme, &[tree, &summary.fingerprint.0[..]].concat(), true)
+        self.choose_names(scheme, summary).into_iter().try_for_each(|key| {
+            let path = self.get_tree_path(TreeName::Content(key));
+            match scheme {
+                // Unlike a Bao tree, an index does not yield the fingerprint.
+                ProofScheme::Compact => {
+                    write_file(&path, scheme, &[tree, &summary.fingerprint.0[..]].concat(), true)
+                }
+                _ => write_file(&path, scheme, tree, false),
             }
-            _ => write_file(&path, scheme, tree, false),
-        }
+        })
     }
 
     pub fn write_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
-        let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
-        write_file(&self.get_summary_path(key), scheme, &bytes, true)
+        let write = |key| write_file(&self.get_summary_path(key), scheme, &bytes, true);
+        self.choose_names(scheme, summary).into_iter().try_for_each(write)
     }
 
     pub fn read_summary(&self, key: ContentKey) -> io::Result<Summary> {
@@ -119,7 +131,8 @@ impl TreeStore {
         if scheme == ProofScheme::Compact {
             let header = IndexHeader::read(&read_checked_file(&path)?[..])?;
             let (content, keys) = (header.get_content(), Some(header.keys()));
-            let is_expected = ContentKey::from_commitment(scheme, content.commitment) == key;
+            let is_expected =
+                ContentKey::list_tree_names(scheme, content.commitment).contains(&key);
             return is_expected.then_some((content, keys)).ok_or(io::ErrorKind::InvalidData.into());
         }
         let content = SlotContent { commitment: key.0, size_bytes };

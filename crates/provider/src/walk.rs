@@ -10,7 +10,7 @@ use proofledger_types::Round;
 
 use crate::catalog::FileVersion;
 use crate::directory::DirectoryEntry;
-use crate::disk::{Demand, Scheduler};
+use crate::disk::{Class, Demand, Scheduler};
 use crate::jobs::{PathKind, ReadPath};
 
 #[derive(Default)]
@@ -34,7 +34,7 @@ pub async fn walk_directories(
     let (mut walk, mut entries) = (DirectoryWalk::default(), Vec::from_iter(roots));
     while !entries.is_empty() {
         entries.sort_unstable_by(|left, right| left.name.as_os_str().cmp(right.name.as_os_str()));
-        let demand = Demand::new_short(Round::MAX);
+        let demand = Demand::new(Class::Proof, Round::MAX);
         let jobs = entries.iter().map(|entry| scheduler.run_job(&entry.path, demand, &ReadPath));
         let kinds = join_all(jobs.map(|job| scheduler.run_until_stall(timeout, job))).await;
         for (entry, kind) in std::mem::take(&mut entries).into_iter().zip(kinds) {

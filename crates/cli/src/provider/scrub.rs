@@ -1,7 +1,7 @@
 //! `proofledger provider scrub`.
 
 use std::collections::HashSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -43,28 +43,53 @@ pub struct ScrubArguments {
 
 impl ScrubArguments {
     pub async fn run(self) -> Result<()> {
+        let fault_count = self.check_slots(None).await?;
+        ensure!(fault_count == 0, "{fault_count} slots have no intact file");
+        Ok(())
+    }
+
+    fn build_source<'a>(&'a self, directories: &'a [PathBuf]) -> FileSource<'a> {
+        FileSource {
+            directories,
+            state_directory: self.state_directory.as_deref(),
+            timeout: Duration::from_secs(self.read_timeout_seconds),
+            build_launcher_command: super::build_launcher_command,
+        }
+    }
+
+    /// Prints the slots that have no intact file outside the `drained_directory`, and counts them.
+    pub(super) async fn check_slots(&self, drained_directory: Option<&Path>) -> Result<usize> {
         let (mut slots, mut faults, mut read_bytes) = (HashSet::new(), Vec::new(), 0);
-        let mut fetch_result = Ok(());
+        let (mut fetch_result, mut checked_offers) = (Ok(()), HashSet::new());
         // The daemon may accept further offers while the files are read.
         for pass in 0..MAX_PASS_COUNT {
-            let (client, mut new_slots) = match self.fetch_needed_slots().await {
+            let (client, needs) = match self.fetch_needs().await {
                 Err(error) if pass > 0 => {
                     fetch_result = Err(error.context("cannot check for newly accepted offers"));
                     break;
                 }
                 result => result?,
             };
+            let (epoch, mut new_slots) = (client.chain().latest_epoch(), needs.list_needed_slots());
+            let pending = needs.offers.iter().filter(|it| !it.is_accepted);
+            let pending = pending.filter(|offer| checked_offers.insert(offer.sequence));
+            let mut pending =
+                Vec::from_iter(pending.map(|it| OwedSlot { slot: it.slot, content: it.content }));
+            // Until the directory is deleted, the daemon can accept an offer for any of its files.
+            if let Some(directory) = drained_directory.filter(|_| !pending.is_empty()) {
+                let directories = [directory.into()];
+                let report =
+                    scrub_slots(self.build_source(&directories), epoch, &pending, None).await?;
+                let absent: HashSet<_> = report.faults.iter().map(|fault| fault.slot).collect();
+                pending.retain(|offered| !absent.contains(&offered.slot));
+                new_slots.extend(pending);
+            }
             new_slots.retain(|owed| slots.insert(owed.slot));
             if pass > 0 && new_slots.is_empty() {
                 break;
             }
-            let source = FileSource {
-                directories: &self.slot_directories,
-                state_directory: self.state_directory.as_deref(),
-                timeout: Duration::from_secs(self.read_timeout_seconds),
-                build_launcher_command: super::build_launcher_command,
-            };
-            let report = scrub_slots(source, client.chain().latest_epoch(), &new_slots).await?;
+            let source = self.build_source(&self.slot_directories);
+            let report = scrub_slots(source, epoch, &new_slots, drained_directory).await?;
             if pass == 0 {
                 super::print_failures(&report.failures);
             }
@@ -88,11 +113,10 @@ impl ScrubArguments {
                 "{intact_count} of {slot_count} slots are intact; read {read_bytes} bytes."
             )?;
         }
-        ensure!(faults.is_empty(), "{} slots have no intact file", faults.len());
-        fetch_result
+        if faults.is_empty() { fetch_result.map(|()| 0) } else { Ok(faults.len()) }
     }
 
-    async fn fetch_needed_slots(&self) -> Result<(Client, Vec<OwedSlot>)> {
+    async fn fetch_needs(&self) -> Result<(Client, ProviderNeeds)> {
         let (connection, provider) = (self.options.network.connect().await?, self.provider);
         let ledger = connection.fetch_status().await?.ledger;
         let count = ledger.provider_count;
@@ -105,6 +129,6 @@ impl ScrubArguments {
             if connection.stale_reason.is_some() { Round(0) } else { ledger.commit_round };
         let needs =
             ProviderNeeds::fetch_since(&connection.current_client, provider, min_round).await?;
-        Ok((connection.current_client, needs.list_needed_slots()))
+        Ok((connection.current_client, needs))
     }
 }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod disks;
+mod drain;
 mod files;
 mod hints;
 mod limits;
@@ -10,6 +11,7 @@ mod offers;
 mod random_operations;
 mod reports;
 mod schemes;
+mod state_directory;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

@@ -1,10 +1,9 @@
-//! The timeout of one mount, which follows its latency. So a disk that is only slow loses no work.
+//! The timeout of one volume, which follows its latency. So a disk that is only slow loses no work.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub const MIN_TIMEOUT: Duration = Duration::from_millis(100);
@@ -62,9 +61,6 @@ impl Estimate {
 #[derive(Default)]
 pub struct MountLatency {
     estimate: Mutex<Estimate>,
-    /// Each is notified when the timeout rises to its level. A shared one would wake every waiting job
-    /// whenever the latency varies.
-    level_reached: [Notify; LEVEL_COUNT],
 }
 
 impl MountLatency {
@@ -88,9 +84,6 @@ impl MountLatency {
                 *calls = SlowCalls { count, expires_at: Some(now + SLOW_CALL_MEMORY) };
             }
         }
-        for level in compute_level(timeout)..compute_level(estimate.compute_timeout(now)) {
-            self.level_reached[level + 1].notify_waiters();
-        }
     }
 
     /// Returns when a call last returned that may have been ahead of the one from `started_at` in the
@@ -106,18 +99,6 @@ impl MountLatency {
     pub fn record_timeout(&self, limit: Duration) {
         for calls in self.estimate.lock().slow_calls.iter_mut().take(compute_level(limit) + 1) {
             calls.count = calls.count.saturating_sub(1);
-        }
-    }
-
-    /// Completes once the timeout has a higher level than `failed_timeout`.
-    pub async fn wait_for_longer_timeout(&self, failed_timeout: Duration) {
-        let level = compute_level(failed_timeout) + 1;
-        let Some(notify) = self.level_reached.get(level) else {
-            return std::future::pending().await;
-        };
-        let level_reached = notify.notified();
-        if compute_level(self.get_timeout()) < level {
-            level_reached.await;
         }
     }
 }

@@ -1,235 +1,148 @@
-//! Lends workers to jobs, and kills those whose calls time out.
-
-mod overtaking;
+//! Lends workers to jobs, kills those whose calls time out, and remembers the paths of such calls.
 
 use std::collections::HashMap;
 use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
-use std::os::unix::net::UnixStream;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::Round;
-use tokio::sync::{Notify, OwnedSemaphorePermit, oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep};
 
-use self::overtaking::OvertakingPermits;
-use super::latency::{MIN_TIMEOUT, MountLatency};
+use super::latency::MIN_TIMEOUT;
 use super::mounts::MountTable;
-use super::queue::{FairQueue, Rank};
-use super::worker::{Job, Worker, start_launcher};
+use super::volumes::{Area, Class, Lane, MAX_TIMEOUT_COUNT, Rank, VolumeId, Volumes};
+use super::worker::{Job, Launcher, Worker};
 use crate::metrics::Metrics;
 
-/// The workers of each lane and its factor for the mount's timeout, for short and then for long jobs. A
-/// job moves to the next lane after a timeout. Lanes share no workers, so retries delay no first attempt.
-const LANES: [(usize, u32); 9] =
-    [(64, 1), (16, 4), (8, 16), (4, 64), (4, 256), (4, 1024), (8, 64), (2, 256), (2, 1024)];
-const FIRST_LANES: [usize; 2] = [0, 6];
-/// Has one worker for each [`ParkedLease`], for the short jobs that are not proofs.
-const SPARE_LANE: usize = LANES.len();
 /// Includes the killed workers that cannot exit.
 const MAX_WORKERS: usize = 4096;
-/// The idle workers that a retry leaves to first attempts.
-const RETRY_RESERVE: usize = 6;
-/// A mount with this many workers that cannot exit may get no further one once forks fail.
-const MIN_STARVED_WORKERS: usize = 4;
 /// A job is repeated if its worker dies, unless that happens this often.
 const MAX_WORKER_DEATHS: u32 = 4;
-/// For this long a timeout counts against its directory as a worker does.
-const TIMEOUT_MEMORY: Duration = Duration::from_secs(10);
-/// For this long a timeout counts even if its directory has many.
-const TIMEOUT_COOLDOWN: Duration = Duration::from_secs(1);
-/// The workers that recent timeouts leave to another lane while first attempts wait.
-const MIN_LANE_WORKERS: usize = 2;
-/// One more fork runs concurrently for this many queued jobs. When the CPU is short, each takes
-/// several time slices.
-const JOBS_PER_FORK: usize = 16;
+/// When the CPU is short, each fork takes several time slices.
 const MAX_CONCURRENT_FORKS: usize = 8;
-/// How often a path with a worker that cannot exit is checked for a new mount or a due probe.
-const PROBE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// The least time between two probes of a mount. It grows to a quarter of the outage, so that a mount
-/// that stays dead for a day keeps about 50 further workers.
+/// Each timeout of a path multiplies the next one by this. A hash starts as if after three.
+const TIMEOUT_FACTOR: u32 = 4;
+/// How often waiting jobs notice a new mount, a due probe or a volume without workers.
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time before a probe. It grows to a quarter of the outage, so that a volume that stays
+/// dead for a day loses about 50 further workers.
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy)]
 pub struct Demand {
-    lane: usize,
+    pub class: Class,
     deadline_round: Round,
-    min_timeout: Duration,
-    /// Then it waits while parked leases fill its lane.
-    pub is_proof: bool,
-    /// Then it can overtake the backlogs of other directories.
-    pub is_response: bool,
+    /// The timeouts of this job so far. A shorter job can clear those of its path.
+    timeout_count: u32,
+    pub min_timeout: Duration,
+    /// Whether the job uses the state directory, which may be inside a slot directory.
+    pub is_state: bool,
 }
 
 impl Demand {
-    /// The job reads a few chunks, a small file or a directory.
-    pub const fn new_short(deadline_round: Round) -> Self {
-        Self {
-            lane: FIRST_LANES[0],
-            deadline_round,
-            min_timeout: Duration::ZERO,
-            is_proof: false,
-            is_response: false,
-        }
+    pub const fn new(class: Class, deadline_round: Round) -> Self {
+        let min_timeout = Duration::ZERO;
+        Self { class, deadline_round, timeout_count: 0, min_timeout, is_state: false }
     }
 
-    /// The job reads all of a large file.
-    pub fn new_long(deadline_round: Round) -> Self {
-        Self { lane: FIRST_LANES[1], ..Self::new_short(deadline_round) }
-    }
-
-    /// Applies to the first call of each lease.
     pub const fn with_min_timeout(self, min_timeout: Duration) -> Self {
         Self { min_timeout, ..self }
     }
 
     pub fn record_timeout(&mut self) {
-        self.lane += usize::from(!FIRST_LANES.contains(&((self.lane + 1) % LANES.len())));
+        self.timeout_count = MAX_TIMEOUT_COUNT.min(self.timeout_count + 1);
     }
 }
 
 /// A path on which a call was slow or timed out.
 #[derive(Default)]
 struct SlowPath {
-    /// That of the last job, or the maximum if it timed out.
+    /// That of the last call, or the maximum if it timed out.
     duration: Duration,
+    /// The timeouts since the last call that returned, and the time of the first.
+    timeout_count: u32,
     hung_since: Option<Instant>,
-    /// The limit of the last call, if that timed out.
-    failed_timeout: Option<Duration>,
     is_used: bool,
-    /// Each killed worker that has not left its call on this path holds a receiver.
-    killed_workers: watch::Sender<()>,
-}
-
-/// Limits the *probes* of one mount: the calls on a path whose earlier worker cannot exit. The path
-/// may lead to another file by now, or the disk may have lost only that request.
-struct ProbeBudget {
-    next_probe_at: Instant,
-    /// The probes that may start earlier. Each successful one adds two.
-    credit_count: usize,
+    /// Present until the worker that was killed in this path has exited.
+    killed_worker: Option<watch::Sender<()>>,
 }
 
 #[derive(Default)]
 struct State {
-    queues: [FairQueue; SPARE_LANE + 1],
-    running_counts: [usize; SPARE_LANE + 1],
-    parked_counts: [usize; LANES.len()],
-    /// The queued jobs, with their keys, by sequence number.
-    waiters: HashMap<u64, (Arc<Path>, oneshot::Sender<Worker>)>,
+    slot_directories: Vec<PathBuf>,
+    mounts: MountTable,
+    volumes: Volumes,
+    slow_paths: HashMap<Arc<Path>, SlowPath>,
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
+    /// The further idle workers that some job needs.
+    missing_count: usize,
     /// Whether the last attempt to add a worker has failed.
     is_at_limit: bool,
-    mounts: MountTable,
-    mounts_read_at: Option<Instant>,
-    probe_budgets: HashMap<i32, ProbeBudget>,
-    /// The killed workers of each mount that have not exited. No count is 0.
-    killed_counts: HashMap<i32, usize>,
-    slow_paths: HashMap<Arc<Path>, SlowPath>,
-    latencies: HashMap<i32, Arc<MountLatency>>,
     last_frame_at: Option<Instant>,
+    unreported_timeout_count: u64,
 }
 
 impl State {
-    /// Forgets the hangs of the paths that another mount now serves.
+    fn find_volume(&self, path: &Path, is_state: bool) -> VolumeId {
+        let roots = self.slot_directories.iter().enumerate();
+        let roots = roots.filter(|(_, root)| path.starts_with(root));
+        let area = match roots.max_by_key(|(_, root)| root.as_os_str().len()) {
+            _ if is_state => Area::State,
+            Some((index, _)) => Area::Slots(index),
+            None => Area::Outside,
+        };
+        VolumeId { area, mount_id: self.mounts.find_mount(path) }
+    }
+
+    /// Forgets the hangs of the paths that another mount now serves, and makes every queued job look
+    /// its volume up again.
     fn replace_mounts(&mut self, mounts: MountTable) {
         if mounts != self.mounts {
             self.slow_paths
                 .retain(|path, _| mounts.list_mounts(path) == self.mounts.list_mounts(path));
-            self.probe_budgets.retain(|id, _| mounts.0.values().any(|other| other == id));
-            self.latencies.retain(|id, _| mounts.0.values().any(|other| other == id));
+            let lanes = self.volumes.0.values_mut().flat_map(|volume| volume.lanes.values_mut());
+            lanes.for_each(|lane| lane.queue.clear());
             self.mounts = mounts;
         }
     }
 
-    /// Each timeout costs the CPU time of a fork. So while first attempts wait, a recent timeout keeps
-    /// its place in a lane for retries, or in the spare one.
-    fn get_lane_capacity(&self, lane: usize) -> usize {
-        let count_parked = |lane: usize| self.parked_counts[lane].min(LANES[lane].0);
-        let capacity = match LANES.get(lane) {
-            Some((max_count, _)) => max_count - count_parked(lane),
-            None => (0..LANES.len()).map(count_parked).sum(),
-        };
-        if FIRST_LANES.contains(&lane) || self.queues[FIRST_LANES[0]].get_next_task().is_none() {
-            return capacity;
-        }
-        let free_count = capacity.saturating_sub(self.queues[lane].count_timeouts());
-        free_count.max(MIN_LANE_WORKERS).min(capacity)
+    /// A job that is cancelled can leave a worker in a path before its call has timed out.
+    fn is_hung(&self, path: &Path) -> bool {
+        let slow = self.slow_paths.get(path);
+        slow.is_some_and(|slow| slow.hung_since.is_some() || slow.killed_worker.is_some())
     }
 
-    fn record_exit(&mut self, mount_id: i32) {
-        self.worker_count -= 1;
-        self.killed_counts.entry(mount_id).and_modify(|count| *count -= 1);
-        self.killed_counts.retain(|_, count| *count > 0);
+    fn watch_killed_worker(&self, path: &Path) -> Option<watch::Receiver<()>> {
+        Some(self.slow_paths.get(path)?.killed_worker.as_ref()?.subscribe())
     }
 
-    fn is_starved(&self, path: &Path) -> bool {
-        let get_count = || self.killed_counts.get(&self.mounts.find_mount(path));
-        self.is_at_limit && get_count().is_some_and(|&count| count >= MIN_STARVED_WORKERS)
-    }
-
-    fn get_job_duration(&self, path: &Path) -> Duration {
-        self.slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration)
-    }
-
-    fn find_latency(&mut self, path: &Path) -> Arc<MountLatency> {
-        self.latencies.entry(self.mounts.find_mount(path)).or_default().clone()
-    }
-
-    /// Returns the name of `path` in a queue.
-    fn build_key(&self, path: &Path) -> Arc<Path> {
-        Path::new(&format!("{}/{}", self.mounts.find_mount(path), path.display())).into()
-    }
-
-    fn refresh_mounts(&mut self) {
-        self.mounts_read_at = Some(Instant::now());
-        if let Some(mounts) = MountTable::read_table() {
-            self.replace_mounts(mounts);
-        }
-    }
-
-    /// Returns the sender that the killed workers of `path` keep open, unless all have exited.
-    fn find_killed_workers(&self, path: &Path) -> Option<watch::Sender<()>> {
-        let sender = &self.slow_paths.get(path)?.killed_workers;
-        (!sender.is_closed()).then(|| sender.clone())
-    }
-
-    /// Returns whether a probe of `path` may start, and then records that.
-    fn try_start_probe(&mut self, path: &Path, now: Instant) -> bool {
-        let hung_since = self.slow_paths.get(path).and_then(|slow| slow.hung_since).unwrap_or(now);
-        let next_probe_at = now + MIN_PROBE_INTERVAL.max((now - hung_since) / 4);
-        let budget = self.probe_budgets.entry(self.mounts.find_mount(path));
-        let budget = budget.or_insert(ProbeBudget { next_probe_at, credit_count: 0 });
-        if budget.credit_count > 0 {
-            budget.credit_count -= 1;
-        } else if now >= budget.next_probe_at {
-            budget.next_probe_at = next_probe_at;
-        } else {
-            return false;
-        }
-        true
-    }
-
-    /// `duration` is `None` if the call timed out.
-    fn record_call(&mut self, path: &Arc<Path>, duration: Option<Duration>) {
-        if duration.is_some_and(|it| it < MIN_TIMEOUT) && !self.slow_paths.contains_key(path) {
-            return;
-        }
-        let slow = self.slow_paths.entry(path.clone()).or_default();
-        slow.hung_since = duration.is_none().then(|| slow.hung_since.unwrap_or_else(Instant::now));
-        slow.failed_timeout.take_if(|_| duration.is_some());
-        (slow.duration, slow.is_used) = (duration.unwrap_or(Duration::MAX), true);
-        if duration.is_some()
-            && !take(&mut slow.killed_workers).is_closed()
-            && let Some(budget) = self.probe_budgets.get_mut(&self.mounts.find_mount(path))
-        {
-            budget.credit_count += 2;
-            budget.next_probe_at = Instant::now();
+    fn start_jobs(&mut self) {
+        loop {
+            let lanes = self.volumes.list_ready_lanes(Instant::now());
+            let idle_count = self.idle_workers.len();
+            let count_needed = |&(id, lane): &_| self.volumes.count_needed_workers(id, lane);
+            let Some(&(id, lane)) = lanes.iter().find(|it| count_needed(it) <= idle_count) else {
+                let needed_count = lanes.iter().map(count_needed).sum::<usize>();
+                self.missing_count = needed_count.saturating_sub(idle_count);
+                return;
+            };
+            let worker = self.idle_workers.pop().expect("a job needs at least one");
+            if !worker.is_alive() {
+                self.worker_count -= 1;
+                continue;
+            }
+            let lane = self.volumes.get_volume(id).get_lane(lane);
+            lane.running_count += 1;
+            // A lease leaves the queue before it drops its receiver.
+            let _ = lane.queue.pop_first().expect("the lane is ready").1.send(worker);
         }
     }
 }
@@ -237,213 +150,143 @@ impl State {
 #[derive(Default)]
 pub struct Scheduler {
     state: Mutex<State>,
-    /// Notified while a job waits for a further worker.
+    /// Notified while `missing_count` is positive.
     shortage: Notify,
-    lease_parked: Notify,
-    overtaking_permits: OvertakingPermits,
+    worker_killed: Notify,
 }
 
 impl Scheduler {
     /// The process of `build_command` calls [`super::serve_workers`]. Workers start on demand.
-    pub fn start(build_command: fn() -> Command) -> Result<Arc<Self>> {
-        let mut launcher = start_launcher(build_command())?;
+    /// `slot_directories` are absolute.
+    pub fn start(
+        build_command: fn() -> Command,
+        slot_directories: &[PathBuf],
+    ) -> Result<Arc<Self>> {
+        let launcher = Arc::new(Launcher::start(build_command)?);
         // Each worker takes a descriptor, and sockets need the other half.
         let max_count = MAX_WORKERS.min(crate::raise_descriptor_limit() / 2);
+        Ok(Self::start_with(slot_directories, max_count, move || launcher.clone().fork_worker()))
+    }
+
+    fn start_with<F: Future<Output = Result<Worker>> + Send + 'static>(
+        slot_directories: &[PathBuf],
+        max_count: usize,
+        fork_worker: impl Fn() -> F + Send + Sync + 'static,
+    ) -> Arc<Self> {
         let scheduler = Arc::new(Self::default());
-        scheduler.refresh_paths();
-        let output = scheduler.clone();
-        tokio::spawn(async move {
-            loop {
-                scheduler.shortage.notified().await;
-                let fork_count = {
-                    let mut state = scheduler.state.lock();
-                    state.is_at_limit |= state.worker_count >= max_count;
-                    let count = MAX_CONCURRENT_FORKS.min(1 + state.waiters.len() / JOBS_PER_FORK);
-                    count.min(max_count.saturating_sub(state.worker_count))
-                };
-                let forks = (0..fork_count).map(|_| scheduler.add_worker(&launcher));
-                let errors =
-                    Vec::from_iter(join_all(forks).await.into_iter().filter_map(Result::err));
-                if errors.iter().any(|error| error.kind() == ErrorKind::BrokenPipe) {
-                    launcher = start_launcher(build_command()).unwrap_or(launcher);
-                } else if !errors.is_empty() {
-                    tokio::time::sleep(MIN_TIMEOUT / 4).await;
-                }
+        scheduler.state.lock().slot_directories = slot_directories.to_vec();
+        scheduler.refresh_mounts();
+        tokio::spawn(scheduler.clone().add_workers(max_count, fork_worker));
+        tokio::spawn(scheduler.clone().watch_mounts());
+        scheduler
+    }
+
+    async fn add_workers<F: Future<Output = Result<Worker>>>(
+        self: Arc<Self>,
+        max_count: usize,
+        fork_worker: impl Fn() -> F,
+    ) {
+        let add_worker = async |fork: F| {
+            let result = fork.await;
+            self.update_state(|state| {
+                state.is_at_limit = result.is_err();
+                state.worker_count += usize::from(result.is_ok());
+                state.idle_workers.extend(result);
+            });
+        };
+        loop {
+            self.shortage.notified().await;
+            let fork_count = {
+                let mut state = self.state.lock();
+                state.is_at_limit |= state.worker_count >= max_count;
+                let limit = if state.is_at_limit { 1 } else { MAX_CONCURRENT_FORKS };
+                state.missing_count.min(limit).min(max_count.saturating_sub(state.worker_count))
+            };
+            join_all((0..fork_count).map(|_| add_worker(fork_worker()))).await;
+            if fork_count > 0 && self.state.lock().is_at_limit {
+                sleep(MIN_TIMEOUT / 4).await;
             }
-        });
-        Ok(output)
+        }
     }
 
-    /// After a failure too, it renews the notice of a shortage.
-    async fn add_worker(&self, launcher: &UnixStream) -> Result<()> {
-        let result = Worker::fork(launcher).await;
-        self.update_state(|state| {
-            state.worker_count += usize::from(result.is_ok());
-            state.is_at_limit = result.is_err();
-            result.map(|worker| state.idle_workers.push(worker))
-        })
+    /// While a worker cannot exit, notices a replaced mount and starts the probes that are due.
+    async fn watch_mounts(self: Arc<Self>) {
+        loop {
+            self.worker_killed.notified().await;
+            while self.state.lock().volumes.0.values().any(|volume| volume.killed_count > 0) {
+                sleep(CHECK_INTERVAL).await;
+                self.refresh_mounts();
+            }
+        }
     }
 
-    /// Calls `update`, and starts the jobs that then may. The more workers a mount holds, the more
-    /// idle ones it must leave. So when forks fail, a dead device cannot take the last ones, and it
-    /// blocks no lane, because the mount that holds the fewest is first in each queue.
+    fn refresh_mounts(&self) {
+        let mounts = MountTable::read_table();
+        self.update_state(|state| mounts.map(|mounts| state.replace_mounts(mounts)));
+    }
+
+    /// Calls `update`, and starts the jobs that then may.
     fn update_state<R>(&self, update: impl FnOnce(&mut State) -> R) -> R {
         let state = &mut *self.state.lock();
         let output = update(state);
-        for lane in 0..state.queues.len() {
-            let is_retry = lane != SPARE_LANE && !FIRST_LANES.contains(&lane);
-            let reserve = if is_retry { RETRY_RESERVE } else { 0 };
-            let (max_count, queue) = (state.get_lane_capacity(lane), &mut state.queues[lane]);
-            while state.running_counts[lane] < max_count
-                && let Some((rank, share)) = queue.get_next_task()
-            {
-                if state.idle_workers.len() <= reserve + 4 * (share + 1).ilog2() as usize {
-                    self.shortage.notify_one();
-                    break;
-                }
-                if state.idle_workers.pop_if(|worker| !worker.is_alive()).is_some() {
-                    state.worker_count -= 1;
-                    continue;
-                }
-                let (key, sender) = state.waiters.remove(&rank.sequence).expect("it is queued");
-                queue.update_task(&key, rank, false, 1);
-                // A lease leaves the queue before it drops its receiver.
-                let _ = sender.send(state.idle_workers.pop().expect("a worker is idle"));
-                state.running_counts[lane] += 1;
-            }
+        state.start_jobs();
+        if state.missing_count > 0 {
+            self.shortage.notify_one();
         }
         output
     }
 
-    /// Waits until the workers that were killed in `path` have exited, so that it holds no more. If
-    /// they cannot, it waits for another mount at `path`, or until `demand` may be a probe.
-    pub async fn wait_for_exits(&self, path: &Path, demand: &mut Demand) {
+    /// The timeouts of the lease's calls count for `path`. While that holds a worker that cannot exit,
+    /// it gets a further one only as a probe.
+    pub async fn acquire_worker(self: &Arc<Self>, path: &Arc<Path>, demand: Demand) -> Lease {
         loop {
-            let Some(sender) = self.state.lock().find_killed_workers(path) else { return };
-            if tokio::time::timeout(PROBE_CHECK_INTERVAL, sender.closed()).await.is_ok() {
-                return;
-            }
-            let mut state = self.state.lock();
-            if state.mounts_read_at.is_none_or(|time| time.elapsed() > PROBE_CHECK_INTERVAL) {
-                state.refresh_mounts();
-            }
-            if state.find_killed_workers(path).is_some()
-                && state.try_start_probe(path, Instant::now())
-            {
-                // As a retry, it leaves the last workers to first attempts.
-                if FIRST_LANES.contains(&demand.lane) {
-                    demand.record_timeout();
-                }
-                return;
-            }
-        }
-    }
-
-    /// A retry also competes as a first attempt, once that has a longer timeout than the one that it
-    /// exceeded. Otherwise a slow mount would keep the few workers of the retries.
-    pub async fn acquire_worker(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
-        let first_lane = FIRST_LANES[usize::from(demand.lane >= FIRST_LANES[1])];
-        let regular = self.acquire_regular_or_spare(path, demand);
-        let overtaking =
-            async { Box::pin(self.acquire_by_overtaking(path, demand, first_lane)).await };
-        if demand.lane == first_lane {
-            return tokio::select! {
-                biased;
-                lease = regular => lease,
-                lease = overtaking, if demand.is_response => lease,
+            let killed_worker = self.state.lock().watch_killed_worker(path);
+            let lease = match killed_worker {
+                None => self.wait_in_queue(path, demand, false).await,
+                Some(mut killed_worker) => tokio::select! {
+                    biased;
+                    _ = killed_worker.changed() => continue,
+                    lease = async {
+                        sleep(MIN_PROBE_INTERVAL).await;
+                        self.wait_in_queue(path, demand, true).await
+                    } => lease,
+                },
             };
-        }
-        let promoted = async {
-            let (latency, failed_timeout) = {
-                let mut state = self.state.lock();
-                // A probe stays a retry.
-                let slow = state.slow_paths.get(path).filter(|it| it.killed_workers.is_closed());
-                let failed_timeout = slow.and_then(|slow| slow.failed_timeout);
-                (state.find_latency(path), failed_timeout.unwrap_or(Duration::MAX))
-            };
-            latency.wait_for_longer_timeout(failed_timeout / LANES[first_lane].1).await;
-            let demand = Demand { lane: first_lane, ..demand };
-            Box::pin(self.acquire_regular_or_spare(path, demand)).await
-        };
-        tokio::select! {
-            biased;
-            lease = regular => lease,
-            lease = promoted => lease,
-            lease = overtaking => lease,
-        }
-    }
-
-    async fn acquire_regular_or_spare(self: &Arc<Self>, path: &Path, demand: Demand) -> Lease {
-        let regular = self.acquire_in_lane(path, demand, demand.lane);
-        if demand.is_proof || demand.lane >= FIRST_LANES[1] {
-            return regular.await;
-        }
-        let spare = async {
-            let lease_parked = self.lease_parked.notified();
-            if !self.has_parked_leases() {
-                lease_parked.await;
+            let is_free = || self.state.lock().watch_killed_worker(path).is_none();
+            if lease.worker.is_some() && (lease.lane == Lane::Probe || is_free()) {
+                return lease;
             }
-            Box::pin(self.acquire_in_lane(path, demand, SPARE_LANE)).await
-        };
-        tokio::select! {
-            biased;
-            lease = regular => lease,
-            lease = spare => lease,
         }
     }
 
-    async fn acquire_in_lane(self: &Arc<Self>, path: &Path, demand: Demand, lane: usize) -> Lease {
-        self.acquire_with_key(path, None, demand, lane).await
-    }
-
-    /// Without a `key`, the job is queued under that of `path`.
-    async fn acquire_with_key(
+    /// The result has no worker if the mounts have changed.
+    async fn wait_in_queue(
         self: &Arc<Self>,
-        path: &Path,
-        key: Option<Arc<Path>>,
-        demand: Demand,
-        lane: usize,
+        path: &Arc<Path>,
+        mut demand: Demand,
+        is_probe: bool,
     ) -> Lease {
-        let Demand { deadline_round, min_timeout, .. } = demand;
         let (sender, receiver) = oneshot::channel();
-        let (key, rank) = self.update_state(|state| {
-            let key = key.unwrap_or_else(|| state.build_key(path));
-            let duration = state.get_job_duration(path);
-            let rank = Rank { deadline_round, duration, sequence: state.next_sequence };
+        let (volume_id, lane, rank) = self.update_state(|state| {
+            if let Some(slow) = state.slow_paths.get_mut(path) {
+                slow.is_used = true;
+                demand.timeout_count = demand.timeout_count.max(slow.timeout_count);
+            }
+            let lane =
+                if is_probe { Lane::Probe } else { Lane::new(demand.class, demand.timeout_count) };
+            let rank = (demand.deadline_round, state.next_sequence);
+            let volume_id = state.find_volume(path, demand.is_state);
+            let volume = state.volumes.get_volume(volume_id);
+            volume.is_used = true;
+            volume.get_lane(lane).queue.insert(rank, sender);
             state.next_sequence += 1;
-            state.waiters.insert(rank.sequence, (key.clone(), sender));
-            state.queues[lane].update_task(&key, rank, true, 0);
-            (key, rank)
+            (volume_id, lane, rank)
         });
-        let (scheduler, timeout_factor) = (self.clone(), LANES[demand.lane].1);
-        let mut lease = Lease {
-            scheduler,
-            key,
-            lane,
-            timeout_factor,
-            rank,
-            receiver,
-            worker: None,
-            min_timeout,
-            overtaking_permit: None,
-        };
+        let (scheduler, path) = (self.clone(), path.clone());
+        let mut lease =
+            Lease { scheduler, path, demand, volume_id, lane, rank, receiver, worker: None };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
-    }
-
-    /// No first attempt of a proof starts until the result is dropped. Other jobs use the spare lane.
-    pub fn pause_proofs(self: &Arc<Self>) -> ParkedLease {
-        self.park_leases(FIRST_LANES[0], LANES[FIRST_LANES[0]].0)
-    }
-
-    pub fn has_parked_leases(&self) -> bool {
-        self.state.lock().parked_counts != [0; LANES.len()]
-    }
-
-    fn park_leases(self: &Arc<Self>, lane: usize, count: usize) -> ParkedLease {
-        self.state.lock().parked_counts[lane] += count;
-        self.lease_parked.notify_waiters();
-        ParkedLease { scheduler: self.clone(), lane, count }
     }
 
     /// Repeats `job` until it does not time out.
@@ -465,7 +308,6 @@ impl Scheduler {
     ) -> (Result<J::Output>, Lease) {
         let mut death_count = 0;
         loop {
-            self.wait_for_exits(path, &mut demand).await;
             let mut lease = self.acquire_worker(path, demand).await;
             match lease.call(path, job).await {
                 Err(error) if error.kind() == ErrorKind::TimedOut => demand.record_timeout(),
@@ -475,7 +317,7 @@ impl Scheduler {
                     // The other workers may be dying too.
                     drop(lease);
                     death_count += 1;
-                    tokio::time::sleep(MIN_TIMEOUT * death_count).await;
+                    sleep(MIN_TIMEOUT * death_count).await;
                 }
                 result => return (result, lease),
             }
@@ -494,44 +336,57 @@ impl Scheduler {
         Err(Error::other(format!("the file or its disk hangs: no answer within {limit:?}")))
     }
 
+    /// Returns the volume of the slot file at `path`.
+    pub fn find_volume(&self, path: &Path) -> VolumeId {
+        self.state.lock().find_volume(path, false)
+    }
+
+    /// Makes the volume of the state directory at `path` keep its share before its first job.
+    pub fn add_state_volume(&self, path: &Path) {
+        let mut state = self.state.lock();
+        let volume_id = state.find_volume(path, true);
+        state.volumes.get_volume(volume_id);
+    }
+
+    /// Returns whether the last call on `path` has timed out, or has not returned since it was killed.
+    pub fn is_hung(&self, path: &Path) -> bool {
+        self.state.lock().is_hung(path)
+    }
+
     /// Returns for how long the calls on `path` have timed out, if the last one did.
     pub fn get_hung_duration(&self, path: &Path) -> Option<Duration> {
         Some(self.state.lock().slow_paths.get(path)?.hung_since?.elapsed())
     }
 
-    /// Returns the duration of the last job on `path`: zero if it was fast, and the maximum if it hung.
+    /// Returns the duration of the last call on `path`: zero if it was fast, and the maximum if it hung.
     pub fn get_job_duration(&self, path: &Path) -> Duration {
-        self.state.lock().get_job_duration(path)
+        self.state.lock().slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration)
     }
 
-    /// Returns whether a job on `path` may wait for as long as its mount is dead.
-    pub fn is_starved(&self, path: &Path) -> bool {
-        self.state.lock().is_starved(path)
+    /// Completes once the slot file at `path` hangs, or hung calls have used up its volume's share.
+    pub async fn wait_until_blocked(&self, path: &Path) {
+        let is_exhausted = |state: &State| {
+            let id = state.find_volume(path, false);
+            state.volumes.0.get(&id).is_some_and(|volume| {
+                volume.killed_count > 0
+                    && !volume.has_running_proofs()
+                    && state.volumes.count_needed_workers(id, Lane::Proof)
+                        > state.idle_workers.len()
+            })
+        };
+        let is_blocked =
+            |state: &State| state.is_hung(path) || state.is_at_limit && is_exhausted(state);
+        while !is_blocked(&self.state.lock()) {
+            sleep(CHECK_INTERVAL).await;
+        }
     }
 
-    /// Returns whether the first attempt of a short job waits below `path`, which is then a directory.
-    pub fn has_jobs_below(&self, path: &Path) -> bool {
-        let state = self.state.lock();
-        state.queues[FIRST_LANES[0]].has_tasks_below(&state.build_key(path))
-    }
-
-    pub fn has_killed_workers(&self, path: &Path) -> bool {
-        self.state.lock().find_killed_workers(path).is_some()
-    }
-
-    /// Returns whether `path` holds a worker that cannot exit, and a further one could not be replaced.
-    pub fn is_probe_too_costly(&self, path: &Path) -> bool {
-        let state = self.state.lock();
-        state.is_at_limit && state.find_killed_workers(path).is_some()
-    }
-
-    /// Forgets the paths that had no call since the previous time, and reads the mount table.
+    /// Forgets the paths and volumes that had no job since the previous call, and reads the mounts.
     pub fn refresh_paths(&self) {
+        self.refresh_mounts();
         let mut state = self.state.lock();
-        state.refresh_mounts();
-        let State { slow_paths, probe_budgets, .. } = &mut *state;
-        probe_budgets.values_mut().for_each(|budget| budget.credit_count = 0);
-        slow_paths.retain(|_, slow| take(&mut slow.is_used) || !slow.killed_workers.is_closed());
+        state.slow_paths.retain(|_, slow| take(&mut slow.is_used) || slow.killed_worker.is_some());
+        state.volumes.remove_unused();
     }
 
     /// Updates the gauges, in which `withheld_count` further jobs count as queued. Returns for how long
@@ -541,98 +396,92 @@ impl Scheduler {
         metrics: &Metrics,
         withheld_count: usize,
     ) -> Option<(Duration, Arc<Path>)> {
-        let state = self.state.lock();
-        let active_lanes = FIRST_LANES.into_iter().chain([SPARE_LANE]);
-        let active_count: usize = active_lanes.map(|lane| state.running_counts[lane]).sum();
-        let stalled_count = state.worker_count - state.idle_workers.len() - active_count;
+        let mut state = self.state.lock();
+        metrics.disk_timeouts.inc_by(take(&mut state.unreported_timeout_count));
+        let (mut queued_count, mut stalled_count) = (withheld_count, 0);
+        for volume in state.volumes.0.values() {
+            stalled_count += volume.killed_count;
+            for (lane, lane_state) in &volume.lanes {
+                queued_count += lane_state.queue.len();
+                stalled_count += if lane.is_retry() { lane_state.running_count } else { 0 };
+            }
+        }
         let hung =
             state.slow_paths.iter().filter_map(|(path, slow)| Some((slow.hung_since?, path)));
         metrics.disk_workers.set(state.worker_count as u64);
-        metrics.queued_disk_tasks.set((state.waiters.len() + withheld_count) as u64);
+        metrics.queued_disk_tasks.set(queued_count as u64);
         metrics.stalled_disk_tasks.set(stalled_count as u64);
         metrics.failed_probes.set(hung.clone().count() as u64);
         hung.min().map(|(time, path)| (time.elapsed(), path.clone()))
     }
 }
 
-/// The use of one worker. Dropping it before a call has returned kills the worker.
+/// The use of one worker for one volume. Dropping it before a call has returned kills the worker.
 pub struct Lease {
     scheduler: Arc<Scheduler>,
-    /// Its path in the queue, which starts with the identifier of the mount.
-    key: Arc<Path>,
-    lane: usize,
-    timeout_factor: u32,
+    path: Arc<Path>,
+    demand: Demand,
+    volume_id: VolumeId,
+    lane: Lane,
     rank: Rank,
     receiver: oneshot::Receiver<Worker>,
     worker: Option<Worker>,
-    /// Applies to the next call only.
-    pub min_timeout: Duration,
-    /// Held by a job of [`overtaking`].
-    overtaking_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Lease {
     /// Fails with `TimedOut` if a system call hangs, and then for every further job too.
     pub async fn call<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> Result<J::Output> {
-        let worker = self.worker.as_mut().filter(|worker| worker.call_path.is_none());
+        let worker = self.worker.as_mut().filter(|worker| !worker.is_busy);
         let (worker, started_at) = (worker.ok_or(ErrorKind::TimedOut)?, Instant::now());
-        let mount = self.scheduler.state.lock().find_latency(path);
-        let record_latency = |latency: Duration| {
-            mount.record_latency(latency);
-            self.scheduler.state.lock().last_frame_at = Some(Instant::now());
+        let state = &self.scheduler.state;
+        let latency = state.lock().volumes.get_volume(self.volume_id).latency.clone();
+        let record_latency = |duration: Duration| {
+            latency.record_latency(duration);
+            state.lock().last_frame_at = Some(Instant::now());
         };
-        let limit = take(&mut self.min_timeout).max(mount.get_timeout() * self.timeout_factor);
-        let result = worker.run_job(path, job, limit, &mount, record_latency).await;
-        let is_hung = result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
-        if is_hung {
-            mount.record_timeout(limit);
-            self.record_timeout(path, limit);
+        let Demand { class, timeout_count, min_timeout, .. } = self.demand;
+        let exponent = timeout_count + if class == Class::Hash { 3 } else { 0 };
+        let factor = TIMEOUT_FACTOR.pow(exponent.min(MAX_TIMEOUT_COUNT));
+        let limit = min_timeout.max(latency.get_timeout() * factor);
+        let result = worker.run_job(path, job, limit, &latency, record_latency).await;
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut) {
+            latency.record_timeout(limit);
+            self.record_timeout();
+        } else {
+            self.record_return(started_at.elapsed());
         }
-        self.scheduler.state.lock().record_call(path, (!is_hung).then(|| started_at.elapsed()));
         result
     }
 
-    /// Makes the worker count for `path`.
-    fn move_worker(&mut self, state: &mut State, path: &Path) {
-        let previous_key = std::mem::replace(&mut self.key, state.build_key(path));
-        state.queues[self.lane].update_task(&previous_key, self.rank, false, -1);
-        state.queues[self.lane].update_task(&self.key, self.rank, false, 1);
+    fn record_timeout(&mut self) {
+        let (state, now) = (&mut *self.scheduler.state.lock(), Instant::now());
+        self.demand.record_timeout();
+        let slow = state.slow_paths.entry(self.path.clone()).or_default();
+        (slow.duration, slow.is_used) = (Duration::MAX, true);
+        slow.timeout_count = self.demand.timeout_count;
+        let outage = now - *slow.hung_since.get_or_insert(now);
+        let volume = state.volumes.get_volume(self.volume_id);
+        volume.record_timeout(self.lane);
+        state.unreported_timeout_count += 1;
+        if self.lane == Lane::Probe {
+            volume.next_probe_at = Some(now + MIN_PROBE_INTERVAL.max(outage / 4));
+        }
     }
 
-    /// The worker then counts for `path`, which may be on another disk than that of the lease.
-    fn record_timeout(&mut self, path: &Arc<Path>, limit: Duration) {
-        let (scheduler, lane) = (self.scheduler.clone(), self.lane);
-        scheduler.update_state(|state| {
-            state.slow_paths.entry(path.clone()).or_default().failed_timeout = Some(limit);
-            self.move_worker(state, path);
-            state.queues[lane].update_timeouts(&self.key, 1);
-            state.queues[lane].update_cooldowns(&self.key, 1);
-        });
-        let key = self.key.clone();
-        tokio::spawn(async move {
-            tokio::time::sleep(TIMEOUT_COOLDOWN).await;
-            scheduler.update_state(|state| state.queues[lane].update_cooldowns(&key, -1));
-            tokio::time::sleep(TIMEOUT_MEMORY - TIMEOUT_COOLDOWN).await;
-            scheduler.update_state(|state| state.queues[lane].update_timeouts(&key, -1));
-        });
-    }
-
-    /// Returns whether the last call has lost the worker.
-    pub fn is_spent(&self) -> bool {
-        self.worker.as_ref().is_none_or(|worker| worker.call_path.is_some())
-    }
-
-    /// Frees the worker of a proof, but keeps further proofs from taking its place in the lane.
-    pub fn park_lease(self) -> ParkedLease {
-        self.scheduler.park_leases(self.lane, 1)
+    fn record_return(&self, duration: Duration) {
+        let mut state = self.scheduler.state.lock();
+        state.volumes.get_volume(self.volume_id).record_return(self.lane);
+        if duration >= MIN_TIMEOUT || state.slow_paths.contains_key(&self.path) {
+            let slow = SlowPath { duration, is_used: true, ..SlowPath::default() };
+            state.slow_paths.insert(self.path.clone(), slow);
+        }
     }
 
     /// Removes the worker from the scheduler for good. Its last call has returned.
     pub fn detach_worker(mut self) -> Worker {
         self.scheduler.update_state(|state| {
-            state.running_counts[self.lane] -= 1;
+            state.volumes.get_volume(self.volume_id).get_lane(self.lane).running_count -= 1;
             state.worker_count -= 1;
-            state.queues[self.lane].update_task(&self.key, self.rank, false, -1);
         });
         self.worker.take().expect("an acquired lease has a worker")
     }
@@ -640,50 +489,48 @@ impl Lease {
 
 impl Drop for Lease {
     fn drop(&mut self) {
-        let Self { lane, rank, .. } = *self;
-        let (scheduler, key) = (self.scheduler.clone(), self.key.clone());
-        self.scheduler.update_state(|state| {
-            let Some(mut worker) = self.worker.take().or(self.receiver.try_recv().ok()) else {
-                state.waiters.remove(&rank.sequence);
-                return state.queues[lane].update_task(&key, rank, false, 0);
+        let volume_id = self.volume_id;
+        let killed = self.scheduler.update_state(|state| {
+            let volume = state.volumes.get_volume(volume_id);
+            let Some(worker) = self.worker.take().or(self.receiver.try_recv().ok()) else {
+                volume.get_lane(self.lane).queue.remove(&self.rank);
+                return None;
             };
-            state.running_counts[lane] -= 1;
-            let release = move |it: &mut State| it.queues[lane].update_task(&key, rank, false, -1);
-            let Some(path) = worker.call_path.take() else {
+            volume.get_lane(self.lane).running_count -= 1;
+            if !worker.is_busy {
                 state.idle_workers.push(worker);
-                return release(state);
-            };
-            let (mount_id, mount) = (state.mounts.find_mount(&path), state.find_latency(&path));
-            *state.killed_counts.entry(mount_id).or_default() += 1;
-            let receiver = state.slow_paths.entry(path).or_default().killed_workers.subscribe();
-            tokio::spawn(async move {
-                let killed_at = Instant::now();
-                drop((worker.kill().await, receiver));
-                // A late exit shows a call that was only slow. Without this, a disk whose queue has
-                // outgrown the timeout would never report a latency again.
-                if killed_at.elapsed() > MIN_TIMEOUT {
-                    mount.record_latency(killed_at.elapsed());
+                return None;
+            }
+            volume.killed_count += 1;
+            let slow = state.slow_paths.entry(self.path.clone()).or_default();
+            let is_first = slow.killed_worker.is_none();
+            let exit = is_first.then(|| slow.killed_worker.insert(Default::default()).subscribe());
+            Some((worker, volume.latency.clone(), exit))
+        });
+        let Some((worker, latency, exit)) = killed else { return };
+        let (scheduler, path) = (self.scheduler.clone(), self.path.clone());
+        scheduler.worker_killed.notify_one();
+        tokio::spawn(async move {
+            let killed_at = Instant::now();
+            worker.kill().await;
+            // A late exit shows a call that was only slow. Without this, a disk whose queue has
+            // outgrown the timeout would never report a latency again.
+            if killed_at.elapsed() > MIN_TIMEOUT {
+                latency.record_latency(killed_at.elapsed());
+            }
+            scheduler.update_state(|state| {
+                state.worker_count -= 1;
+                state.volumes.get_volume(volume_id).killed_count -= 1;
+                // The sender is gone if a probe has returned, or another mount serves the path.
+                if exit.is_some_and(|exit| exit.has_changed().is_ok()) {
+                    state.slow_paths.entry(path).and_modify(|slow| slow.killed_worker = None);
                 }
-                scheduler.state.lock().record_exit(mount_id);
-                scheduler.update_state(release);
             });
         });
     }
 }
 
-/// Stands for evidence that waits for the session, which the size of its lane therefore bounds.
-pub struct ParkedLease {
-    scheduler: Arc<Scheduler>,
-    lane: usize,
-    /// The workers of the lane that it withholds from proofs.
-    count: usize,
-}
-
-impl Drop for ParkedLease {
-    fn drop(&mut self) {
-        self.scheduler.update_state(|state| state.parked_counts[self.lane] -= self.count);
-    }
-}
-
+#[cfg(test)]
+mod simulation;
 #[cfg(test)]
 mod tests;

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
 use procfs::process::Process;
 use proofledger_types::encode;
 use rustix::net::{SendFlags, send};
@@ -114,8 +115,46 @@ fn serve_jobs(mut socket: UnixStream) -> Result<()> {
     }
 }
 
-/// `command` calls [`serve_workers`]. The launcher and its workers end when the socket is dropped.
-pub fn start_launcher(mut command: Command) -> Result<UnixStream> {
+/// The launcher and its workers end when this is dropped.
+pub struct Launcher {
+    build_command: fn() -> Command,
+    socket: Mutex<UnixStream>,
+}
+
+impl Launcher {
+    /// The process of `build_command` calls [`serve_workers`].
+    pub fn start(build_command: fn() -> Command) -> Result<Self> {
+        Ok(Self { build_command, socket: spawn_launcher(build_command())?.into() })
+    }
+
+    /// Replaces a launcher that has died.
+    pub async fn fork_worker(self: Arc<Self>) -> Result<Worker> {
+        let (socket, remote) = UnixStream::pair()?;
+        {
+            let mut launcher = self.socket.lock();
+            let send_request = |to: &UnixStream| to.send_with_fd(&[0], &[remote.as_raw_fd()]);
+            match send_request(&launcher) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        ErrorKind::BrokenPipe | ErrorKind::ConnectionReset
+                    ) =>
+                {
+                    *launcher = spawn_launcher((self.build_command)())?;
+                    send_request(&launcher)?
+                }
+                result => result?,
+            };
+        }
+        drop(remote);
+        socket.set_nonblocking(true)?;
+        let mut socket = BufReader::new(tokio::net::UnixStream::from_std(socket)?);
+        let pid = Pid::from_raw(socket.read_i32_le().await?).ok_or(ErrorKind::InvalidData)?;
+        Ok(Worker { socket, pid, is_busy: false })
+    }
+}
+
+fn spawn_launcher(mut command: Command) -> Result<UnixStream> {
     let (socket, remote) = UnixStream::pair()?;
     command.stdin(OwnedFd::from(remote)).stdout(Stdio::null()).stderr(Stdio::null());
     // Signals from the terminal are for the parent.
@@ -126,22 +165,11 @@ pub fn start_launcher(mut command: Command) -> Result<UnixStream> {
 pub struct Worker {
     socket: BufReader<tokio::net::UnixStream>,
     pid: Pid,
-    /// The path of the call that has not returned.
-    pub call_path: Option<Arc<Path>>,
+    /// Whether its last call has not returned.
+    pub is_busy: bool,
 }
 
 impl Worker {
-    /// Fails with `BrokenPipe` if the launcher has died.
-    pub async fn fork(launcher: &UnixStream) -> Result<Self> {
-        let (socket, remote) = UnixStream::pair()?;
-        launcher.send_with_fd(&[0], &[remote.as_raw_fd()])?;
-        drop(remote);
-        socket.set_nonblocking(true)?;
-        let mut socket = BufReader::new(tokio::net::UnixStream::from_std(socket)?);
-        let pid = Pid::from_raw(socket.read_i32_le().await?).ok_or(ErrorKind::InvalidData)?;
-        Ok(Self { socket, pid, call_path: None })
-    }
-
     pub fn is_alive(&self) -> bool {
         send(self.socket.get_ref(), &[], SendFlags::NOSIGNAL) != Err(rustix::io::Errno::PIPE)
     }
@@ -156,7 +184,7 @@ impl Worker {
         mount: &MountLatency,
         record_latency: impl Fn(Duration),
     ) -> Result<J::Output> {
-        self.call_path = Some(path.clone());
+        self.is_busy = true;
         let request = (std::any::type_name::<J>(), WirePath(path.clone()), encode(job));
         let describe_exit = |_| Error::new(ErrorKind::BrokenPipe, "the worker has exited");
         self.socket.write_all(&encode(&request)).await.map_err(describe_exit)?;
@@ -183,22 +211,23 @@ impl Worker {
             record_latency(started_at.elapsed());
         }
         self.socket.read_exact(&mut frame).await.map_err(describe_exit)?;
-        self.call_path = None;
+        self.is_busy = false;
         borsh::from_slice::<std::result::Result<_, String>>(&frame)?.map_err(Error::other)
     }
 
     /// Completes when the process has exited. A dead block device, or a FUSE server that has taken
     /// the request, delays that indefinitely.
-    pub async fn kill(self) {
+    pub async fn kill(mut self) {
         // The process id of a worker that has exited may belong to another process by now.
         if self.is_alive() {
             let _ = process::kill_process(self.pid, Signal::KILL);
         }
+        drop(self.socket.shutdown().await);
         self.wait_for_exit().await;
     }
 
     /// The worker exits by itself once it is dropped.
-    pub async fn wait_for_exit(mut self) {
+    pub async fn wait_for_exit(&mut self) {
         let _ = tokio::io::copy(&mut self.socket, &mut tokio::io::sink()).await;
     }
 }

@@ -271,8 +271,10 @@ impl Job for RebuildTree {
 
     fn run(self, state_directory: &Arc<Path>) -> Result<bool> {
         let (Self(content, job), store) = (self, TreeStore::new(state_directory));
-        let key = ContentKey::from_commitment(job.scheme, content.commitment);
-        if store.verify_tree(job.scheme, key, content.size_bytes).is_ok() {
+        let is_intact = |key| {
+            store.verify_tree(job.scheme, key, content.size_bytes).is_ok_and(|it| it.0 == content)
+        };
+        if ContentKey::list_tree_names(job.scheme, content.commitment).into_iter().any(is_intact) {
             return Ok(false);
         }
         VersionReader::open(&job.file)

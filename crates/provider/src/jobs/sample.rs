@@ -12,7 +12,7 @@ use proofledger_types::{Evidence, Parameters, ProofScheme, SlotId, Statement};
 
 use super::open_file;
 use crate::content_key::ContentKey;
-use crate::disk::{Job, ProgressReader, WirePath};
+use crate::disk::{Job, ProgressReader};
 use crate::summary::{Summary, SummaryNodes};
 use crate::trees::{TreeName, TreeStore};
 
@@ -21,13 +21,13 @@ const MAX_COPIED_TREE_BYTES: u64 = 32 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum TreeSource {
-    File(WirePath),
+    /// The bytes of a tree that one statement reads, in that order.
+    Excerpt(Vec<u8>),
     Bytes(Vec<u8>),
     Summary(Arc<Summary>),
 }
 
-/// Finds the stored tree for `statement`, and reads the nodes that it samples. They are then in the
-/// page cache, so a state disk that hangs does so in this job and not in [`SampleFile`].
+/// Reads what `statement` needs of its stored tree, so that [`SampleFile`] uses only the slot's disk.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FindTree {
     pub slot: SlotId,
@@ -46,12 +46,13 @@ impl Job for FindTree {
                 let mut bytes = Vec::new();
                 return tree.read_to_end(&mut bytes).map(|_| TreeSource::Bytes(bytes));
             }
-            open_samples(&statement, &parameters, File::open("/dev/zero")?, ProgressReader(tree))?;
-            Ok(TreeSource::File(WirePath(path)))
+            let mut recorder = Recorder { tree: ProgressReader(tree), bytes: Vec::new() };
+            open_samples(&statement, &parameters, File::open("/dev/zero")?, &mut recorder)?;
+            Ok(TreeSource::Excerpt(recorder.bytes))
         };
-        let key = ContentKey::from_commitment(statement.scheme, statement.content.commitment);
-        let names = [TreeName::Content(key), TreeName::Slot(slot)];
-        Ok(names.into_iter().find_map(|name| read_tree(store.get_tree_path(name)).ok()))
+        let keys = ContentKey::list_tree_names(statement.scheme, statement.content.commitment);
+        let mut names = keys.into_iter().map(TreeName::Content).chain([TreeName::Slot(slot)]);
+        Ok(names.find_map(|name| read_tree(store.get_tree_path(name)).ok()))
     }
 }
 
@@ -77,9 +78,9 @@ impl Job for SampleFile {
         let mut file = SlotReader { file: ProgressReader(open_file(path)?.0), has_failed: false };
         let (statement, parameters) = (&statement, &parameters);
         let result = match &tree {
-            TreeSource::File(path) => File::open(&**path).and_then(|tree| {
-                open_samples(statement, parameters, &mut file, ProgressReader(tree))
-            }),
+            TreeSource::Excerpt(bytes) => {
+                open_samples(statement, parameters, &mut file, Excerpt(bytes))
+            }
             TreeSource::Bytes(bytes) => {
                 open_samples(statement, parameters, &mut file, Cursor::new(bytes))
             }
@@ -136,6 +137,42 @@ fn open_samples(
 fn read_at(mut reader: impl Read + Seek, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     reader.seek(SeekFrom::Start(offset))?;
     reader.read_exact(buffer)
+}
+
+/// Keeps the bytes that are read. Their offsets do not depend on the contents of the slot's file.
+struct Recorder {
+    tree: ProgressReader<File>,
+    bytes: Vec<u8>,
+}
+
+impl Read for Recorder {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.tree.read(buffer).inspect(|&count| self.bytes.extend(&buffer[..count]))
+    }
+}
+
+impl Seek for Recorder {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.tree.seek(position)
+    }
+}
+
+/// Returns the bytes of a [`Recorder`] to the same sequence of reads.
+struct Excerpt<'a>(&'a [u8]);
+
+impl Read for Excerpt<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Seek for Excerpt<'_> {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        match position {
+            SeekFrom::Start(offset) => Ok(offset),
+            _ => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
 }
 
 /// Tells whether an error came from the slot's file or from its tree.

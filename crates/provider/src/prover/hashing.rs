@@ -6,14 +6,14 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use proofledger_types::ProofScheme;
-use tokio::sync::SemaphorePermit;
+use proofledger_types::{Digest, ProofScheme};
 
 use super::Prover;
 use super::request::Request;
+use super::steps::StepPermit;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::Demand;
+use crate::disk::{Class, Demand};
 use crate::jobs::{AppendRecord, HashFile, HashedFile};
 
 /// After a hash, a file must stay unchanged for this long, or for `DELAY_FACTOR` times the duration
@@ -28,6 +28,8 @@ struct HashEntry {
     is_running: bool,
     /// The version that the last successful hash read.
     hashed_version: Option<FileVersion>,
+    /// The commitments that it yielded.
+    commitments: Vec<Digest>,
     version: FileVersion,
     /// When the last hash ended or `version` was first seen, whichever is later.
     unchanged_since: Instant,
@@ -48,8 +50,18 @@ impl HashHistory {
         self.0.get(path).is_some_and(|entry| entry.is_running)
     }
 
-    pub fn has_hashed(&self, path: &Path, version: FileVersion) -> bool {
-        self.0.get(path).is_some_and(|entry| entry.hashed_version == Some(version))
+    /// Returns the commitment of this `version` of `path`, if it has the key of `request` and not
+    /// its commitment. No wrong read explains that.
+    pub fn find_other_commitment(
+        &self,
+        path: &Path,
+        version: FileVersion,
+        request: &Request,
+    ) -> Option<Digest> {
+        let entry = self.0.get(path).filter(|entry| entry.hashed_version == Some(version))?;
+        let (&actual, statement) = (entry.commitments.last()?, request.statement);
+        let has_key = ContentKey::from_commitment(statement.scheme, actual) == request.key;
+        (has_key && !entry.commitments.contains(&statement.content.commitment)).then_some(actual)
     }
 
     /// Returns whether to hash a file that has a hint to other content. If that `is_urgent`, only
@@ -71,6 +83,7 @@ impl HashHistory {
         let new = HashEntry {
             is_running: false,
             hashed_version: None,
+            commitments: Vec::new(),
             version,
             unchanged_since,
             delay,
@@ -101,7 +114,7 @@ impl Prover {
         let mut hashes = self.hashes.lock();
         if hashes.try_start(path, version, Instant::now()) {
             let (prover, path, request) = (self.clone(), path.clone(), *request);
-            let demand = Demand::new_long(request.deadline_round);
+            let demand = Demand::new(Class::Hash, request.deadline_round);
             // It runs to its end, because later periods need the tree.
             tokio::spawn(async move {
                 let is_needed = || prover.search.lock().is_missing(request.key);
@@ -112,30 +125,24 @@ impl Prover {
     }
 
     /// Runs the hash that [`HashHistory::try_start`] allowed, if it `is_needed` when a worker is free.
-    /// A file that hangs gives up its `permit`.
+    /// The search passes the `permit` of its step.
     pub(super) async fn hash_file(
         self: &Arc<Self>,
         path: &Arc<Path>,
         scheme: ProofScheme,
         mut demand: Demand,
-        mut permit: Option<SemaphorePermit<'_>>,
+        mut permit: Option<&mut StepPermit>,
         is_needed: impl Fn() -> bool,
     ) {
         let (result, duration) = loop {
-            if self.scheduler.get_hung_duration(path).is_some() {
-                drop(permit.take());
-            }
-            self.scheduler.wait_for_exits(path, &mut demand).await;
-            let mut lease = self.scheduler.acquire_worker(path, demand).await;
-            if !is_needed() {
-                return self
-                    .hashes
-                    .lock()
-                    .0
-                    .get_mut(path)
-                    .into_iter()
-                    .for_each(|entry| entry.is_running = false);
-            }
+            let lease = match &mut permit {
+                Some(permit) => self.acquire_for_step(path, demand, permit).await.ok(),
+                None => Some(self.scheduler.acquire_worker(path, demand).await),
+            };
+            let Some(mut lease) = lease.filter(|_| is_needed()) else {
+                self.hashes.lock().0.entry(path.clone()).and_modify(|it| it.is_running = false);
+                return;
+            };
             let started_at = Instant::now();
             match lease.call(path, &HashFile(scheme)).await {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut => demand.record_timeout(),
@@ -155,7 +162,10 @@ impl Prover {
         let needs_other_tree =
             !is_useful && keys.into_iter().any(|key| self.search.lock().is_missing(key));
         let max_delay = if needs_other_tree { Duration::ZERO } else { max_delay };
+        let commitments = result.as_ref().map(|hashed| hashed.summary.list_commitments(scheme));
+        let commitments = commitments.unwrap_or_default();
         if let Some(entry) = self.hashes.lock().0.get_mut(path) {
+            entry.commitments = commitments;
             let previous = if is_useful { Duration::ZERO } else { entry.delay };
             entry.delay =
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);

@@ -5,34 +5,27 @@
 //! hint to other content later, because the hint may be wrong. Only a hash writes a catalog record
 //! that is trusted without a read.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use proofledger_types::{Digest, ProofScheme, Round};
 
 use super::Prover;
 use super::missing::{Deadlines, HINTED_SEARCH_DURATION, MissingSet};
-use super::search::{ListedPath, Scan, SearchState, Step};
+use super::search::{ListedPath, SearchState};
+use super::steps::{Action, Rank, Step, StepPermit};
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
-use crate::disk::Demand;
-use crate::file_index::FileIndex;
+use crate::disk::{Class, Demand};
+use crate::file_index::{FileIndex, hash_suffixes};
 use crate::jobs::{PathKind, ReadFingerprint, ReadPath};
-use crate::trees::MAX_SMALL_FILE_BYTES;
 
 /// A file is tried for at most this many contents with its fingerprint, and is hashed otherwise.
 const MAX_MATCHES_PER_FILE: usize = 4;
-/// The rank of the files that are new or have a missing size: after proofs, and before other files.
-const LIKELY_FILE_ROUND: Round = Round(u64::MAX - 1);
-/// Their metadata goes before their contents, because it can make those reads unnecessary.
-const METADATA_ROUND: Round = Round(u64::MAX - 2);
-/// The fingerprints and hashes that one scan reads ahead of the proofs.
-const MAX_URGENT_READS: usize = 64;
 
 pub(super) struct ExaminedFile {
     pub version: FileVersion,
@@ -45,7 +38,7 @@ pub(super) struct ExaminedFile {
 
 /// What the hints say about one version of a file.
 #[derive(Clone, Copy, PartialEq)]
-enum Presumption {
+enum FileHint {
     Unknown,
     /// Its hash yielded content that is not needed.
     Unneeded,
@@ -67,12 +60,29 @@ pub(super) struct SearchPlan {
     /// Each key is listed without a file name, and with the name of each file that it had.
     keys_by_fingerprint: HashMap<(Digest, Option<OsString>), Vec<ContentKey>>,
     hashed_sizes: HashMap<u64, HashPlan>,
+    challenged_sizes: HashSet<u64>,
+    /// The inodes of the missing files and the results of `hash_suffixes` for their paths, each with
+    /// whether such a file is challenged.
+    inodes: HashMap<u64, bool>,
+    suffixes: HashMap<u64, bool>,
 }
 
 impl SearchPlan {
     pub fn new(missing: &MissingSet, index: &FileIndex, deadlines: Deadlines) -> Self {
         let mut plan = Self::default();
         for entry in missing.iter_entries() {
+            let (key, content) = (entry.request.key, entry.request.statement.content);
+            plan.challenged_sizes.extend(entry.is_challenged.then_some(content.size_bytes));
+            for path in index.get_paths(key).iter().chain(index.get_located_paths(key)) {
+                for record in
+                    [index.get_record(path), index.get_location(path)].into_iter().flatten()
+                {
+                    *plan.inodes.entry(record.version.inode).or_default() |= entry.is_challenged;
+                }
+                for suffix in hash_suffixes(path, 0) {
+                    *plan.suffixes.entry(suffix).or_default() |= entry.is_challenged;
+                }
+            }
             let (request, Some(fingerprint)) = (entry.request, entry.fingerprint) else { continue };
             if let Some(fingerprint) = fingerprint {
                 let names = index.get_paths(request.key).iter().map(|path| path.file_name());
@@ -96,6 +106,19 @@ impl SearchPlan {
         }
         plan
     }
+
+    /// Returns `None` unless the entry has the inode or the name of a missing file.
+    pub fn rank_entry(&self, path: &Path, inode: u64) -> Option<Rank> {
+        let suffixes = hash_suffixes(path, 0).map_while(|suffix| self.suffixes.get(&suffix));
+        let matches = self.inodes.get(&inode).map(|it| (it, 0)).into_iter();
+        let ranks = matches.chain(suffixes.zip([3, 2, 1]));
+        ranks
+            .map(|(is_challenged, distance)| Rank::Hinted {
+                is_unchallenged: !is_challenged,
+                distance,
+            })
+            .min()
+    }
 }
 
 impl SearchState {
@@ -104,7 +127,7 @@ impl SearchState {
         index: &FileIndex,
         listed: &ListedPath,
         version: FileVersion,
-    ) -> Presumption {
+    ) -> FileHint {
         let path = &listed.path;
         let record = index.get_record(path).filter(|record| record.version == version);
         let examined = self.examined_files.get(path).filter(|file| file.version == version);
@@ -115,14 +138,13 @@ impl SearchState {
             matched_keys.chain(location.into_iter().flat_map(FileRecord::list_keys));
         if record.into_iter().flat_map(FileRecord::list_keys).any(|key| self.is_needed(key))
             || matched_keys.any(|key| self.is_serving(index, path, key))
-            || (version.size_bytes > MAX_SMALL_FILE_BYTES
-                && self.is_serving_by_name(index, path, listed.slot))
+            || (version.is_large() && self.is_serving_by_name(index, path, listed.slot))
         {
-            Presumption::Needed
+            FileHint::Needed
         } else if record.is_some() {
-            Presumption::Unneeded
+            FileHint::Unneeded
         } else {
-            Presumption::Unknown
+            FileHint::Unknown
         }
     }
 
@@ -196,125 +218,109 @@ impl SearchState {
 }
 
 impl Prover {
-    pub(super) async fn identify_file(
+    pub(super) async fn run_step(
         self: &Arc<Self>,
-        listed: &ListedPath,
-        scan: &Arc<Scan>,
-        urgent_round: Option<Round>,
+        step: Step,
+        permit: &mut StepPermit,
     ) -> io::Result<()> {
-        let path = &listed.path;
-        let is_likely = !self.search.lock().unlikely_paths.contains(path);
-        let round = if is_likely { METADATA_ROUND } else { Round::MAX };
-        // A link to a directory ranks as a listing does, and not after the proofs of that directory.
-        let is_directory = listed.name != *path && self.scheduler.has_jobs_below(path);
-        let round = if is_directory { Round(0) } else { urgent_round.unwrap_or(round) };
-        let demand = Demand::new_short(round);
-        let version = match self.scheduler.run_job(path, demand, &ReadPath).await? {
-            PathKind::File(version) => version,
-            PathKind::Directory(..) => {
-                self.start_step(listed.clone(), Step::List, scan);
+        let (listed, path) = (&step.listed, &step.listed.path);
+        let (version, is_hinted) = match step.action {
+            Action::Inspect => match self.run_step_job(path, &ReadPath, permit).await? {
+                PathKind::File(version) => {
+                    let mut search = self.search.lock();
+                    (version, search.suggest_moved_file(&mut self.index.lock(), path, version))
+                }
+                PathKind::Directory(directory, entries) => {
+                    self.queue_entries((listed, directory.0), entries, &step.scan);
+                    return Ok(());
+                }
+                PathKind::Other => return Ok(()),
+            },
+            Action::Fingerprint(version) => {
+                if !self.search.lock().missing.contains_size(version.size_bytes) {
+                    return Ok(());
+                }
+                let fingerprint = self.run_step_job(path, &ReadFingerprint, permit).await?;
+                if let Some(file) = self.search.lock().examined_files.get_mut(path) {
+                    file.fingerprint = Some(fingerprint);
+                }
+                (version, false)
+            }
+            Action::Hash(version) | Action::Rehash(version) => {
+                self.run_hash_step(&step, version, permit).await;
                 return Ok(());
             }
-            PathKind::Other => return Ok(()),
         };
-        let is_hinted =
-            self.search.lock().suggest_moved_file(&mut self.index.lock(), path, version);
-        let choose_read_round = || {
-            let has_room = || scan.urgent_read_count.fetch_add(1, Relaxed) < MAX_URGENT_READS;
-            urgent_round.filter(|_| !is_hinted && has_room()).unwrap_or(LIKELY_FILE_ROUND)
-        };
-        let Some(has_fingerprint) = self.search.lock().record_version(listed, version) else {
-            return Ok(());
-        };
-        // A full scan reads it again, because a disk can return wrong bytes once.
-        if version.size_bytes > MAX_SMALL_FILE_BYTES && (scan.is_full || !has_fingerprint) {
-            let round = if has_fingerprint { LIKELY_FILE_ROUND } else { choose_read_round() };
-            let demand = Demand::new_short(round);
-            let fingerprint = self.scheduler.run_job(path, demand, &ReadFingerprint).await?;
-            if let Some(file) = self.search.lock().examined_files.get_mut(path) {
-                file.fingerprint = Some(fingerprint);
-            }
-        }
-        if self.search.lock().match_hints(&mut self.index.lock(), path) {
-            return Ok(());
-        }
-        // Later scans still compare the fingerprint while a hash waits.
-        match self.plan_hash(listed, version) {
-            Some((Presumption::Unknown, plan)) => {
-                self.start_first_hash(listed, version, plan, choose_read_round())
-            }
-            Some((presumption, plan)) => self.start_rehash(listed, version, presumption, plan),
-            None => {}
+        if let Some((action, rank)) = self.plan_step(&step, version, is_hinted) {
+            self.queue_step(Step { action, ..step }, rank);
         }
         Ok(())
     }
 
-    /// Returns `None` unless the search needs a hash of the file.
-    fn plan_hash(
+    /// Returns what to read of a file after `step` has shown its `version` or its fingerprint. A file
+    /// that `is_hinted` has just become a candidate, so a request will read it if that is urgent.
+    fn plan_step(
         &self,
-        listed: &ListedPath,
+        step: &Step,
         version: FileVersion,
-    ) -> Option<(Presumption, HashPlan)> {
+        is_hinted: bool,
+    ) -> Option<(Action, Rank)> {
+        let (listed, mut search) = (&step.listed, self.search.lock());
+        let has_fingerprint = search.record_version(listed, version)?;
+        let is_challenged = search.plan.challenged_sizes.contains(&version.size_bytes);
+        let rank = match search.classify_file(&self.index.lock(), listed, version) {
+            FileHint::Unknown if is_challenged && !is_hinted => Rank::ChallengedRead,
+            FileHint::Needed => Rank::Unlikely,
+            _ => Rank::Read,
+        };
+        if version.is_large() && !has_fingerprint {
+            return Some((Action::Fingerprint(version), rank));
+        }
+        // A full scan reads it again, because a disk can return wrong bytes once.
+        if version.is_large() && step.scan.is_full && matches!(step.action, Action::Inspect) {
+            return Some((Action::Fingerprint(version), Rank::Unlikely));
+        }
+        if search.match_hints(&mut self.index.lock(), &listed.path) {
+            return None;
+        }
+        drop(search);
+        match self.plan_hash(listed, version)? {
+            (FileHint::Unknown, _) => Some((Action::Hash(version), rank)),
+            (hint, plan) => {
+                let is_urgent = plan.is_owed && hint == FileHint::Unneeded;
+                let is_due =
+                    self.hashes.lock().is_rehash_due(&listed.path, is_urgent, Instant::now());
+                is_due.then_some((Action::Rehash(version), rank))
+            }
+        }
+    }
+
+    /// Returns `None` unless the search needs a hash of the file.
+    fn plan_hash(&self, listed: &ListedPath, version: FileVersion) -> Option<(FileHint, HashPlan)> {
         let search = self.search.lock();
         let plan = *search.plan.hashed_sizes.get(&version.size_bytes)?;
-        let presumption = search.classify_file(&self.index.lock(), listed, version);
-        let is_due = plan.is_overdue || presumption != Presumption::Needed;
-        (is_due && search.missing.contains_size(version.size_bytes)).then_some((presumption, plan))
+        let hint = search.classify_file(&self.index.lock(), listed, version);
+        let is_due = plan.is_overdue || hint != FileHint::Needed;
+        (is_due && search.missing.contains_size(version.size_bytes)).then_some((hint, plan))
     }
 
-    fn start_first_hash(
+    async fn run_hash_step(
         self: &Arc<Self>,
-        listed: &ListedPath,
+        step: &Step,
         version: FileVersion,
-        plan: HashPlan,
-        deadline_round: Round,
+        permit: &mut StepPermit,
     ) {
-        if !self.hashes.lock().try_start(&listed.path, version, Instant::now()) {
-            return;
+        let (path, is_rehash) = (&step.listed.path, matches!(step.action, Action::Rehash(_)));
+        let plan_hash = || {
+            let planned = self.plan_hash(&step.listed, version);
+            planned.filter(|&(hint, _)| is_rehash || hint == FileHint::Unknown)
+        };
+        if let Some((_, plan)) = plan_hash()
+            && self.hashes.lock().try_start(path, version, Instant::now())
+        {
+            let class = if version.is_large() { Class::Hash } else { Class::Background };
+            let (demand, is_needed) = (Demand::new(class, Round::MAX), || plan_hash().is_some());
+            self.hash_file(path, plan.scheme, demand, Some(permit), is_needed).await;
         }
-        let (prover, listed) = (self.clone(), listed.clone());
-        self.search.lock().pending_hash_count += 1;
-        tokio::spawn(async move {
-            let demand = build_hash_demand(version, deadline_round);
-            let is_needed = || {
-                let planned = prover.plan_hash(&listed, version);
-                planned.is_some_and(|(presumption, _)| presumption == Presumption::Unknown)
-            };
-            prover.hash_file(&listed.path, plan.scheme, demand, None, is_needed).await;
-            prover.search.lock().pending_hash_count -= 1;
-        });
-    }
-
-    /// One file of each `presumption` is hashed at a time, so that proofs keep their disks.
-    fn start_rehash(
-        self: &Arc<Self>,
-        listed: &ListedPath,
-        version: FileVersion,
-        presumption: Presumption,
-        plan: HashPlan,
-    ) {
-        let is_urgent = plan.is_owed && presumption == Presumption::Unneeded;
-        let is_due = self.hashes.lock().is_rehash_due(&listed.path, is_urgent, Instant::now());
-        if !is_due || !self.search.lock().pending_rehashes.insert(listed.path.clone()) {
-            return;
-        }
-        let (prover, listed) = (self.clone(), listed.clone());
-        tokio::spawn(async move {
-            let permits = &prover.rehash_permits[usize::from(presumption == Presumption::Needed)];
-            let (permit, path) = (permits.acquire().await.ok(), &listed.path);
-            let is_needed = || prover.plan_hash(&listed, version).is_some();
-            if is_needed() && prover.hashes.lock().try_start(path, version, Instant::now()) {
-                let demand = build_hash_demand(version, Round::MAX);
-                prover.hash_file(path, plan.scheme, demand, permit, is_needed).await;
-            }
-            prover.search.lock().pending_rehashes.remove(path);
-        });
-    }
-}
-
-fn build_hash_demand(version: FileVersion, deadline_round: Round) -> Demand {
-    match version.size_bytes {
-        ..=MAX_SMALL_FILE_BYTES => Demand::new_short(deadline_round),
-        _ => Demand::new_long(deadline_round),
     }
 }

@@ -1,6 +1,6 @@
 //! The content for which no known file gives evidence, and when to search for it.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use proofledger_types::{Digest, Parameters, SlotId};
@@ -23,6 +23,7 @@ pub(super) struct MissingContent {
     pub since: Instant,
     /// Whether it is owed, and a request has failed for another cause than a file that hangs.
     pub is_lost: bool,
+    pub is_challenged: bool,
     /// `None` until its summary was looked for.
     pub fingerprint: Option<Option<Digest>>,
 }
@@ -52,11 +53,8 @@ pub(super) struct MissingSet {
     /// The number of entries with each size.
     size_counts: HashMap<u64, usize>,
     keys_by_slot: HashMap<SlotId, ContentKey>,
-    /// Whether owed content was lost since the last scan began.
+    /// Whether owed content was lost, or missing content was challenged, since the last scan began.
     has_new_loss: bool,
-    /// The contents whose responses have failed since the last urgent scan, and when that began.
-    challenged_keys: HashSet<ContentKey>,
-    last_urgent_scan_at: Option<Instant>,
     /// When the last scan began, and the entries that were listed since then.
     last_scan: Option<(Instant, u32)>,
     /// The next full scan is due after this time plus this delay.
@@ -104,11 +102,17 @@ impl MissingSet {
             *self.size_counts.entry(request.statement.content.size_bytes).or_default() += 1;
             let fingerprint = (!request.is_large()).then_some(None);
             entries.reserve_exact(1);
-            entries.push(MissingContent { request, since: now, is_lost: false, fingerprint });
+            entries.push(MissingContent {
+                request,
+                since: now,
+                is_lost: false,
+                is_challenged: false,
+                fingerprint,
+            });
             entries.len() - 1
         });
         if !request.is_proof() && !request.is_acceptance {
-            self.challenged_keys.insert(request.key);
+            self.has_new_loss |= !std::mem::replace(&mut entries[index].is_challenged, true);
         }
         if !is_hung && !request.is_acceptance && !entries[index].is_lost {
             (entries[index].is_lost, self.has_new_loss) = (true, true);
@@ -131,7 +135,6 @@ impl MissingSet {
         }
         if entries.is_empty() {
             self.entries.remove(&key);
-            self.challenged_keys.remove(&key);
         }
         if self.entries.is_empty() {
             (self.last_scan, self.full_scan_timer) = (None, None);
@@ -151,18 +154,6 @@ impl MissingSet {
         if let Some((_, total)) = &mut self.last_scan {
             *total = total.saturating_add(count);
         }
-    }
-
-    /// Returns the challenged contents for which the scan that starts now is urgent. Few scans are,
-    /// because they delay proofs.
-    pub fn take_urgent_keys(&mut self, deadlines: Deadlines, now: Instant) -> HashSet<ContentKey> {
-        let interval = deadlines.shortest_window / 8;
-        let is_early = self.last_urgent_scan_at.is_some_and(|time| now < time + interval);
-        if is_early || self.challenged_keys.is_empty() {
-            return HashSet::new();
-        }
-        self.last_urgent_scan_at = Some(now);
-        std::mem::take(&mut self.challenged_keys)
     }
 
     /// Returns `None` unless a scan is due, and otherwise whether it is a full one. The pause after a

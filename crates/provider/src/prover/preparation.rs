@@ -29,7 +29,10 @@ impl Prover {
             if request.is_large() && self.load_summary(&request).await.is_none() {
                 // The next period's proof takes over, and reports a failure.
                 let period = self.get_deadlines().period;
-                drop(tokio::time::timeout(period, self.build_evidence(request, None)).await);
+                drop(
+                    tokio::time::timeout(period, self.build_evidence(request, &Default::default()))
+                        .await,
+                );
             }
         };
         stream::iter(slots).for_each_concurrent(MAX_CONCURRENT_SLOTS, prepare_slot).await;

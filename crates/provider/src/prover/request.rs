@@ -1,41 +1,40 @@
 //! Builds the evidence of one request, from whichever copy of the file gives it first.
 //!
-//! Every copy is tried with the stored tree and with the summary before any is hashed. No request
-//! waits for one file only: a new copy, or a finished hash, restarts it.
+//! The next copy starts as soon as one fails, hangs or needs a hash, and the earlier ones continue. A new
+//! copy, or a finished hash, restarts the request. So no request waits for one file only.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::HashSet;
 use std::io;
 use std::path::{Component, Path};
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use proofledger_client::EvidenceRequest;
-use proofledger_types::{Evidence, Obligation, ProofScheme, Round, SlotContent, SlotId, Statement};
-use tokio::time::{Instant, timeout};
+use proofledger_types::{
+    Digest, Evidence, Obligation, ProofScheme, Round, SlotContent, SlotId, Statement,
+};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Prover;
 use super::admission::WindowPermit;
 use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::directory::is_skipped_name;
-use crate::disk::{Demand, Job, Lease};
-use crate::jobs::{
-    AppendRecord, FindTree, HashFile, LoadSummary, PathKind, ReadPath, SampleFile, TreeSource,
-};
+use crate::disk::{Class, Demand, Lease};
+use crate::jobs::{AppendRecord, FindTree, HashFile, PathKind, ReadPath, SampleFile, TreeSource};
 use crate::summary::Summary;
-use crate::trees::MAX_SMALL_FILE_BYTES;
+use crate::trees::{MAX_SMALL_FILE_BYTES, TREE_DIRECTORY};
 
 /// How long a request waits for the search before its failure is reported. The session then
 /// repeats it.
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no file is known yet and a scan is in progress.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
-/// How often a request that waits for a worker checks whether its mount can still get one.
-const STARVATION_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// The tree, the summary and its copy may each time out before they are skipped.
-const MAX_STATE_ATTEMPTS: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -70,6 +69,24 @@ impl Request {
         !self.is_acceptance && matches!(self.statement.obligation, Obligation::Proof { .. })
     }
 
+    pub fn build_demand(&self) -> Demand {
+        let is_response = matches!(self.statement.obligation, Obligation::Response { .. });
+        let class = match self.deadline_round {
+            Round::MAX if !self.is_acceptance => Class::Background,
+            _ if is_response => Class::Response,
+            _ => Class::Proof,
+        };
+        Demand::new(class, self.deadline_round)
+    }
+
+    pub fn get_content_id(&self) -> (ContentKey, Digest) {
+        (self.key, self.statement.content.commitment)
+    }
+
+    pub fn matches_summary(&self, summary: &Summary) -> bool {
+        summary.has_commitment(self.statement.content.commitment)
+    }
+
     /// Returns whether a file that satisfies one of the requests satisfies the other.
     pub fn has_same_need(&self, other: &Self) -> bool {
         (self.statement.content, self.is_acceptance)
@@ -88,33 +105,21 @@ impl Request {
         }
     }
 
-    /// Fails if the summary of the right file shows that the commitment is not of that file.
-    pub(super) fn check_summary(&self, summary: &Summary) -> Result<(), Failure> {
-        let (actual, expected) = (summary.content.commitment, self.statement.content.commitment);
-        let fail =
-            || Failure::Wrong(format!("the file has commitment {actual}, expected {expected}"));
-        // `read_version` compares the sizes.
-        let content = SlotContent { commitment: expected, ..summary.content };
-        summary.matches_content(content).then_some(()).ok_or_else(fail)
+    /// The file has the salt of the commitment, but not the rest.
+    fn describe_commitment(&self, actual: Digest) -> Failure {
+        let expected = self.statement.content.commitment;
+        Failure::Wrong(format!("the file has commitment {actual}, expected {expected}"))
     }
 }
 
 /// Why one file gave no evidence.
 pub(super) enum Failure {
     TimedOut,
-    /// The state directory has cost the worker, which says nothing about the file.
-    WorkerLost,
     /// Only hashing this version of the file can give evidence, or show why it gives none.
     NeedsHash(FileVersion),
     /// The summary shows damage in this version of a large file. A hash only names the cause.
     Damaged(FileVersion),
     Wrong(String),
-}
-
-impl Failure {
-    fn is_timeout(&self) -> bool {
-        matches!(self, Self::TimedOut | Self::WorkerLost)
-    }
 }
 
 impl From<io::Error> for Failure {
@@ -126,100 +131,131 @@ impl From<io::Error> for Failure {
     }
 }
 
-type Failures = Vec<(Arc<Path>, Failure)>;
+/// What the attempts of one request on its files share.
+struct Attempts<'a> {
+    request: Request,
+    permit: &'a Mutex<Option<WindowPermit>>,
+    /// Notified when the next copy should start.
+    stalled: Notify,
+    has_hashed: AtomicBool,
+}
+
+/// The lease bounds the evidence that waits for the session.
+type Output = (Evidence, Lease);
 
 impl Prover {
-    /// The lease bounds the evidence that waits for the session.
+    /// Drops the `permit` once the request waits for anything but a disk that works.
     pub(super) async fn build_evidence(
         self: &Arc<Self>,
         request: Request,
-        mut permit: Option<WindowPermit>,
-    ) -> Result<(Evidence, Lease), String> {
+        permit: &Mutex<Option<WindowPermit>>,
+    ) -> Result<Output, String> {
         let mut changes = self.search.lock().watch_content(request.key);
-        let mut first_demand = Demand::new_short(request.deadline_round);
-        first_demand.is_proof = request.is_proof();
-        first_demand.is_response = !request.is_proof() && !request.is_acceptance;
-        let (mut demand, mut has_waited, mut has_searched) = (first_demand, false, false);
-        // The outer value is `None` until the last sources before a hash were tried.
-        let mut summary_copy = None;
+        let attempts =
+            Attempts { request, permit, stalled: Notify::new(), has_hashed: false.into() };
         loop {
-            let summary = changes.borrow_and_update().clone().or(summary_copy.clone().flatten());
-            let failures = tokio::select! {
-                result = self.try_candidates(&request, demand, summary, &mut permit) => match result {
+            let summary = changes.borrow_and_update().clone();
+            let summary = summary.filter(|summary| request.matches_summary(summary));
+            let messages = tokio::select! {
+                result = self.try_candidates(&attempts, summary) => match result {
                     Ok(output) => return Ok(output),
-                    Err(failures) => failures,
+                    Err(messages) => messages,
                 },
-                _ = changes.changed() => {
-                    (demand, permit) = (first_demand, None);
-                    continue;
-                }
+                _ = changes.changed() => continue,
             };
-            permit = None;
-            let unopened = failures.iter().find(|(_, it)| matches!(it, Failure::NeedsHash(_)));
-            if let Some((path, _)) = unopened.filter(|_| summary_copy.is_none()) {
-                // Boxing keeps the many requests that wait for a worker small.
-                if summary_copy.insert(Box::pin(self.load_summary_copy(&request)).await).is_some() {
-                    continue;
-                }
-                tokio::select! {
-                    biased;
-                    output = Box::pin(self.sample_coarsely(&request, path)) => {
-                        if let Some(output) = output {
-                            return Ok(output);
-                        }
-                    }
-                    _ = changes.changed() => {
-                        summary_copy = None;
-                        continue;
-                    }
-                }
-            }
-            let is_hung = failures.iter().any(|(_, failure)| failure.is_timeout());
-            self.record_missing(&request, is_hung);
-            let (mut messages, mut hashed_paths, mut needs_search) =
-                (Vec::new(), Vec::new(), false);
-            for (path, failure) in failures {
-                match failure {
-                    Failure::TimedOut | Failure::WorkerLost => {}
-                    // Its hash would take the disk from the search for an intact copy.
-                    Failure::Damaged(_) if !has_searched => needs_search = true,
-                    Failure::NeedsHash(version) | Failure::Damaged(version) => {
-                        let cause = self.explain_mismatch(&request, &path, version);
-                        if (cause.is_none() || !has_waited)
-                            && self.start_hash(&path, version, &request)
-                        {
-                            hashed_paths.push(path);
-                        } else {
-                            let cause =
-                                cause.unwrap_or("the file is damaged or being modified".into());
-                            messages.push(format!("{}: {cause}", path.display()));
-                        }
-                    }
-                    Failure::Wrong(cause) => messages.push(format!("{}: {cause}", path.display())),
-                }
-            }
-            if is_hung {
-                demand.record_timeout();
-                continue;
-            }
-            (demand, has_waited) = (first_demand, has_waited || !hashed_paths.is_empty());
+            self.report_stall(&attempts, false);
             let started_at = Instant::now();
             while timeout(SEARCH_TIMEOUT, changes.changed()).await.is_err() {
                 let is_scanning = self.is_searching();
-                if needs_search {
-                    has_searched = true;
-                    break;
-                } else if !hashed_paths.is_empty() {
-                    if !hashed_paths.iter().all(|path| self.hashes.lock().is_running(path)) {
-                        break;
-                    }
-                } else if !messages.is_empty() {
+                if !messages.is_empty() {
                     return Err(messages.join("; "));
                 } else if !is_scanning || started_at.elapsed() > SCAN_TIMEOUT {
                     return Err(self.describe_absence(&request, is_scanning));
                 }
             }
         }
+    }
+
+    /// Starts the next copy, the next proof of the volume, and the search.
+    fn report_stall(&self, attempts: &Attempts, is_hung: bool) {
+        self.record_missing(&attempts.request, is_hung);
+        attempts.permit.lock().take();
+        attempts.stalled.notify_waiters();
+    }
+
+    /// Returns why each file has failed.
+    async fn try_candidates(
+        self: &Arc<Self>,
+        attempts: &Attempts<'_>,
+        summary: Option<Arc<Summary>>,
+    ) -> Result<Output, Vec<String>> {
+        let mut candidates = self.list_candidates(&attempts.request).into_iter();
+        let (mut running, mut messages) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            running.extend(candidates.next().map(|path| self.try_file(attempts, path, &summary)));
+            let stalled = attempts.stalled.notified();
+            tokio::select! {
+                result = running.next() => match result {
+                    Some(Ok(output)) => return Ok(output),
+                    Some(Err(message)) => messages.push(message),
+                    None => return Err(messages),
+                },
+                () = stalled => {}
+            }
+        }
+    }
+
+    /// Tries `path` for as long as it hangs or is being hashed.
+    async fn try_file(
+        self: &Arc<Self>,
+        attempts: &Attempts<'_>,
+        path: Arc<Path>,
+        summary: &Option<Arc<Summary>>,
+    ) -> Result<Output, String> {
+        let (request, path) = (&attempts.request, &path);
+        let (mut demand, mut has_searched) = (request.build_demand(), false);
+        let cause = loop {
+            let sample = async {
+                let lease = self.scheduler.acquire_worker(path, demand).await;
+                // Boxing keeps the many requests that wait for a worker small.
+                Box::pin(self.sample_file(lease, demand, request, path, summary.clone())).await
+            };
+            let report_block = async {
+                self.scheduler.wait_until_blocked(path).await;
+                self.report_stall(attempts, true);
+                std::future::pending().await
+            };
+            let version = match tokio::select! { biased; it = report_block => it, it = sample => it }
+            {
+                Ok(output) => {
+                    self.record_success(request, path);
+                    return Ok(output);
+                }
+                Err(Failure::TimedOut) => {
+                    demand.record_timeout();
+                    continue;
+                }
+                Err(Failure::Wrong(cause)) => break cause,
+                // Its hash would take the disk from the search for an intact copy.
+                Err(Failure::Damaged(_)) if !std::mem::replace(&mut has_searched, true) => {
+                    self.report_stall(attempts, false);
+                    sleep(SEARCH_TIMEOUT).await;
+                    continue;
+                }
+                Err(Failure::NeedsHash(version) | Failure::Damaged(version)) => version,
+            };
+            self.report_stall(attempts, false);
+            let cause = self.explain_mismatch(request, path, version);
+            let is_explained = cause.is_some() && attempts.has_hashed.load(Relaxed);
+            if is_explained || !self.start_hash(path, version, request) {
+                break cause.unwrap_or("the file is damaged or being modified".into());
+            }
+            attempts.has_hashed.store(true, Relaxed);
+            while self.hashes.lock().is_running(path) {
+                sleep(SEARCH_TIMEOUT).await;
+            }
+        };
+        Err(format!("{}: {cause}", path.display()))
     }
 
     /// Counts the distinct files in the slot directories whose hash has shown the content of
@@ -230,9 +266,7 @@ impl Prover {
         self.record_missing(&request, false);
         let paths = self.index.lock().list_hashed_paths(request.key);
         let check_copy = async |path: &Arc<Path>| {
-            let mut demand = Demand::new_short(request.deadline_round);
-            self.scheduler.wait_for_exits(path, &mut demand).await;
-            let mut lease = self.scheduler.acquire_worker(path, demand).await;
+            let mut lease = self.scheduler.acquire_worker(path, request.build_demand()).await;
             let version = self.read_version(&mut lease, &request, path).await.ok()?;
             self.check_location(&mut lease, path, version).await.ok()?;
             request.check_record(&self.find_record(path, version)?).ok().map(|()| version)
@@ -281,82 +315,6 @@ impl Prover {
         let mut candidates = self.index.lock().list_candidates(request.slot, request.key);
         candidates.sort_by_cached_key(|path| self.scheduler.get_hung_duration(path));
         candidates
-    }
-
-    async fn try_candidates(
-        self: &Arc<Self>,
-        request: &Request,
-        demand: Demand,
-        summary: Option<Arc<Summary>>,
-        permit: &mut Option<WindowPermit>,
-    ) -> Result<(Evidence, Lease), Failures> {
-        let mut candidates = VecDeque::from(self.list_candidates(request));
-        // A worker that cannot be killed in one copy must not keep the request from the others.
-        let exit_timeout = if candidates.len() > 1 { SEARCH_TIMEOUT } else { Duration::MAX };
-        let mut failures = Failures::new();
-        while let Some(path) = candidates.pop_front() {
-            if self.scheduler.get_hung_duration(&path).is_some() {
-                self.record_missing(request, true);
-            }
-            permit.take_if(|_| self.scheduler.has_killed_workers(&path));
-            let mut demand = demand;
-            let wait = self.scheduler.wait_for_exits(&path, &mut demand);
-            if timeout(exit_timeout, wait).await.is_err() {
-                failures.push((path, Failure::TimedOut));
-                continue;
-            }
-            for attempt in 1.. {
-                let timed_out = failures.iter().filter(|(_, failure)| failure.is_timeout());
-                let alternatives = candidates.iter().chain(timed_out.map(|(path, _)| path));
-                let alternatives = Vec::from_iter(alternatives.cloned());
-                let Some(mut lease) =
-                    self.wait_for_worker(request, &path, demand, &alternatives).await
-                else {
-                    if candidates.iter().all(|other| self.scheduler.is_starved(other)) {
-                        failures.push((path, Failure::TimedOut));
-                    } else {
-                        candidates.push_back(path);
-                    }
-                    break;
-                };
-                *permit = None;
-                // Boxing keeps the many requests that wait for a worker small.
-                match Box::pin(self.sample_file(&mut lease, request, &path, summary.clone())).await
-                {
-                    Ok(evidence) => {
-                        self.record_success(request, &path);
-                        return Ok((evidence, lease));
-                    }
-                    // A lane for retries may have no workers while a dead mount holds many.
-                    Err(Failure::WorkerLost) if attempt < MAX_STATE_ATTEMPTS => continue,
-                    Err(failure) => failures.push((path, failure)),
-                }
-                break;
-            }
-        }
-        Err(failures)
-    }
-
-    /// Returns `None` if a dead mount keeps `path` from a worker, and one of `alternatives` is elsewhere.
-    async fn wait_for_worker(
-        &self,
-        request: &Request,
-        path: &Path,
-        demand: Demand,
-        alternatives: &[Arc<Path>],
-    ) -> Option<Lease> {
-        let mut acquisition = pin!(self.scheduler.acquire_worker(path, demand));
-        loop {
-            if self.scheduler.is_starved(path) {
-                if alternatives.iter().any(|other| !self.scheduler.is_starved(other)) {
-                    return None;
-                }
-                self.record_missing(request, true);
-            }
-            if let Ok(lease) = timeout(STARVATION_CHECK_INTERVAL, &mut acquisition).await {
-                return Some(lease);
-            }
-        }
     }
 
     pub(super) fn record_success(self: &Arc<Self>, request: &Request, path: &Arc<Path>) {
@@ -416,92 +374,70 @@ impl Prover {
         Err(Failure::Wrong("the search has not found this file in the slot directories".into()))
     }
 
-    /// `summary` is that of a hash that has just finished.
+    /// `lease` has `demand`, and `summary` is that of a hash that has just finished.
     async fn sample_file(
         self: &Arc<Self>,
-        lease: &mut Lease,
+        mut lease: Lease,
+        mut demand: Demand,
         request: &Request,
         path: &Arc<Path>,
-        summary: Option<Arc<Summary>>,
-    ) -> Result<Evidence, Failure> {
+        mut summary: Option<Arc<Summary>>,
+    ) -> Result<Output, Failure> {
         let &Request { slot, statement, key, .. } = request;
         if request.is_acceptance {
-            let version = self.read_version(lease, request, path).await?;
-            self.check_location(lease, path, version).await?;
+            let version = self.read_version(&mut lease, request, path).await?;
+            self.check_location(&mut lease, path, version).await?;
             // An offer has no deadline, so the search decides when to hash an unchanged file again.
             match self.find_record(path, version) {
                 Some(record) => request.check_record(&record)?,
                 None => return self.hash_and_sample(lease, request, path, version).await,
             }
         }
-        let parameters = (self.get_parameters)();
+        let parameters = self.get_parameters();
         let sample = |tree| SampleFile { statement, parameters: parameters.clone(), tree };
-        let mut summary = summary.or_else(|| self.get_summary(key));
         let job = FindTree { slot, statement, parameters: parameters.clone() };
-        let needs_summary = summary.is_none() && request.is_large();
-        if let Some(tree) = self.query_state_disk(lease, &job, false).await?
+        if let Some(Some(tree)) =
+            self.run_state_job(TREE_DIRECTORY, request.build_demand(), job).await
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
-            if needs_summary {
+            if request.is_large() && !self.summaries.lock().contains_key(&key) {
                 tokio::spawn(self.clone().preload_summary(*request));
             }
-            return Ok(evidence);
+            return Ok((evidence, lease));
         }
-        let version = self.read_version(lease, request, path).await?;
-        if needs_summary {
-            summary = self.query_summary(lease, request, path).await?;
+        let version = self.read_version(&mut lease, request, path).await?;
+        if let Some(actual) = self.hashes.lock().find_other_commitment(path, version, request) {
+            return Err(request.describe_commitment(actual));
         }
-        // A wrong read by an earlier release can have stored a summary with another commitment.
-        let is_hashed = self.hashes.lock().has_hashed(path, version);
-        if let Some(summary) = summary.filter(|it| is_hashed || request.check_summary(it).is_ok()) {
-            request.check_summary(&summary)?;
-            if let Some(evidence) =
-                lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await?
-            {
-                self.store_tree(statement.scheme, path, summary);
-                return Ok(evidence);
-            } else if request.is_large() {
-                return Err(Failure::Damaged(version));
+        let mut is_coarse = false;
+        summary = summary.or_else(|| self.get_summary(request));
+        if summary.is_none() && request.is_large() {
+            // A copy of the summary may need this volume's only worker.
+            drop(lease);
+            summary = self.load_summary(request).await;
+            if summary.is_none() {
+                // The few workers for hashes bound the memory of such samples.
+                (summary, is_coarse, demand.class) =
+                    (self.get_coarse_summary(request), true, Class::Hash);
+                summary.as_ref().ok_or(Failure::NeedsHash(version))?;
             }
+            lease = self.scheduler.acquire_worker(path, demand).await;
         }
-        self.hash_and_sample(lease, request, path, version).await
-    }
-
-    async fn query_state_disk<T>(
-        &self,
-        lease: &mut Lease,
-        job: &impl Job<Output = Option<T>>,
-        is_essential: bool,
-    ) -> Result<Option<T>, Failure> {
-        let result = self.call_disk(&self.state_disk, lease, job, is_essential).await;
-        let output = result.map_err(|error| self.metrics.report_state_result(Err(error))).ok();
-        if lease.is_spent() { Err(Failure::WorkerLost) } else { Ok(output.flatten()) }
-    }
-
-    /// Reads the stored summary or its copy for the file at `path`. A hung state directory is last.
-    async fn query_summary(
-        &self,
-        lease: &mut Lease,
-        request: &Request,
-        path: &Path,
-    ) -> Result<Option<Arc<Summary>>, Failure> {
-        let job = LoadSummary(request.slot, request.statement);
-        let is_hung = self.scheduler.get_hung_duration(&self.state_disk.directory).is_some();
-        for is_copy in [is_hung, !is_hung] {
-            let summary = match self.find_summary_copies(path) {
-                _ if !is_copy => self.query_state_disk(lease, &job, true).await?,
-                Some(copies) => {
-                    self.call_disk(&copies.disk, lease, &job, true).await.ok().flatten()
+        let Some(summary) = summary else {
+            return self.hash_and_sample(lease, request, path, version).await;
+        };
+        match lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await? {
+            Some(evidence) => {
+                if is_coarse {
+                    self.rebuild_tree(statement.scheme, path, summary.content);
+                } else {
+                    self.store_tree(statement.scheme, path, summary);
                 }
-                None => None,
-            };
-            if lease.is_spent() {
-                return Err(Failure::WorkerLost);
-            } else if summary.is_some() {
-                return Ok(summary);
+                Ok((evidence, lease))
             }
+            None if request.is_large() => Err(Failure::Damaged(version)),
+            None => self.hash_and_sample(lease, request, path, version).await,
         }
-        Ok(None)
     }
 
     /// Fails unless `path` is a file of the slot's size.
@@ -525,20 +461,23 @@ impl Prover {
     /// Leaves a large file to a job of its own.
     async fn hash_and_sample(
         self: &Arc<Self>,
-        lease: &mut Lease,
+        mut lease: Lease,
         request: &Request,
         path: &Arc<Path>,
         version: FileVersion,
-    ) -> Result<Evidence, Failure> {
+    ) -> Result<Output, Failure> {
         if request.is_large() {
             return Err(Failure::NeedsHash(version));
         }
-        let (statement, parameters) = (request.statement, (self.get_parameters)());
+        let (statement, parameters) = (request.statement, self.get_parameters());
         let hashed = lease.call(path, &HashFile(statement.scheme)).await?;
         self.record_hash(statement.scheme, &hashed);
         request.check_record(&hashed.record)?;
-        request.check_summary(&hashed.summary)?;
+        if !request.matches_summary(&hashed.summary) {
+            return Err(request.describe_commitment(hashed.summary.content.commitment));
+        }
         let job = SampleFile { statement, parameters, tree: TreeSource::Summary(hashed.summary) };
-        lease.call(path, &job).await?.ok_or(Failure::Wrong("the file is being modified".into()))
+        let evidence = lease.call(path, &job).await?;
+        Ok((evidence.ok_or(Failure::Wrong("the file is being modified".into()))?, lease))
     }
 }

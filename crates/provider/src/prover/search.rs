@@ -1,8 +1,8 @@
 //! Finds the files of needed content in the slot directories.
 //!
 //! A scan runs only while some content is `missing`. It reads the catalog and lists the directories,
-//! and `identify` examines the files. Each directory and file is a task of its own, so one that hangs
-//! hides no other.
+//! and `identify` examines the files, in the order of `steps`: first those with the inode or the name of
+//! a missing file, and then the unknown ones.
 //!
 //! A name, an inode, a catalog record or an earlier hash only orders the search. An ordinary scan
 //! skips the files that such hints assign to other content, and a *full* scan skips none.
@@ -11,10 +11,9 @@ use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures::future::{BoxFuture, FutureExt, join_all};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofledger_types::{OwedSlot, ProofScheme, Round, SlotId};
 use tokio::sync::watch;
@@ -23,18 +22,22 @@ use super::Prover;
 use super::identify::{ExaminedFile, SearchPlan};
 use super::missing::MissingSet;
 use super::request::Request;
-use crate::catalog::{Catalog, CatalogCursor, FileRecord};
+use super::steps::{Action, Rank, Step};
+use crate::catalog::{CATALOG_NAME, CatalogCursor, FileRecord};
 use crate::content_key::ContentKey;
-use crate::disk::Demand;
-use crate::file_index::{FileIndex, hash_suffixes};
-use crate::jobs::{FindSlotTrees, PathKind, ReadCatalog, ReadPath};
+use crate::directory::DirectoryEntry;
+use crate::disk::{Class, Demand};
+use crate::file_index::FileIndex;
+use crate::jobs::{FindSlotTrees, ReadCatalog};
 use crate::log_limit::LogLimit;
 use crate::poll_timer::wait_for_poll;
 use crate::summary::Summary;
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(250);
-/// The files whose metadata one scan reads ahead of the proofs, for each of `urgent_file_counts`.
-const MAX_URGENT_FILES: usize = 4096;
+/// Leaves the state directory's other workers to the proofs of intact files.
+const MAX_CONCURRENT_LOADS: usize = 16;
+/// Every request may be waiting for the catalog.
+const CATALOG_DEMAND: Demand = Demand::new(Class::Response, Round::MAX);
 /// Proofs count as in progress for this long after one was built.
 const PROOF_ACTIVITY_DURATION: Duration = Duration::from_secs(1);
 
@@ -53,40 +56,16 @@ pub(super) struct SearchState {
     pub examined_files: HashMap<Arc<Path>, ExaminedFile>,
     /// The files that had no such size when they were last examined. They are examined last.
     pub unlikely_paths: HashSet<Arc<Path>>,
-    /// The hashes of unknown files that are queued or running.
-    pub pending_hash_count: usize,
-    /// The files that wait to be hashed again.
-    pub pending_rehashes: HashSet<Arc<Path>>,
-    /// The steps that are queued or running. A later scan does not repeat them.
-    pending_steps: HashSet<(Arc<Path>, Step)>,
+    /// Whether a scan is reading the catalog and the fingerprints.
+    is_planning: bool,
     catalog_cursor: CatalogCursor,
     pub last_proof_at: Option<Instant>,
-    /// That of the newest request for a proof.
-    pub proof_deadline: Option<Round>,
     log_limit: LogLimit,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Step {
-    List,
-    Identify,
-    /// It ranks just before the proofs, and does not wait for a pending `Identify` of its file.
-    IdentifyUrgently(Round),
 }
 
 #[derive(Default)]
 pub(super) struct Scan {
     pub is_full: bool,
-    /// Set if a challenge waits for it: the rank of the files that the catalog lacks.
-    urgent_round: Option<Round>,
-    /// By the number of trailing path components that a file shares with a challenged one, so that
-    /// unrelated files do not use up the limit of a copy that has kept its name.
-    urgent_file_counts: [AtomicUsize; 4],
-    /// The results of `hash_suffixes` for the challenged files, with a size of 0.
-    urgent_suffixes: HashSet<u64>,
-    /// Those of the challenged files. An entry with one has that rank too, whatever its name.
-    urgent_inodes: HashSet<u64>,
-    pub urgent_read_count: AtomicUsize,
     /// The canonical directories that it has listed. Links can form cycles.
     visited: Mutex<HashSet<Arc<Path>>>,
 }
@@ -206,8 +185,7 @@ impl SearchState {
 
 impl Prover {
     pub(super) fn is_searching(&self) -> bool {
-        let search = self.search.lock();
-        search.pending_steps.len() + search.pending_hash_count > 0
+        self.search.lock().is_planning || !self.steps.lock().is_empty()
     }
 
     /// Returns `None` unless a scan is due.
@@ -218,68 +196,48 @@ impl Prover {
         self.metrics.unavailable_files.set(owed.count() as u64);
         if search.missing.is_empty() {
             search.unlikely_paths = HashSet::new();
+            self.steps.lock().shrink_queues();
             return None;
         }
         let (deadlines, now) = (self.get_deadlines(), Instant::now());
-        let is_proving = self.scheduler.has_parked_leases()
+        let is_proving = self.admission.count_withheld() > 0
             || search.last_proof_at.is_some_and(|time| now < time + PROOF_ACTIVITY_DURATION);
         let is_full = search.missing.start_scan(deadlines, is_proving, now)?;
         if is_full {
             self.reset_copy_listing();
         }
-        let (urgent_keys, index) =
-            (search.missing.take_urgent_keys(deadlines, now), self.index.lock());
-        let paths = urgent_keys
-            .iter()
-            .flat_map(|&key| index.get_paths(key).iter().chain(index.get_located_paths(key)));
-        let urgent_suffixes = paths.clone().flat_map(|path| hash_suffixes(path, 0)).collect();
-        let records = paths.flat_map(|path| [index.get_record(path), index.get_location(path)]);
-        let urgent_inodes = records.flatten().map(|record| record.version.inode).collect();
-        let urgent_round = search.proof_deadline.filter(|_| !urgent_keys.is_empty());
-        let urgent_round = urgent_round.map(|round| Round(round.0.saturating_sub(1)));
-        Some(Arc::new(Scan {
-            is_full,
-            urgent_round,
-            urgent_inodes,
-            urgent_suffixes,
-            ..Scan::default()
-        }))
+        search.is_planning = true;
+        Some(Arc::new(Scan { is_full, ..Scan::default() }))
     }
 
     pub(super) async fn run_scans(self: Arc<Self>) {
         let mut has_listed_trees = false;
-        let demand = Demand::new_short(Round(0));
-        let catalog_step = (Catalog::new(&self.store.state_directory).path, Step::List);
         loop {
             wait_for_poll(MIN_SCAN_INTERVAL).await;
             let Some(scan) = self.start_scan() else { continue };
-            self.search.lock().pending_steps.insert(catalog_step.clone());
             self.read_catalog().await;
             if !has_listed_trees && !self.search.lock().missing.is_empty() {
-                let output = self.run_state_job(demand, &FindSlotTrees).await;
+                let output = self.run_state_job(CATALOG_NAME, CATALOG_DEMAND, FindSlotTrees).await;
                 has_listed_trees = output.is_some();
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
             self.load_fingerprints().await;
-            let is_missing = {
-                let mut search = self.search.lock();
-                let deadlines = self.get_deadlines();
-                search.plan = SearchPlan::new(&search.missing, &self.index.lock(), deadlines);
-                !search.missing.is_empty()
-            };
-            for root in self.slot_directories.iter().filter(|_| is_missing) {
+            let (mut search, deadlines) = (self.search.lock(), self.get_deadlines());
+            search.plan = SearchPlan::new(&search.missing, &self.index.lock(), deadlines);
+            for root in self.slot_directories.iter().filter(|_| !search.missing.is_empty()) {
                 let path: Arc<Path> = root.as_path().into();
-                let root = ListedPath { name: path.clone(), path, slot: None };
-                self.start_step(root, Step::List, &scan);
+                let listed = ListedPath { name: path.clone(), path, slot: None };
+                let step = Step { listed, action: Action::Inspect, scan: scan.clone() };
+                self.queue_step(step, Rank::Directory);
             }
-            self.search.lock().pending_steps.remove(&catalog_step);
+            search.is_planning = false;
         }
     }
 
     /// Adds the records that are new since the last call.
     pub(super) async fn read_catalog(&self) {
         let job = ReadCatalog(self.search.lock().catalog_cursor);
-        let output = self.run_state_job(Demand::new_short(Round(0)), &job).await;
+        let output = self.run_state_job(CATALOG_NAME, CATALOG_DEMAND, job).await;
         let Some((records, next_cursor)) = output else { return };
         self.search.lock().catalog_cursor = next_cursor;
         let mut keys = Vec::new();
@@ -301,55 +259,23 @@ impl Prover {
             let unknown = search.missing.iter_entries().filter(|entry| entry.fingerprint.is_none());
             unknown.map(|entry| entry.request).collect()
         };
-        let load = async |request: &Request| {
+        let load = |request: Request| async move {
+            let request = &request;
             let fingerprint = self.load_summary(request).await.map(|summary| summary.fingerprint);
             self.search.lock().missing.set_fingerprint(request, fingerprint);
         };
-        join_all(requests.iter().map(load)).await;
+        stream::iter(requests).for_each_concurrent(MAX_CONCURRENT_LOADS, load).await;
     }
 
-    pub(super) fn start_step(self: &Arc<Self>, listed: ListedPath, step: Step, scan: &Arc<Scan>) {
-        if self.search.lock().pending_steps.insert((listed.path.clone(), step)) {
-            tokio::spawn(self.clone().run_step(listed, step, scan.clone()));
-        }
-    }
-
-    fn run_step(
-        self: Arc<Self>,
-        listed: ListedPath,
-        step: Step,
-        scan: Arc<Scan>,
-    ) -> BoxFuture<'static, ()> {
-        let run = async move {
-            let result = match step {
-                Step::List => self.scan_directory(&listed, &scan).await,
-                Step::Identify => self.identify_file(&listed, &scan, None).await,
-                Step::IdentifyUrgently(round) => {
-                    self.identify_file(&listed, &scan, Some(round)).await
-                }
-            };
-            let mut search = self.search.lock();
-            if let Err(error) = result {
-                search.report_failure(&listed.path, &error);
-            }
-            search.pending_steps.remove(&(listed.path, step));
-        };
-        run.boxed()
-    }
-
-    async fn scan_directory(
+    /// Queues the `entries` of the canonical `directory`, which `listed` leads to.
+    pub(super) fn queue_entries(
         self: &Arc<Self>,
-        listed: &ListedPath,
+        (listed, directory): (&ListedPath, Arc<Path>),
+        entries: Vec<DirectoryEntry>,
         scan: &Arc<Scan>,
-    ) -> io::Result<()> {
-        let demand = Demand::new_short(Round(0));
-        let PathKind::Directory(directory, entries) =
-            self.scheduler.run_job(&listed.path, demand, &ReadPath).await?
-        else {
-            return Err(io::ErrorKind::NotADirectory.into());
-        };
-        if !scan.visited.lock().insert(directory.0) {
-            return Ok(());
+    ) {
+        if !scan.visited.lock().insert(directory) {
+            return;
         }
         for entry in entries {
             let (path, slot) = (entry.path.0, entry.slot.filter(|_| !entry.is_directory));
@@ -360,40 +286,24 @@ impl Prover {
             {
                 search.announce_content(key, None);
             }
-            let is_retried = || {
-                self.scheduler.get_hung_duration(&path).is_some()
-                    && search.is_requested(&index, &path, slot)
+            let is_retried =
+                self.scheduler.is_hung(&path) && search.is_requested(&index, &path, slot);
+            let is_serving = search.is_presumed_serving(&index, &path, slot);
+            let rank = match search.plan.rank_entry(&path, entry.inode) {
+                _ if entry.is_directory => Some(Rank::Directory),
+                _ if is_retried => None,
+                rank @ Some(Rank::Hinted { distance: 0, .. }) => rank,
+                _ if is_serving => scan.is_full.then_some(Rank::Unlikely),
+                _ if search.unlikely_paths.contains(&path) => Some(Rank::Unlikely),
+                rank => rank.or(Some(Rank::UnknownEntry)),
             };
-            let is_renamed = scan.urgent_inodes.contains(&entry.inode);
-            let is_skipped = !entry.is_directory
-                && ((!scan.is_full
-                    && !is_renamed
-                    && search.is_presumed_serving(&index, &path, slot))
-                    || is_retried());
-            search.missing.count_listed_entries(if is_skipped { 1 } else { 2 });
-            let is_known = index.get_record(&path).or(index.get_location(&path)).is_some();
+            search.missing.count_listed_entries(1 + u32::from(rank.is_some()));
             drop((index, search));
-            if !is_skipped {
-                let has_room = || {
-                    let suffixes = hash_suffixes(&path, 0);
-                    let shared = suffixes.take_while(|it| scan.urgent_suffixes.contains(it));
-                    scan.urgent_file_counts[shared.count()].fetch_add(1, Relaxed) < MAX_URGENT_FILES
-                };
-                let step = match scan.urgent_round {
-                    _ if entry.is_directory => Step::List,
-                    Some(round)
-                        if self.scheduler.get_hung_duration(&path).is_none()
-                            && (is_renamed || !is_known && has_room()) =>
-                    {
-                        Step::IdentifyUrgently(round)
-                    }
-                    _ => Step::Identify,
-                };
-                let name = listed.name.join(&**entry.name);
-                let name = if *name == *path { path.clone() } else { name.into() };
-                self.start_step(ListedPath { path, name, slot }, step, scan);
-            }
+            let Some(rank) = rank else { continue };
+            let name = listed.name.join(&**entry.name);
+            let name = if *name == *path { path.clone() } else { name.into() };
+            let listed = ListedPath { path, name, slot };
+            self.queue_step(Step { listed, action: Action::Inspect, scan: scan.clone() }, rank);
         }
-        Ok(())
     }
 }

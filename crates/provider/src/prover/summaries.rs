@@ -5,41 +5,62 @@ use std::path::Path;
 use std::sync::Arc;
 
 use proofledger_types::{ProofScheme, Round, SlotContent};
+use tokio::sync::OwnedSemaphorePermit;
 
 use super::Prover;
 use super::request::Request;
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, Job};
+use crate::disk::{Class, Demand, Job};
 use crate::jobs::{IndexFile, LoadSummary, RebuildTree, StoreSummary};
 use crate::summary::{Summary, SummaryNodes};
-use crate::trees::MAX_SMALL_FILE_BYTES;
+use crate::trees::{MAX_SMALL_FILE_BYTES, SUMMARY_DIRECTORY};
 
 /// Further summaries stay only on the disks.
 pub(super) const MAX_SUMMARY_BYTES: usize = 256 << 20;
+/// These parts of the state directory have outages of their own, so that neither a slow write nor a
+/// slot file that hangs in a rebuild keeps proofs from the trees.
+pub(super) const WRITE_PART: &str = "";
+const REBUILD_PART: &str = "trees-v1/*.partial";
+
+/// It holds a permit for each of its bytes.
+pub(super) type CachedSummary = (Arc<Summary>, OwnedSemaphorePermit);
 
 impl Prover {
-    pub(super) fn get_summary(&self, key: ContentKey) -> Option<Arc<Summary>> {
-        self.summaries.lock().get(&key).map(|(summary, _)| summary.clone())
+    pub(super) fn get_summary(&self, request: &Request) -> Option<Arc<Summary>> {
+        let summaries = self.summaries.lock();
+        let cached = Vec::from_iter(summaries.get(&request.key)?.iter().map(|it| it.0.clone()));
+        drop(summaries);
+        cached.into_iter().find(|summary| request.matches_summary(summary))
     }
 
     fn cache_summary(&self, key: ContentKey, summary: &Arc<Summary>) {
         let summary = summary.shrink_nodes().map_or(summary.clone(), Arc::new);
         let permit = self.summary_permits.clone().try_acquire_many_owned(summary.count_bytes());
         if let (Ok(permit), true) = (permit, summary.content.size_bytes > MAX_SMALL_FILE_BYTES) {
-            self.summaries.lock().insert(key, (summary, permit));
+            let mut summaries = self.summaries.lock();
+            let cached = summaries.entry(key).or_insert(Vec::with_capacity(1));
+            cached.retain(|(other, _)| other.content != summary.content);
+            cached.push((summary, permit));
         }
     }
 
+    /// Tries memory, the state directory and the copies. A state directory that hangs is last.
     pub(super) async fn load_summary(&self, request: &Request) -> Option<Arc<Summary>> {
-        if let Some(summary) = self.get_summary(request.key) {
+        if let Some(summary) = self.get_summary(request) {
             return Some(summary);
         }
-        let job = LoadSummary(request.slot, request.statement);
-        let stored = self.run_state_job(Demand::new_short(request.deadline_round), &job).await;
-        let summary = match stored.flatten() {
-            None => self.load_summary_copy(request).await,
-            summary => summary,
-        };
+        let (is_hung, mut summary) = (self.state_directory.has_outage(), None);
+        if is_hung {
+            summary = self.load_summary_copy(request).await;
+        }
+        if summary.is_none() {
+            let job = LoadSummary(request.slot, request.statement);
+            summary =
+                self.run_state_job(SUMMARY_DIRECTORY, request.build_demand(), job).await.flatten();
+        }
+        if summary.is_none() && !is_hung {
+            summary = self.load_summary_copy(request).await;
+        }
         summary.inspect(|summary| self.cache_summary(request.key, summary))
     }
 
@@ -74,15 +95,16 @@ impl Prover {
         file: &Path,
         content: SlotContent,
     ) {
-        let (prover, key) = (self.clone(), ContentKey::from_commitment(scheme, content.commitment));
-        if !self.rebuilt_keys.lock().insert(key) {
+        let prover = self.clone();
+        if !self.rebuilt_commitments.lock().insert(content.commitment) {
             return;
         }
         let known = self.index.lock().get_record(file).cloned();
         let job = RebuildTree(content, IndexFile { known, ..IndexFile::new(file, scheme) });
         tokio::spawn(async move {
             let _permit = prover.rebuild_permits.acquire().await;
-            if prover.run_state_job(Demand::new_long(Round::MAX), &job).await == Some(true) {
+            let demand = Demand::new(Class::Hash, Round::MAX);
+            if prover.run_state_job(REBUILD_PART, demand, job).await == Some(true) {
                 prover.count_hashed_bytes(scheme, content.size_bytes);
             }
         });
@@ -96,8 +118,8 @@ impl Prover {
     ) -> bool {
         let permits = self.write_permits.clone();
         let Ok(permit) = permits.try_acquire_many_owned(byte_count + 1024) else { return false };
-        let (prover, demand) = (self.clone(), Demand::new_short(Round::MAX));
-        tokio::spawn(async move { (prover.run_state_job(demand, &job).await, permit) });
+        let (prover, demand) = (self.clone(), Demand::new(Class::Background, Round::MAX));
+        tokio::spawn(async move { (prover.run_state_job(WRITE_PART, demand, job).await, permit) });
         true
     }
 }

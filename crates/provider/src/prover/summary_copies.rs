@@ -12,31 +12,31 @@ use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use parking_lot::Mutex;
-use proofledger_types::{ProofScheme, Round};
+use proofledger_types::{Digest, ProofScheme, Round};
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::timeout;
 
 use super::Prover;
 use super::request::Request;
-use super::state_disk::CacheDisk;
+use super::summaries::WRITE_PART;
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, Job, report_progress};
+use crate::disk::{Class, Demand, Job, Scheduler, report_progress};
 use crate::jobs::LoadSummary;
+use crate::state_directory::StateDirectory;
 use crate::summary::Summary;
 use crate::trees::{SUMMARY_DIRECTORY, TreeStore};
 
 /// Like every name that starts with a dot, it is neither searched nor indexed.
 pub const COPY_DIRECTORY: &str = ".proofledger";
-const WRITE_DEMAND: Demand = Demand::new_short(Round::MAX);
+const WRITE_DEMAND: Demand = Demand::new(Class::Background, Round::MAX);
 
 /// The contents with a copy in each slot directory. The first lookup lists the directories.
 pub(super) type CopyListing = Arc<OnceCell<Vec<Mutex<HashSet<ContentKey>>>>>;
 
 /// The copies in one slot directory.
 pub(super) struct SummaryCopies {
-    pub disk: CacheDisk,
+    directory: Arc<StateDirectory>,
     /// The copies that were checked in this period, and whether that is still in progress.
-    checked_keys: Mutex<HashMap<ContentKey, bool>>,
+    checked_keys: Mutex<HashMap<(ContentKey, Digest), bool>>,
     /// Allows one check at a time.
     permits: Semaphore,
     /// Whether a write has failed in this period. Then no other is tried.
@@ -45,9 +45,12 @@ pub(super) struct SummaryCopies {
 }
 
 impl SummaryCopies {
-    pub fn new(slot_directory: &Path) -> Arc<Self> {
+    pub fn new(scheduler: &Arc<Scheduler>, slot_directory: &Path) -> Arc<Self> {
         Arc::new(Self {
-            disk: CacheDisk::new(&slot_directory.join(COPY_DIRECTORY)),
+            directory: StateDirectory::new_for_copies(
+                scheduler,
+                &slot_directory.join(COPY_DIRECTORY),
+            ),
             checked_keys: Mutex::default(),
             permits: Semaphore::new(1),
             is_unwritable: AtomicBool::new(false),
@@ -115,11 +118,16 @@ impl Job for RemoveSummaryCopies {
 }
 
 impl Prover {
-    /// Returns those of the slot directory that contains `file`, or else of the first one.
-    pub(super) fn find_summary_copies(&self, file: &Path) -> Option<&Arc<SummaryCopies>> {
-        self.summary_copies.get(self.find_directory_index(file))
+    async fn query_copies<J: Job>(
+        &self,
+        copies: &SummaryCopies,
+        (name, demand): (&'static str, Demand),
+        job: J,
+    ) -> Result<J::Output> {
+        copies.directory.query_cache(name, demand.with_min_timeout(self.state_timeout), job).await
     }
 
+    /// Returns the slot directory that contains `file`, or else the first one.
     fn find_directory_index(&self, file: &Path) -> usize {
         self.slot_directories.iter().position(|root| file.starts_with(root)).unwrap_or(0)
     }
@@ -132,10 +140,8 @@ impl Prover {
         let listing = self.copy_listing.lock().clone();
         let key_sets = listing.get_or_init(|| self.list_summary_copies()).await;
         for (copies, keys) in self.summary_copies.iter().zip(key_sets) {
-            // A dead mount may never get a worker.
             if keys.lock().contains(&request.key)
-                && let Ok(Some(summary)) =
-                    timeout(2 * self.state_timeout, self.read_summary_copy(copies, request)).await
+                && let Some(summary) = self.read_summary_copy(copies, request).await
             {
                 return Some(summary);
             }
@@ -150,10 +156,9 @@ impl Prover {
 
     async fn list_summary_copies(&self) -> Vec<Mutex<HashSet<ContentKey>>> {
         let list_keys = async |copies: &Arc<SummaryCopies>| {
-            let list =
-                self.run_disk_job(&copies.disk, Demand::new_short(Round(0)), &ListSummaryCopies);
-            let result = timeout(2 * self.state_timeout, list).await;
-            Mutex::new(result.into_iter().flatten().flatten().collect())
+            let part = (SUMMARY_DIRECTORY, Demand::new(Class::Response, Round::MAX));
+            let result = self.query_copies(copies, part, ListSummaryCopies).await;
+            Mutex::new(result.into_iter().flatten().collect())
         };
         join_all(self.summary_copies.iter().map(list_keys)).await
     }
@@ -164,20 +169,18 @@ impl Prover {
         request: &Request,
     ) -> Option<Arc<Summary>> {
         let job = LoadSummary(request.slot, request.statement);
-        let demand = Demand::new_short(request.deadline_round);
-        let summary = self.run_disk_job(&copies.disk, demand, &job).await.ok()??;
-        request.check_summary(&summary).is_ok().then_some(summary)
+        self.query_copies(copies, (SUMMARY_DIRECTORY, request.build_demand()), job).await.ok()?
     }
 
     /// Checks the copy for `file` in the background, once per period, and writes it unless it is intact.
     pub(super) fn ensure_summary_copy(self: &Arc<Self>, request: &Request, file: &Path) {
-        let Some(copies) = self.find_summary_copies(file).cloned() else { return };
+        let own_index = self.find_directory_index(file);
+        let Some(copies) = self.summary_copies.get(own_index).cloned() else { return };
         match copies.checked_keys.lock() {
-            keys if keys.contains_key(&request.key) => return,
-            mut keys => keys.insert(request.key, true),
+            keys if keys.contains_key(&request.get_content_id()) => return,
+            mut keys => keys.insert(request.get_content_id(), true),
         };
         let (prover, request) = (self.clone(), Request { deadline_round: Round::MAX, ..*request });
-        let own_index = self.find_directory_index(file);
         tokio::spawn(async move {
             let _permit = copies.permits.acquire().await;
             // Boxing keeps the many tasks that wait for the permit small.
@@ -189,7 +192,7 @@ impl Prover {
                      is lost, such files are read in full before their next proof"
                 );
             }
-            copies.checked_keys.lock().insert(request.key, false);
+            copies.checked_keys.lock().insert(request.get_content_id(), false);
         });
     }
 
@@ -206,7 +209,7 @@ impl Prover {
             }
             let Some(summary) = self.load_summary(request).await else { return Ok(()) };
             let job = StoreSummaryCopy(request.statement.scheme, summary);
-            result = self.run_disk_job(&copies.disk, WRITE_DEMAND, &job).await;
+            result = self.query_copies(copies, (WRITE_PART, WRITE_DEMAND), job).await;
             if result.is_ok() {
                 let listing = self.copy_listing.lock();
                 listing.get().map(|key_sets| key_sets[index].lock().insert(request.key));
@@ -219,12 +222,12 @@ impl Prover {
     }
 
     pub(super) fn remove_summary_copies(self: &Arc<Self>, keys: &HashSet<ContentKey>) {
-        for copies in self.summary_copies.iter().filter(|_| !keys.is_empty()).cloned() {
-            let (prover, job) = (self.clone(), RemoveSummaryCopies(keys.clone()));
+        for copies in self.summary_copies.iter().filter(|_| !keys.is_empty()) {
+            let (prover, copies) = (self.clone(), copies.clone());
+            let job = RemoveSummaryCopies(keys.clone());
             tokio::spawn(async move {
-                let removal = prover.run_disk_job(&copies.disk, WRITE_DEMAND, &job);
                 // A copy that stays costs only space.
-                drop(timeout(prover.get_deadlines().period, removal).await);
+                drop(prover.query_copies(&copies, (WRITE_PART, WRITE_DEMAND), job).await);
             });
         }
     }

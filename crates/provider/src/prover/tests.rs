@@ -2,7 +2,6 @@ use std::fs;
 use std::io::Cursor;
 use std::os::unix::fs::PermissionsExt;
 
-use proofledger_expected_failure::{allow_failure, expect_failure};
 use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -10,9 +9,9 @@ use tempfile::TempDir;
 use super::*;
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::cleanup::Cleanup;
-use crate::disk::{Demand, Lease, WirePath};
+use crate::disk::{Class, Lease, WirePath};
 use crate::test_support::{start_scheduler, wait_until};
-use crate::trees::{MAX_SMALL_FILE_BYTES, SECRET_FILE_MODE, TreeName};
+use crate::trees::{MAX_SMALL_FILE_BYTES, SECRET_FILE_MODE, TreeName, TreeStore};
 
 const SLOT: SlotId = SlotId(7);
 const SCHEMES: [ProofScheme; 3] = [ProofScheme::Merkle, ProofScheme::Token, ProofScheme::Compact];
@@ -34,7 +33,9 @@ fn start_prover(directory: &TempDir, parameters: &Parameters) -> Arc<Prover> {
     roots.extend(Some(get_path("other-slots")).filter(|path| path.exists()));
     let (state, parameters) = (get_path("state"), parameters.clone());
     let get_parameters = Box::new(move || parameters.clone());
-    Prover::start(start_scheduler(), roots, &state, get_parameters, Metrics::default()).unwrap()
+    let scheduler = start_scheduler(&roots);
+    let state = StateDirectory::new_unlocked(&scheduler, &state);
+    Prover::start(scheduler, roots, state, get_parameters, Metrics::default()).unwrap()
 }
 
 impl Fixture {
@@ -80,12 +81,16 @@ impl Fixture {
         self.directory.path().join(name)
     }
 
+    fn get_store(&self) -> TreeStore {
+        TreeStore::new(&self.get_path("state"))
+    }
+
     fn get_key(&self) -> ContentKey {
         ContentKey::from_commitment(self.parameters.proof_scheme, self.content.commitment)
     }
 
     fn get_tree_path(&self) -> Arc<Path> {
-        self.prover.store.get_tree_path(TreeName::Content(self.get_key()))
+        self.get_store().get_tree_path(TreeName::Content(self.get_key()))
     }
 
     /// Returns the failure message. Panics if the evidence would not count.
@@ -100,7 +105,7 @@ impl Fixture {
             deadline_round: Round(1),
             is_acceptance,
         };
-        let (evidence, _) = self.prover.build_evidence(request, None).await?;
+        let (evidence, _) = self.prover.build_evidence(request, &Mutex::default()).await?;
         assert!(statement.verify_evidence(&self.parameters, &evidence));
         Ok(())
     }
@@ -111,8 +116,8 @@ impl Fixture {
 
     /// No large file is hashed until the result is dropped.
     async fn take_long_workers(&self) -> Vec<Lease> {
-        let (path, demand) = (Path::new(""), Demand::new_long(Round(0)));
-        let leases = (0..8).map(|_| self.prover.scheduler.acquire_worker(path, demand));
+        let (path, demand) = (self.get_path("slots").into(), Demand::new(Class::Hash, Round(0)));
+        let leases = (0..8).map(|_| self.prover.scheduler.acquire_worker(&path, demand));
         futures::future::join_all(leases).await
     }
 
@@ -179,8 +184,9 @@ async fn partial_loss_is_detected_at_the_documented_rate() {
 async fn tree_is_removed_only_when_its_content_is_neither_needed_nor_stored() {
     for scheme in [ProofScheme::Merkle, ProofScheme::Compact] {
         let fixture = Fixture::restart_after_proof(scheme, LARGE_BYTES).await;
-        let Prover { store, slot_directories, scheduler, .. } = &*fixture.prover;
-        let cleanup = Cleanup { scheduler, store: store.clone(), slot_directories };
+        let Prover { state_directory, slot_directories, scheduler, .. } = &*fixture.prover;
+        let cleanup = Cleanup { scheduler, state_directory, slot_directories };
+        let store = fixture.get_store();
         let catalog = Catalog::new(&store.state_directory);
         let paths = [
             fixture.get_tree_path(),
@@ -403,20 +409,57 @@ async fn moved_file_is_tried_before_any_file_of_its_size_is_read() {
     }
 }
 
-/// A known issue. Only its contents tell such a file from thousands of others of its size.
-#[test]
-fn copy_with_a_new_name_is_a_candidate_before_it_is_read() {
-    let suggested_keys = tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
-        fixture.prove_period(0).await.unwrap();
-        let path: Arc<Path> = fixture.get_path("slots/copy").into();
-        fs::copy(fixture.get_path("slots/7"), &path).unwrap();
-        let version = (&fs::metadata(&path).unwrap()).into();
-        fixture.prover.index.lock().insert_moved_path(&path, version)
-    });
-    expect_failure("the copy must be read", || {
-        assert!(!suggested_keys.is_empty(), "the copy must be read");
-    });
+/// Only its contents tell such a copy from the other files of its size, so each of them may be read.
+#[tokio::test]
+async fn copy_with_a_new_name_costs_one_fingerprint_of_each_file_of_its_size_and_no_hash() {
+    const OTHER_COUNT: u64 = 300;
+    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES).await;
+    for name in 0..OTHER_COUNT {
+        let file = fs::File::create(fixture.get_path(&format!("slots/other-{name}"))).unwrap();
+        file.set_len(LARGE_BYTES as u64).unwrap();
+    }
+    fs::copy(fixture.get_path("slots/7"), fixture.get_path("slots/copy")).unwrap();
+    fs::remove_file(fixture.get_path("slots/7")).unwrap();
+    let _leases = fixture.take_long_workers().await;
+    while fixture.prove_period(1).await.is_err() {}
+    assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0);
+    let examined_files = &fixture.prover.search.lock().examined_files;
+    assert!(examined_files.len() as u64 <= OTHER_COUNT + 1);
+}
+
+/// The test stores the tree and the summary of another file under this file's salt, as a customer's
+/// collision would.
+#[tokio::test]
+async fn files_with_one_salt_keep_their_own_trees() {
+    let other = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES + 1).await;
+    let mut fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+    let list_paths =
+        |it: &Fixture| [it.get_tree_path(), it.get_store().get_summary_path(it.get_key())];
+    fs::create_dir(fixture.get_path("state/summaries-v1")).unwrap();
+    for (from, to) in list_paths(&other).iter().zip(list_paths(&fixture)) {
+        fs::copy(from, to).unwrap();
+    }
+    fixture.prove_period(0).await.unwrap();
+    fixture.wait_for_stored_state().await;
+    let Prover { state_directory, slot_directories, scheduler, .. } = &*fixture.prover;
+    let cleanup = Cleanup { scheduler, state_directory, slot_directories };
+    cleanup.remove_obsolete_state(&[], async || Some(Vec::new()), |_| false).await.unwrap();
+    let read_files = |it| list_paths(it).map(|path| fs::read(path).unwrap());
+    assert!(read_files(&fixture) == read_files(&other), "the first file has lost its tree");
+
+    fs::remove_dir_all(fixture.get_path("slots").join(COPY_DIRECTORY)).unwrap();
+    for lost_name in ["summaries-v1", "trees-v1"] {
+        let [path, lost_path] =
+            [&format!("state/{lost_name}"), "lost"].map(|it| fixture.get_path(it));
+        fs::rename(&path, &lost_path).unwrap();
+        restart_prover(&mut fixture, true).await;
+        fixture.prove_period(1).await.unwrap();
+        assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0, "without {lost_name}");
+        fs::rename(lost_path, path.with_extension("restored")).unwrap();
+        while fs::rename(path.with_extension("restored"), &path).is_err() {
+            drop(fs::remove_dir_all(&path));
+        }
+    }
 }
 
 /// The other files have the fingerprint of the slot's file, as disk images can.
@@ -481,7 +524,7 @@ async fn mount_that_gets_no_worker_keeps_no_request_from_a_copy() {
                 .lock()
                 .insert_path(fixture.get_key(), &fixture.get_path(name).into());
         }
-        fixture.prover.scheduler.simulate_dead_mount(&fixture.get_path("dead-disk"), 16);
+        fixture.prover.scheduler.simulate_dead_volume(&fixture.get_path("dead-disk"), 16);
         let result = tokio::time::timeout(Duration::from_secs(120), fixture.prove_period(0)).await;
         assert_eq!(result, Ok(Ok(())));
     }
@@ -499,7 +542,7 @@ async fn copy_that_timed_out_is_retried_beside_a_mount_that_gets_no_worker() {
     }
     fixture.prover.index.lock().insert_name(SLOT, &copy);
     let scheduler = &fixture.prover.scheduler;
-    scheduler.simulate_dead_mount(&fixture.get_path("dead-disk"), 16);
+    scheduler.simulate_dead_volume(&fixture.get_path("dead-disk"), 16);
     let worker = scheduler.simulate_timeout(&copy);
     scheduler.delay_probes(&copy);
     let mut proof = Box::pin(fixture.prove_period(0));
@@ -537,7 +580,7 @@ async fn damaged_tree_or_summary_costs_no_hash_after_a_restart() {
             let path = if is_tree {
                 fixture.get_tree_path()
             } else {
-                fixture.prover.store.get_summary_path(fixture.get_key())
+                fixture.get_store().get_summary_path(fixture.get_key())
             };
             let mut bytes = fs::read(&path).unwrap();
             damage(&mut bytes);
@@ -551,7 +594,7 @@ async fn damaged_tree_or_summary_costs_no_hash_after_a_restart() {
 #[tokio::test]
 async fn large_compact_file_has_a_small_summary_that_replaces_its_index() {
     let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 70_000_000).await;
-    let summary_path = fixture.prover.store.get_summary_path(fixture.get_key());
+    let summary_path = fixture.get_store().get_summary_path(fixture.get_key());
     assert!(fs::metadata(summary_path).unwrap().len() < 33_000);
     let index = fs::read(fixture.get_tree_path()).unwrap();
     fixture.block_rebuilds();
@@ -688,11 +731,12 @@ async fn damaged_summary_copy_hides_no_intact_one() {
 
 #[tokio::test]
 async fn content_without_a_summary_costs_no_job_per_slot_directory() {
-    let (directory, scheduler) = (TempDir::new().unwrap(), start_scheduler());
-    let roots = (0..36).map(|name| directory.path().join(format!("disk-{name}"))).collect();
+    let directory = TempDir::new().unwrap();
+    let roots = Vec::from_iter((0..36).map(|name| directory.path().join(format!("disk-{name}"))));
+    let scheduler = start_scheduler(&roots);
+    let state = StateDirectory::new_unlocked(&scheduler, directory.path());
     let (get_parameters, metrics) = (Box::new(Parameters::default), Metrics::default());
-    let prover =
-        Prover::start(scheduler.clone(), roots, directory.path(), get_parameters, metrics).unwrap();
+    let prover = Prover::start(scheduler.clone(), roots, state, get_parameters, metrics).unwrap();
     for index in 0..100 {
         let content = SlotContent { commitment: Digest([index; 32]), size_bytes: 1 << 30 };
         let obligation = Obligation::Proof { slot: SLOT, period: 0 };
@@ -704,34 +748,26 @@ async fn content_without_a_summary_costs_no_job_per_slot_directory() {
     assert!(scheduler.count_queued_jobs() <= 100 + 36, "{} jobs", scheduler.count_queued_jobs());
 }
 
-/// A known issue. No directory is writable, and only a hash of the whole file yields the nodes of an opening.
-#[test]
-fn proof_needs_no_full_hash_if_the_slot_directory_is_read_only_too() {
-    expect_failure("the proof waited for a full hash", || {
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
-            fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
-            fixture.prove_period(0).await.unwrap();
-            fixture.wait_for_stored_state().await;
-            let hashed_bytes = prove_without_state(fixture, true).await;
-            assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
-        });
-    });
-}
-
-/// The same known issue, after the first proof of a restart. The loss races the coarse summary.
-#[test]
-fn proof_needs_no_full_hash_before_the_coarse_summary_is_made() {
-    allow_failure("the proof waited for a full hash", || {
-        tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let fixture = Fixture::new(ProofScheme::Merkle, LARGE_BYTES);
-            fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
-            fixture.prove_period(0).await.unwrap();
-            fixture.wait_for_stored_state().await;
-            let hashed_bytes = prove_without_state(fixture, false).await;
-            assert_eq!(hashed_bytes, 0, "the proof waited for a full hash");
-        });
-    });
+/// No directory is writable, and only a hash of the whole file yields the nodes of an opening. With
+/// `has_summary_memory` the state is lost at a restart, and otherwise while the coarse summary is made.
+#[tokio::test]
+async fn file_without_any_stored_tree_is_hashed_at_most_once() {
+    let cases = [(ProofScheme::Compact, 2, true), (ProofScheme::Merkle, 1, false)];
+    for (scheme, pass_count, has_summary_memory) in cases {
+        let mut fixture = Fixture::new(scheme, LARGE_BYTES);
+        fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
+        fixture.prove_period(0).await.unwrap();
+        fixture.wait_for_stored_state().await;
+        restart_prover(&mut fixture, has_summary_memory).await;
+        fs::rename(fixture.get_path("state"), fixture.get_path("lost")).unwrap();
+        fs::write(fixture.get_path("state"), "not a directory").unwrap();
+        for period in 2..6 {
+            fixture.prove_period(period).await.unwrap();
+            wait_until(|| fixture.prover.summary_copies[0].is_idle()).await;
+        }
+        let hashed_bytes = fixture.prover.metrics.hashed_bytes.get();
+        assert!(hashed_bytes <= pass_count * LARGE_BYTES as u64, "{hashed_bytes} bytes");
+    }
 }
 
 #[tokio::test]

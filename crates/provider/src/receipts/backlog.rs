@@ -168,7 +168,6 @@ fn take_batch<'a, T: 'a>(
 
 #[cfg(test)]
 mod tests {
-    use proofledger_expected_failure::expect_failure;
     use proofledger_types::ChallengeId;
 
     use super::*;
@@ -216,13 +215,18 @@ mod tests {
         assert_eq!((backlog.byte_count, backlog.settled_byte_count), (0, 0));
     }
 
-    /// A known issue. No certificate confirms these obligations, and no disk accepts a write.
+    /// No certificate confirms these obligations, and no disk accepts a write. Signatures cannot be
+    /// recomputed and memory is finite, so the guarantee ends at `MAX_BACKLOG_BYTES`.
     #[test]
-    fn no_unconfirmed_receipt_is_lost_while_the_state_disk_hangs() {
-        expect_failure("a receipt is lost", || {
-            let mut backlog = Backlog::new();
-            let is_kept = |index| push_receipt(&mut backlog, &[index]) == 0;
-            assert!((0..100).all(is_kept), "a receipt is lost");
-        });
+    fn without_any_disk_64_mib_of_unconfirmed_receipts_are_kept_and_the_rest_are_counted() {
+        let mut backlog = Backlog::new();
+        let dropped_counts = Vec::from_iter((0..100).map(|it| push_receipt(&mut backlog, &[it])));
+        assert_eq!(dropped_counts, [vec![0; 63], vec![1; 37]].concat());
+        let mut stored = Vec::new();
+        while backlog.count_receipts() > 0 {
+            stored.extend(backlog.start_batch().iter().map(|receipt| receipt[0]));
+            backlog.remove_batch();
+        }
+        assert_eq!(stored, Vec::from_iter(0..63));
     }
 }

@@ -1,6 +1,5 @@
 //! Stores receipts in a slot directory while the state disk hangs or is full, before they are dropped.
 
-use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -19,7 +18,7 @@ use crate::jobs::OpenDirectory;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::prover::COPY_DIRECTORY;
-use crate::state_file::STATE_DEMAND;
+use crate::state_directory::STATE_DEMAND;
 
 /// A write to the state directory that takes less than this is only slow.
 const MIN_STALL: Duration = Duration::from_secs(2);
@@ -30,7 +29,7 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct OverflowWriter {
     scheduler: Arc<Scheduler>,
     /// The name of the log in the state directory.
-    log_name: OsString,
+    log_name: &'static str,
     /// The first is in use.
     slot_directories: Vec<PathBuf>,
     max_bytes: u64,
@@ -41,13 +40,13 @@ pub struct OverflowWriter {
 impl OverflowWriter {
     pub fn new(
         scheduler: &Arc<Scheduler>,
-        log_directory: &Path,
+        log_name: &'static str,
         slot_directories: &[PathBuf],
         max_bytes: u64,
     ) -> Self {
         Self {
             scheduler: scheduler.clone(),
-            log_name: log_directory.file_name().unwrap_or_default().into(),
+            log_name,
             slot_directories: slot_directories.to_vec(),
             max_bytes,
             segment_number: None,
@@ -92,7 +91,7 @@ impl OverflowWriter {
         let root = self.slot_directories[0].as_path().into();
         // A slot directory that has been removed must not be created again.
         self.scheduler.run_job(&root, STATE_DEMAND, &OpenDirectory).await?;
-        let directory: Arc<Path> = root.join(COPY_DIRECTORY).join(&self.log_name).into();
+        let directory: Arc<Path> = root.join(COPY_DIRECTORY).join(self.log_name).into();
         let job = AppendReceipts {
             max_bytes: self.max_bytes,
             segment_number: self.segment_number,

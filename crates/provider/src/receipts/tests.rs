@@ -72,8 +72,9 @@ async fn receipts_are_stored_once_the_disk_accepts_writes_again() {
         let (directory, metrics) = (TempDir::new().unwrap(), Metrics::default());
         let path = directory.path().join(RECEIPT_DIRECTORY);
         fs::write(&path, "not a directory").unwrap();
-        let (queue, writer) =
-            start_receipt_writer(&start_scheduler(), &path, &[], 1 << 20, &metrics);
+        let scheduler = start_scheduler(&[]);
+        let log = (&StateDirectory::new_unlocked(&scheduler, directory.path()), RECEIPT_DIRECTORY);
+        let (queue, writer) = start_receipt_writer(&scheduler, log, &[], 1 << 20, &metrics);
         for receipt in (0..300).map(build_receipt) {
             assert_eq!(queue.push_receipt(receipt.clone().into(), receipt.obligations), 0);
         }
@@ -98,8 +99,9 @@ async fn unconfirmed_receipts_overflow_into_a_slot_directory_while_the_state_dis
     fs::write(&path, "not a directory").unwrap();
     fs::create_dir(&slots).unwrap();
     let roots = [removed.clone(), slots.clone()];
-    let (queue, writer) =
-        start_receipt_writer(&start_scheduler(), &path, &roots, 1 << 30, &metrics);
+    let scheduler = start_scheduler(&roots);
+    let log = (&StateDirectory::new_unlocked(&scheduler, directory.path()), "log");
+    let (queue, writer) = start_receipt_writer(&scheduler, log, &roots, 1 << 30, &metrics);
     for challenge in 0..100 {
         let obligations = vec![build_receipt(challenge).obligations[0]; 1 << 14];
         assert_eq!(queue.push_receipt(Arc::new(challenge), obligations), 0, "a receipt is lost");

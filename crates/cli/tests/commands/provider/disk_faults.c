@@ -14,6 +14,7 @@
 // While "hang-trees" exists, opening a file below "trees-v1" blocks.
 // While "hang-state-creation" exists, creating the state directory blocks.
 // While "hang-state-links" exists, creating a link below it blocks.
+// While "hang-listing" exists, listing a directory whose path contains "unlisted" blocks.
 // While "task-limit" exists, threads start slowly, and none starts after the first fork.
 // While "no-forks" exists, fork fails.
 // While "few-forks" exists, a process has at most MAX_CHILDREN children.
@@ -41,9 +42,15 @@ static size_t read_counts[MAX_DESCRIPTORS];
 
 static bool is_active(const char *control_file) { return access(control_file, F_OK) == 0; }
 
-// `path` is volatile because Rust probes statx with NULL, against its declaration.
+// `path` is volatile because Rust probes statx with NULL, against its declaration. A path that starts
+// with a descriptor's link in /proc has the kind of that link's target.
 static char classify_path(const char *volatile path) {
   if (!path) return OTHER_FILE;
+  char link[64] = "", target[4096] = "";
+  int length = 0;
+  if (sscanf(path, "/proc/%*[^/]/fd/%*d%n", &length) == 0 && length > 0 && length < (int)sizeof link) {
+    if (readlink(memcpy(link, path, length), target, sizeof target - 1) > 0) return classify_path(target);
+  }
   return strstr(path, "faulty") ? FAULTY_FILE : strstr(path, "state") ? STATE_FILE : OTHER_FILE;
 }
 
@@ -83,6 +90,7 @@ int open64(const char *path, int flags, ...) {
 }
 
 DIR *opendir(const char *path) {
+  while (strstr(path, "unlisted") && is_active("hang-listing")) usleep(POLL_INTERVAL_US);
   wait_for_disk(classify_path(path));
   int descriptor = syscall(SYS_openat, AT_FDCWD, path, O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   return descriptor < 0 ? NULL : fdopendir(descriptor);

@@ -9,7 +9,7 @@ impl Worker {
     pub fn create_mock() -> (Self, tokio::net::UnixStream) {
         let (socket, remote) = tokio::net::UnixStream::pair().unwrap();
         let pid = Pid::from_raw(i32::MAX).unwrap();
-        (Self { socket: BufReader::new(socket), pid, call_path: None }, remote)
+        (Self { socket: BufReader::new(socket), pid, is_busy: false }, remote)
     }
 }
 
@@ -44,7 +44,7 @@ fn launcher_refuses_a_process_with_other_threads() {
 async fn process_that_reuses_the_id_of_an_exited_worker_is_not_killed() {
     let mut process = Command::new("sleep").arg("600").spawn().unwrap();
     let (socket, pid) = (tokio::net::UnixStream::pair().unwrap().0, Pid::from_child(&process));
-    Worker { socket: BufReader::new(socket), pid, call_path: None }.kill().await;
+    Worker { socket: BufReader::new(socket), pid, is_busy: false }.kill().await;
     process::kill_process(pid, Signal::TERM).unwrap();
     assert_eq!(process.wait().unwrap().signal(), Some(Signal::TERM.as_raw()));
 }

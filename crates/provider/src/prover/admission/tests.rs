@@ -1,59 +1,65 @@
 use std::sync::atomic::AtomicBool;
 
-use parking_lot::Mutex;
+use tokio::task::JoinSet;
 
 use super::*;
-use crate::test_support::wait_until;
 
-const GROUP_REQUEST_COUNT: usize = 30_000;
-
-/// The requests below `GROUP_REQUEST_COUNT` never get a worker.
-#[tokio::test(start_paused = true)]
-async fn hung_directory_starts_one_window_and_the_proofs_of_copied_files() {
-    let (dispatcher, started) = (Arc::<Dispatcher>::default(), Arc::new(Mutex::new(Vec::new())));
-    let senders: Vec<watch::Sender<_>> =
-        Vec::from_iter((0..2 * GROUP_REQUEST_COUNT).map(|_| watch::Sender::default()));
-    let build_group = |first: usize| {
-        let requests = (first..first + GROUP_REQUEST_COUNT).rev();
-        requests
-            .map(|request| Withheld { request, changes: senders[request].subscribe() })
-            .collect()
-    };
-    let serve = |(request, permit): (usize, _)| {
-        started.lock().push(request);
-        async move {
-            let _permit = permit;
-            if request < GROUP_REQUEST_COUNT {
-                std::future::pending().await
-            }
-        }
-    };
-    let (groups, is_closed) = ([0, GROUP_REQUEST_COUNT].map(build_group), AtomicBool::new(false));
-    let admission =
-        dispatcher.spawn_in_windows(groups.into(), (), |_| is_closed.load(Relaxed), serve);
-    let check = async {
-        tokio::time::sleep(100 * COPY_CHECK_INTERVAL).await;
-        assert_eq!(started.lock().len(), GROUP_REQUEST_COUNT + WINDOW_REQUEST_COUNT);
-        assert_eq!(dispatcher.count_withheld(), GROUP_REQUEST_COUNT - WINDOW_REQUEST_COUNT);
-        senders[20_000].send_replace(None);
-        wait_until(|| started.lock().last() == Some(&20_000)).await;
-        is_closed.store(true, Relaxed);
-        dispatcher.notify_new_period();
-    };
-    let both = async { tokio::join!(admission, check) };
-    tokio::time::timeout(Duration::from_secs(3600), both).await.unwrap();
-    assert_eq!(started.lock().len(), GROUP_REQUEST_COUNT + WINDOW_REQUEST_COUNT + 1);
-    assert_eq!(dispatcher.count_withheld(), 0);
+fn build_backlog(directories: &[&'static str]) -> Backlog<&'static str> {
+    let mut backlog = Backlog::default();
+    for &name in directories {
+        backlog
+            .update_directory(&Path::new(name).into(), |_, queue| queue.extend(vec![name; 50_000]));
+    }
+    backlog
 }
 
 #[test]
-fn slow_files_start_last_and_directories_with_one_file_share_a_window() {
-    let build_entry = |path: &str, seconds: &[u64]| {
-        let items = seconds.iter().map(|&second| (Duration::from_secs(second), second));
-        (Path::new(path).into(), items.collect())
+fn hung_volume_starts_one_window_of_its_proofs() {
+    let mut backlog = build_backlog(&["/srv/a", "/srv/b"]);
+    assert_eq!(std::iter::from_fn(|| backlog.start_request()).count(), WINDOW_REQUEST_COUNT);
+}
+
+/// No proof of `/srv/a` ends.
+#[test]
+fn slow_directory_leaves_half_of_the_window_to_another() {
+    let (mut backlog, mut counts) = (build_backlog(&["/srv/a", "/srv/b"]), HashMap::new());
+    loop {
+        let started = Vec::from_iter(std::iter::from_fn(|| backlog.start_request()));
+        if counts.get("/srv/b") >= Some(&40_000) {
+            break;
+        }
+        assert!(!started.is_empty(), "the slow directory has the whole window");
+        for (path, name) in started {
+            *counts.entry(name).or_insert(0) += 1;
+            if name == "/srv/b" {
+                backlog.update_directory(&path, |running_count, _| *running_count -= 1);
+            }
+        }
+    }
+    assert_eq!(counts["/srv/a"], WINDOW_REQUEST_COUNT / 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_requests_check_for_their_cancellation_seldom_and_when_a_period_opens() {
+    const REQUEST_COUNT: u32 = 50_000;
+    let state = Arc::new((Admission::new().0, AtomicU32::new(0), AtomicBool::new(false)));
+    let run_request = |_| {
+        let state = state.clone();
+        async move {
+            let (admission, check_count, is_cancelled) = &*state;
+            let is_cancelled = || (check_count.fetch_add(1, Relaxed), is_cancelled.load(Relaxed)).1;
+            admission.run_until_cancelled(std::future::pending::<()>(), is_cancelled).await
+        }
     };
-    let entries = [("/a", &[3, 1, 2][..]), ("/b/0", &[5]), ("/b/1", &[4]), ("/b/2", &[6, 7])];
-    let mut groups = group_requests(entries.map(|(path, it)| build_entry(path, it)).into());
-    groups.sort();
-    assert_eq!(groups, [vec![3, 2, 1], vec![5, 4], vec![7, 6]]);
+    let tasks: JoinSet<_> = (0..REQUEST_COUNT).map(run_request).collect();
+    let (admission, check_count, is_cancelled) = &*state;
+    tokio::time::sleep(Duration::from_secs(100)).await;
+    let repeated_count = check_count.load(Relaxed) - REQUEST_COUNT;
+    assert!(repeated_count <= 100 * 1000, "{repeated_count} checks in 100 s");
+
+    let opened_at = tokio::time::Instant::now();
+    is_cancelled.store(true, Relaxed);
+    admission.open_period();
+    assert!(tasks.join_all().await.iter().all(Option::is_none));
+    assert_eq!(opened_at.elapsed(), Duration::ZERO);
 }
