@@ -21,3 +21,25 @@
   `provider slots --unkeyed` compares commitments, which is exact.
 
 **Tests.** `market::results::*`, `assignment_around_the_adoption_gets_the_commitment_of_its_scheme`, and `provider::schemes::*`.
+
+## Time and memory
+
+Four validators and the command shared three cores. Release 0.4.0 is a release build, and the new binary an optimized debug build.
+
+| Command | 0.4.0 | Now |
+| --- | --- | --- |
+| `assign`, 40,000 rows without identifiers, for 40,000 providers with 2 million slots | 28.0 s, 991 MiB | 23.4 s, 97 MiB |
+| The same file again | 18.4 s, 1,002 MiB | 13.2 s, 137 MiB |
+| `add-collateral`, 40,000 rows | 12.2 s | 9.0 s, and 0.5 s to repeat |
+| `history`, 2,000 periods | 2.7 and 3.3 s | 2.1 and 2.3 s |
+
+My first guess for the gigabyte was the 40,000 lists. Without the 2 million slots the old command took only 73 MiB: it kept every slot of every provider, once for each validator that it asked.
+It now keeps only the slots that a row could match, and reads offers and accounts in pages instead of by provider. The remaining time is the listing of those slots, which only an index by content at the validators would save.
+
+`history` spends 1.1 ms per period on its certificate. It now has 32 requests in flight instead of 8, each on its own task. The figure above also had the SDK's lock on verified certificates split into 16 shards,
+without which verification stays serial. The validators left no core idle, so the gain from further cores is not measured. Batch verification would cut the CPU time itself, and was not tried.
+
+## After a recovery
+
+`recover` raises the sequence number by up to 2^32, so every earlier operation looked too old for validators to remember, and the journal would have reported discarded ones as applied. A deposit is now checked by its reference.
+Another operation is resubmitted while fewer than 65,536 have followed the recovery. One that more than 65,536 operations had displaced before the recovery then passes for discarded, and is applied again if its named command is repeated.
