@@ -328,8 +328,12 @@ async function renderCertificate({ genesis }, path) {
   const signers = genesis.validators.filter((_, index) => hasSigned(certificate, index));
   const closed = checkpoint.closed_period;
   const closedChallengeCount = checkpoint.closed_challenge_end - checkpoint.closed_challenge_start;
+  const { identity, restart } = checkpoint.extension ?? {};
   const fields = createFieldList({
     Checkpoint: `${checkpoint.index}, at round ${formatNumber(checkpoint.round)}`,
+    Generation: restart
+      ? `${restart.incarnation.generation}, which a ${restart.kind} starts here`
+      : `${identity?.generation ?? 0}`,
     "Commit time": formatDateTime(checkpoint.commit_time_ms),
     "Closed period": createLink(
       "period",

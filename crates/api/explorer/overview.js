@@ -72,6 +72,13 @@ export async function renderOverview(network) {
 /** @param {Network} network */
 function renderCountdown({ genesis, status }) {
   const { consensus, ledger } = status;
+  if (ledger.grace_end_round) {
+    return createStatistic(
+      `Period ${ledger.period} closes`,
+      "after the grace",
+      `that follows a restart, until round ${formatNumber(ledger.grace_end_round)} at most`,
+    );
+  }
   const periodRounds = genesis.parameters.period_rounds;
   const postponement = ledger.postponed_rounds
     ? `, postponed by ${formatNumber(ledger.postponed_rounds)}`

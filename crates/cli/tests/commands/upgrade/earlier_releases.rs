@@ -111,6 +111,10 @@ impl StoredNetwork {
         self.assert_only_provider_1_is_slashed(last_period);
         self.assert_old_receipts_hold();
         self.assert_old_history_is_intact();
+        // The new file has the manifest that joins it with the old one.
+        directory.run_command("explain --period 2 --slot 3 --output new.json");
+        directory.assert_output("verify --strict new.json", "the migration to generation 1");
+        directory.run_command("verify evidence/slot-3.json evidence/certificate.json new.json");
         let expected = if is_merkle { "merkle" } else { "compact" };
         assert_eq!(directory.query_json("slot 0")["proof_scheme"], expected);
 
