@@ -14,7 +14,7 @@ was displaced before its first request.
 | Stop accepting while many handshakes are open | Not built. The listen backlog is first come, first served, so strangers keep out providers, and [its wait was measured at up to 4 s](bug-connection-flood-exceeds-its-share.md) |
 | A limited queue that drops its oldest | Not built. It loses no key exchange, but every arrival reaches the server's thread. Refusing the newcomer keeps the excess on the acceptor's |
 | A semaphore of a few key exchanges before the fair queue | Not built. On paper, begun handshakes still fall behind by the semaphore's size in each pass of the virtual clock |
-| A fifth pool for begun handshakes | Not built. With a cheap signature, finishing costs more than beginning, so equal shares let the begun ones pile up. A provider's minimum would also fall to a fifth |
+| A pool of its own for begun handshakes | Not built. With a cheap signature, finishing costs more than beginning, so equal shares let the begun ones pile up |
 | Polls of begun handshakes skip the fair queue | Not built. A client could begin 1,000 handshakes and then spend all their polls at once, at every pool's cost |
 | **A limited queue that refuses the newcomer, a limit on begun handshakes, and 12 polls that come first within their pool** | Chosen |
 
@@ -22,6 +22,9 @@ The argument: a key exchange happens only for a handshake that has an entry unti
 A handshake loses its entry only by stalling, or to a client with at least two fewer. The wait in the queue is below the client's timeout. So no key exchange of an honest client is lost.
 
 Handshakes with the first use of a credential have their own entries. With shared ones, each anonymous arrival would displace a begun handshake of the larger class.
+The classes first shared one pool of CPU time. In the first run with 40,000 clients, `curl` then timed out in the queue four times of four, and `bench` lost the round:
+one anonymous handshake waited behind 512 of providers. So each class is a pool. That lowers a provider's minimum from a quarter to a fifth, if all five pools are busy.
+
 Stalling must be expensive, but a slow honest client must not count as stalled. An anonymous handshake gets 1 s, so that filling 1,024 entries takes about the key exchanges that one thread can do anyway.
 An account gets 5 s, because accounts need collateral.
 

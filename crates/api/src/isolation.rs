@@ -2,7 +2,8 @@
 //!
 //! Providers, customers and anonymous addresses are three pools with equal shares. Within a pool,
 //! each client has a minimum, and the rest follows their weights. A client may use whatever the others leave.
-//! For CPU time, connections that have yet to send a request are a fourth pool.
+//! For CPU time, connections that have yet to send a request are two more pools: those with the first
+//! use of a handshake credential, and the others.
 
 mod authentication;
 mod client;

@@ -17,7 +17,7 @@ use super::verification_meter::VerificationMeter;
 use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
 
-pub const POOL_COUNT: usize = 4;
+pub const POOL_COUNT: usize = 5;
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Each thread keeps the working memory of its last jobs, so more threads would take one account
@@ -68,7 +68,8 @@ impl ClientId {
             Self::Account(Account::Provider(_)) => 0,
             Self::Account(Account::Customer(_)) => 1,
             Self::Address(_) => 2,
-            Self::Handshakes(_) | Self::AccountHandshakes { .. } => 3,
+            Self::Handshakes(_) | Self::AccountHandshakes { is_repeated: true, .. } => 3,
+            Self::AccountHandshakes { is_repeated: false, .. } => 4,
         }
     }
 }

@@ -203,6 +203,38 @@ async fn a_begun_handshake_precedes_queued_ones_for_a_limited_number_of_polls() 
     assert_eq!(begun_count, 12, "{order:?}");
 }
 
+/// Otherwise operators could not read the metrics while providers reconnect, or the reverse.
+#[tokio::test]
+async fn handshakes_with_and_without_a_credential_do_not_wait_for_each_other() {
+    use proofledger_types::api::{Account, Credential};
+    use proofledger_types::{ProviderId, Signature};
+
+    for has_last_credential in [false, true] {
+        let table = super::ResourceTable::new(Default::default(), Default::default());
+        let (scheduler, order) = (Arc::new(CpuScheduler::new()), Arc::new(Mutex::new(Vec::new())));
+        // Every task waits until the dispatcher starts.
+        scheduler.state.lock().is_contended = true;
+        let (mut tasks, now) = (tokio::task::JoinSet::new(), Instant::now());
+        for index in 0..=40 {
+            let connection = table.add_connection(std::net::Ipv4Addr::from_bits(index).into());
+            let account = Account::Provider(ProviderId(index));
+            let credential =
+                Credential { account, unix_time_seconds: 1, signature: Signature([0; 64]) };
+            let has_credential = (index == 40) == has_last_credential;
+            connection.end_client_hello(has_credential.then_some(credential), now).unwrap();
+            let (scheduler, order) = (scheduler.clone(), order.clone());
+            let task = async move {
+                order.lock().push(index);
+                std::thread::sleep(TIME_SLICE);
+            };
+            tasks.spawn(async move { scheduler.run_task(&connection, task).await });
+        }
+        tokio::spawn(scheduler.run_dispatcher());
+        tasks.join_all().await;
+        assert!(order.lock()[..2].contains(&40), "{order:?}");
+    }
+}
+
 /// A flood of new connections so takes CPU time on top of its share.
 #[tokio::test]
 async fn known_issue_polls_before_a_credential_are_charged_to_no_share() {
