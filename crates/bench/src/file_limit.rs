@@ -23,11 +23,6 @@ pub(crate) fn raise_file_limit() -> Result<usize> {
     Ok(maximum.map_or(usize::MAX, |count| count as usize))
 }
 
-fn count_separate_clients(scenario: &Scenario, shard: Shard) -> usize {
-    let providers = scenario.market.iter_providers();
-    providers.filter(|&id| scenario.has_separate_client(id) && shard.contains(scenario, id)).count()
-}
-
 /// Returns the number of processes among which a generator must divide `shard`.
 pub(crate) fn count_generator_processes(
     scenario: &Scenario,
@@ -35,7 +30,7 @@ pub(crate) fn count_generator_processes(
     file_limit: usize,
 ) -> Result<usize> {
     let (client_count, validator_count) =
-        (count_separate_clients(scenario, shard), scenario.workload.count_validators());
+        (shard.count_separate_clients(scenario), scenario.workload.count_validators());
     let connection_count = client_count * validator_count.min(CONNECTIONS_PER_CLIENT)
         + client_count.min(HEARTBEAT_CLIENT_COUNT)
             * validator_count.saturating_sub(CONNECTIONS_PER_CLIENT);
@@ -56,7 +51,7 @@ pub(crate) fn count_generator_processes(
 
 /// Fails if the validators cannot keep even one connection of each separate client.
 pub(crate) fn check_validator_capacity(scenario: &Scenario, file_limit: usize) -> Result<()> {
-    let client_count = count_separate_clients(scenario, Shard::WHOLE);
+    let client_count = Shard::WHOLE.count_separate_clients(scenario);
     let capacity = file_limit.saturating_sub(VALIDATOR_RESERVED_FILES).max(file_limit / 4).max(1);
     let (validator_count, min_count) =
         (scenario.workload.count_validators(), client_count.div_ceil(capacity));

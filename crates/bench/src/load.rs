@@ -43,6 +43,8 @@ use worker::Worker;
 
 /// A thread is added for each such rate, up to the number of cores.
 const ITEMS_PER_THREAD_SECOND: f64 = 2500.0;
+/// The cost of a separate client while it reconnects, as a rate of items.
+const ITEMS_PER_SEPARATE_CLIENT_SECOND: f64 = 2.5;
 /// A worker is added for each such rate. Threads that share a client share its requests and socket
 /// writes, but also its locks (journal/load-generator.md).
 const ITEMS_PER_WORKER_SECOND: f64 = 20_000.0;
@@ -93,7 +95,9 @@ impl Generator {
         let thread_limit = std::thread::available_parallelism()?.get();
         // A burst of challenges should be signed within about a second.
         let bursts = scenario.workload.faults.iter().filter_map(|fault| fault.challenges);
-        let burst_rate = rate + f64::from(bursts.max().unwrap_or(0));
+        let burst_rate = rate
+            + f64::from(bursts.max().unwrap_or(0))
+            + shard.count_separate_clients(&scenario) as f64 * ITEMS_PER_SEPARATE_CLIENT_SECOND;
         let thread_count = thread_count
             .unwrap_or(divide_rate(burst_rate, ITEMS_PER_THREAD_SECOND, thread_limit))
             .max(1);

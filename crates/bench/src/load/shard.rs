@@ -19,9 +19,16 @@ pub(crate) struct Shard {
 impl Shard {
     pub const WHOLE: Self = Self { region: None, index: 0, count: 1 };
 
-    pub fn contains(self, scenario: &Scenario, provider: ProviderId) -> bool {
+    pub(super) fn contains(self, scenario: &Scenario, provider: ProviderId) -> bool {
         provider.to_usize() % self.count == self.index
             && self.region.is_none_or(|region| scenario.get_client_region(provider) == Some(region))
+    }
+
+    pub fn count_separate_clients(self, scenario: &Scenario) -> usize {
+        let providers = scenario.market.iter_providers();
+        providers
+            .filter(|&id| scenario.has_separate_client(id) && self.contains(scenario, id))
+            .count()
     }
 
     /// Returns whether this is the one shard of a division that does the work that is not divided.
