@@ -47,3 +47,7 @@ The first version sampled at the backoff's pace whatever the answers. `one_reach
 reachable validator among 25, the start took longer than a response window. So a client that hears nobody first *sweeps* the committee, a sample at a time,
 and only then slows down. A sweep ends at the first success, so the end of an outage opens a few connections, not 34. With it, 4,000 seeds of each of the ten
 adversarial scenarios have no miss. Those scenarios now run the real `ClockSync`; before, each simulator had its own copy of the rule.
+
+A storm of 10,000 TLS clients against validators with half a core each then showed 6 to 11 handshakes per client at a first start. Clients that already had a validator kept
+dialing those that had refused them, and so competed with clients that had none. There were two causes. Each new checkpoint reset the backoff of a synchronization that had not completed.
+And probes did not tell a busy validator from a dead one. A reset handshake now delays the next probe by a minute, for as long as another validator works.

@@ -26,4 +26,5 @@ Fetching from the first differing epoch would save a few verifications, but need
 
 **An old daemon on a new network** cannot decode a version 5 checkpoint, and reports only that. Its code is fixed, so the validator has to find words that it will print. It prints the cause
 of a validator that has failed for 2 s, and each probe of `/v1/status` replaces that cause or clears it. So the answer is `not_ready`, and the probe gets it too. Old daemons are told
-from other clients by a credential with the binary format and without the new version header. Refusing every binary request without that header would have broken clients that never read a checkpoint.
+from other clients by a credential with the binary format and without the new version header. A run with the real binaries showed that release 0.3.0 probes in JSON, so its
+probes passed and it printed nothing. A connection that was refused once is now refused in JSON too. The two releases before it print no validator's error at all. Refusing every binary request without that header would have broken clients that never read a checkpoint.

@@ -15,6 +15,7 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -107,6 +108,8 @@ pub struct ConnectionContext {
     pub shutdown: CancellationToken,
     pub frames: Arc<Mutex<FrameTracker>>,
     pub authenticator: Mutex<Authenticator>,
+    /// A request has shown that the client is a daemon of a release before protocol version 5.
+    pub is_outdated: AtomicBool,
     requests: Arc<Mutex<RequestTable>>,
     body_readers: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
 }
@@ -121,6 +124,7 @@ impl ConnectionContext {
             shutdown,
             frames,
             authenticator,
+            is_outdated: AtomicBool::new(false),
             requests,
             body_readers,
         })

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use axum::Extension;
 use axum::extract::{MatchedPath, Request, State};
@@ -65,8 +66,10 @@ const DAEMON_PATHS: [&str; 3] = ["/v1/certified-status", "/v1/certificates/lates
 
 /// Tells a daemon of a release before protocol version 5 to upgrade. It could not decode the binary
 /// answer, and would report only that. It logs the message of `not_ready` while its probes get it too.
+/// Release 0.3.0 probes in JSON, so those are recognized by their connection.
 pub async fn refuse_outdated_daemon(
     State(state): State<SharedState>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -74,9 +77,11 @@ pub async fn refuse_outdated_daemon(
     if config.has_epoch_identity
         && headers.contains_key(CREDENTIAL_HEADER)
         && !headers.contains_key(PROTOCOL_VERSION_HEADER)
-        && matches!(Format::from_accept(headers), Format::Binary)
         && DAEMON_PATHS.contains(&request.uri().path())
+        && (matches!(Format::from_accept(headers), Format::Binary)
+            || connection.is_outdated.load(Relaxed))
     {
+        connection.is_outdated.store(true, Relaxed);
         let message = format!(
             "the network runs protocol version {}, which this client cannot decode: upgrade it to \
              proofledger {}, or its slots will be slashed. A client of that version sends the \

@@ -9,7 +9,7 @@ mod target;
 
 use std::error::Error;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -69,6 +69,8 @@ struct PoolSignals {
     /// Notified when a dial ends, and when an HTTP/1.1 connection becomes free.
     changed: Notify,
     received_bytes: AtomicU64,
+    /// The server has broken off the last TLS handshake, as a validator does that has too many.
+    is_busy: AtomicBool,
 }
 
 impl ConnectionPool {
@@ -96,6 +98,11 @@ impl ConnectionPool {
     /// Counts below HTTP, which delivers nothing until a frame of 16 KiB is complete.
     pub fn count_received_bytes(&self) -> u64 {
         self.signals.received_bytes.load(Relaxed)
+    }
+
+    /// Returns whether the validator has refused the last TLS handshake.
+    pub fn is_busy(&self) -> bool {
+        self.signals.is_busy.load(Relaxed)
     }
 
     /// Sends later requests to `api_url`. Returns whether that is a change.

@@ -21,6 +21,8 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// A failure within this time of a passed probe multiplies the delay of the next probe, unless the
 /// validator itself says that it is not ready.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
+/// The poll intervals between probes of a validator that refuses handshakes, while another one works.
+const BUSY_PROBE_POLLS: u32 = 4;
 /// The probes per session and poll interval, whatever the size of the committee.
 const PROBES_PER_POLL: u32 = 8;
 
@@ -133,6 +135,21 @@ impl Shared {
         });
     }
 
+    /// While `validator` refuses handshakes, leaves them to the clients that have no other validator.
+    async fn yield_handshakes(&self, validator: ValidatorIndex) {
+        let end = self.get_time() + add_jitter(self.timing.poll_interval * BUSY_PROBE_POLLS);
+        let has_alternative = || {
+            let view = self.view.load();
+            view.committee().iter_validators().any(|other| !view.is_failing(other))
+        };
+        while self.get_link(validator).endpoint.pool.is_busy()
+            && has_alternative()
+            && self.get_time() < end
+        {
+            sleep(self.timing.poll_interval / 16).await;
+        }
+    }
+
     async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, first_delay: Duration) {
         let link = self.get_link(validator);
         let endpoint = link.endpoint.with_short_idle_timeout();
@@ -146,6 +163,7 @@ impl Shared {
             sleep(delay.min(MIN_PROBE_DELAY)).await;
             let wait_for_token = async {
                 sleep(delay.saturating_sub(MIN_PROBE_DELAY)).await;
+                self.yield_handshakes(validator).await;
                 let session_count = self.session_count.load(Relaxed).max(1);
                 let interval = self.timing.poll_interval / PROBES_PER_POLL / session_count;
                 self.probe_budget.take_token(interval).await;

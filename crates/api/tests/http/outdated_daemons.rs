@@ -17,11 +17,14 @@ async fn only_a_binary_client_with_a_credential_and_no_version_is_told_to_upgrad
         connection.send_request(request, "").await
     };
     let (binary, credential) = (("accept", BINARY_CONTENT_TYPE), (CREDENTIAL_HEADER, &*credential));
-    let reply = fetch_status(&[binary, credential]).await;
-    reply.assert_error(503, "not_ready", "upgrade it to proofledger 0.5").await;
     for headers in
         [&[binary][..], &[credential], &[binary, credential, (PROTOCOL_VERSION_HEADER, "5")]]
     {
         fetch_status(headers).await.read_body(200).await;
+    }
+    // The second is the probe of release 0.3.0.
+    for headers in [&[binary, credential][..], &[credential]] {
+        let reply = fetch_status(headers).await;
+        reply.assert_error(503, "not_ready", "upgrade it to proofledger 0.5").await;
     }
 }

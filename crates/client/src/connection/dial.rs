@@ -1,11 +1,13 @@
 //! From a host name to an established connection.
 
 use std::io;
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use tokio::net::{TcpSocket, TcpStream};
@@ -88,6 +90,12 @@ impl ConnectionSettings {
                 tls.alpn_protocols = vec![HTTP2_PROTOCOL.into(), HTTP1_PROTOCOL.into()];
                 tls.alpn_protocols.extend(credential);
                 let handshake = TlsConnector::from(Arc::new(tls)).connect(tls_name.clone(), socket);
+                let handshake = handshake.inspect(|result| {
+                    let is_reset = |error: &io::Error| {
+                        matches!(error.kind(), ConnectionReset | UnexpectedEof | BrokenPipe)
+                    };
+                    signals.is_busy.store(result.as_ref().is_err_and(is_reset), Relaxed);
+                });
                 let stream = self.limit_step("TLS", handshake).await?;
                 let is_http2 = stream.get_ref().1.alpn_protocol() == Some(HTTP2_PROTOCOL);
                 (Either::Right(Box::new(stream)), is_http2)

@@ -17,9 +17,11 @@ use super::{Backoff, CheckpointPosition, NetworkView, Targets};
 pub struct ClockSync {
     /// The index in the order of the next validator to ask.
     next_index: usize,
-    /// The newest checkpoint at the last round, and the rounds that have started with it.
+    /// The newest checkpoint when the backoff was last reset, and the rounds that have started since.
     head: CheckpointPosition,
     round_count: u32,
+    /// A synchronization has completed since then.
+    has_completed: bool,
     /// A validator has answered since the last round started.
     has_answer: bool,
     /// The requests since the last answer.
@@ -37,8 +39,9 @@ impl ClockSync {
         let targets = order.iter().copied().cycle().skip(self.next_index).take(count).collect();
         self.next_index = (self.next_index + count) % order.len();
 
-        if std::mem::replace(&mut self.head, view.clock.head) != view.clock.head {
-            self.round_count = 0;
+        // Without a completion, the validators that have not answered may be refusing handshakes.
+        if self.head != view.clock.head && std::mem::take(&mut self.has_completed) {
+            (self.head, self.round_count) = (view.clock.head, 0);
         }
         let mut backoff = Backoff::new(view.timing.max_lag / 2, view.timing.poll_interval / 2);
         if !self.has_answer && self.unanswered_count.saturating_add(count) < order.len() {
@@ -70,6 +73,7 @@ impl ClockSync {
             count >= view.get_sample_size()
                 || view.exceeds_one_third(self.answers[..count].iter().map(|answer| answer.1))
         })?;
+        self.has_completed = true;
         Some(std::mem::take(&mut self.answers)[count - 1].0)
     }
 

@@ -243,3 +243,27 @@ async fn answers_of_many_validators_at_once_get_more_time_than_one() {
     }
     fetch_metrics(FIRST).await.unwrap_err();
 }
+
+/// Other probes begin after 200 ms.
+#[tokio::test]
+async fn validator_that_resets_handshakes_is_not_probed_while_another_works() {
+    let (network, _) =
+        start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
+    let (listener, dial_count) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Mutex::new(0)));
+    let chain = replace_first_url(&network, format!("https://{}", listener.local_addr().unwrap()));
+    let listener_count = dial_count.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            *listener_count.lock() += 1;
+            // Closing a socket with unread bytes resets it.
+            socket.readable().await.unwrap();
+        }
+    });
+    let client = Client::new(chain.into(), ClientConfig::default()).unwrap();
+    client.with_validator(FIRST).get_status().await.unwrap_err();
+    assert_eq!(client.list_failures().len(), 1);
+    let first_count = *dial_count.lock();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(*dial_count.lock(), first_count);
+}

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::{Chain, Parameters, Registry, Round, SignatureMode, Stake, ValidatorIndex};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 
+use super::scripted::build_checkpoint;
 use crate::policy::status_poller::StatusPoller;
 use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME};
 
@@ -90,4 +92,18 @@ fn repeated_answers_of_a_few_validators_complete_no_synchronization() {
     for index in 0..100 {
         assert_eq!(sync.record_answer(&view, ValidatorIndex(index % 3), START_TIME), None);
     }
+}
+
+#[test]
+fn rounds_back_off_while_one_validator_serves_an_advancing_chain() {
+    let (mut view, mut sync, mut now) =
+        (iter_views().next().unwrap(), ClockSync::default(), START_TIME);
+    let mut pause = Duration::ZERO;
+    for round in (1..10).map(|index| Round(100 * index)) {
+        pause = sync.start_round(&view).1;
+        view.observe_checkpoint(now, &build_checkpoint(round));
+        sync.record_answer(&view, ValidatorIndex(0), now);
+        now += pause;
+    }
+    assert!(pause > view.timing.poll_interval / 3, "{pause:?}");
 }
