@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
 use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, read_consensus_state};
+use proofledger_migrate::{Base, Bundle, Export, Network};
 use proofledger_types::api::*;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
@@ -62,6 +63,13 @@ fn execute_payload(payload: &[u8]) {
     );
 }
 
+/// Does what `apply` does with a bundle of this chain.
+fn derive_manifest(bundle: Bundle) {
+    let (chain, registry) = GENESIS.clone();
+    let bundle = Bundle { chain_id: chain.id(), ..bundle };
+    _ = Base::new(&Network { chain, registry }, &bundle).map(Base::close_epoch);
+}
+
 /// Verifies the rest of `bytes` as openings, with or without a key proof, of the content at its start.
 fn verify_compact_evidence(mut bytes: &[u8]) -> Option<bool> {
     let content = SlotContent::deserialize(&mut bytes).ok()?;
@@ -107,6 +115,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         20 => _ = decode_body::<Vec<Handover>>(bytes).map(|list| chain.verify_handovers(&list)),
         21 => _ = decode_prefix::<PayloadHeader>(bytes),
         22 => _ = decode_body::<HeartbeatRequest>(bytes),
+        23 => _ = decode_prefix::<Export>(bytes),
+        24 => _ = decode_prefix::<Bundle>(bytes).map(derive_manifest),
         _ => execute_payload(bytes),
     }
 });

@@ -55,18 +55,6 @@ impl Chain {
         &self.histories[self.histories.len() - 1]
     }
 
-    /// Takes the epochs of `other`, after a recovery has abandoned some of the own. An epoch that
-    /// [`Self::get_epoch`] has returned may then be unknown.
-    ///
-    /// # Panics
-    /// If `other` has another genesis.
-    pub fn replace_epochs(&self, other: &Self) {
-        assert_eq!(self.id(), other.id());
-        let (_guard, successors) = (self.append_lock.lock(), Successors::new());
-        other.get_successors().iter().for_each(|entry| _ = successors.push(entry.clone()));
-        self.histories.push(successors);
-    }
-
     /// Returns a copy that knows no handover, like a process that has just read genesis.
     pub fn clone_at_genesis(&self) -> Self {
         Self::from_epoch(self.genesis.clone(), self.genesis_epoch.clone())

@@ -1,8 +1,8 @@
-//! Marks where the chain continued after `recover`, so that a verifier can tell an abandoned history.
+//! Marks where the chain continued after a `recover` of protocol version 4, so that a verifier can tell an abandoned history.
 
 use macro_rules_attribute::apply;
 
-use crate::{BlsSignature, Checkpoint, CheckpointIndex, Digest, Round, Vote, decode};
+use crate::{Checkpoint, Round, Vote, decode};
 
 /// A checkpoint lists the points of this many latest recoveries.
 pub const MAX_RECOVERY_POINTS: usize = 16;
@@ -32,13 +32,7 @@ impl Checkpoint {
 }
 
 impl Vote {
-    /// Returns the statement that a block's author has resumed from a recovery at Unix time `start_ms`.
-    pub fn announce_recovery(start_ms: u64) -> Self {
-        let bytes = [&ANNOUNCEMENT_PREFIX[..], &start_ms.to_le_bytes()].concat();
-        let digest = Digest(bytes.try_into().expect("the prefix and start_ms have 32 bytes"));
-        Self { index: CheckpointIndex(0), digest, share: BlsSignature([0; 48]) }
-    }
-
+    /// Returns the Unix time of the recovery from which the block's author has resumed, if the vote states one.
     pub fn get_announced_recovery_ms(&self) -> Option<u64> {
         decode(self.digest.0.strip_prefix(ANNOUNCEMENT_PREFIX).filter(|_| self.index == 0)?).ok()
     }

@@ -8,6 +8,7 @@ mod credit;
 mod equivocation;
 mod fetching;
 mod fixture;
+mod incarnations;
 mod model;
 mod network;
 mod observer;
