@@ -204,6 +204,12 @@ fn late_announcement_postpones_the_deadline_and_no_cheater_escapes() {
 }
 
 #[test]
+fn api_outage_with_validator_restarts_causes_no_slash() {
+    let report = run_repository_workload("api-outage", 4);
+    assert!(report["paused_rounds"].as_u64() > Some(96), "{report:#}");
+}
+
+#[test]
 fn restart_of_all_validators_near_deadline_causes_no_slash() {
     let report = run_repository_workload("restart-all", 4);
     assert!(report["paused_rounds"].as_u64() > Some(96), "{report:#}");

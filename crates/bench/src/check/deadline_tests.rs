@@ -198,7 +198,7 @@ fn pause_needs_slow_evidence_or_a_fault() {
     let run = Run { paused_rounds: (400, 410), ..Run::default() };
     assert_eq!(run.clone().check_run().0, 1);
     assert_eq!(run.clone().with_saturation(400, 410).check_run().0, 0);
-    for (validator_count, last_round, violation_count) in [(2, 184, 0), (2, 183, 1), (1, 410, 1)] {
+    for (validator_count, last_round, violation_count) in [(2, 104, 0), (2, 103, 1), (1, 410, 1)] {
         let mut run = run.clone();
         let spans = (0..validator_count)
             .map(|index| (ValidatorIndex(index), vec![build_span(100, last_round)]));

@@ -22,8 +22,8 @@ const DELAY_MARGIN_ROUNDS: u64 = 10;
 const HOLDING_ROUNDS: u64 = 12;
 /// A pause, or a delayed proof, holds deadlines for this many further rounds.
 const HOLD_ROUNDS: u64 = 96;
-/// After a fault, sampled providers may take this long to reconnect and to fetch a status.
-const HEARTBEAT_RETURN_ROUNDS: u64 = 120;
+/// After a fault, a client's keep-alive ping may take this long to find that its connection is dead.
+const RECONNECTION_MS: u64 = 20_000;
 /// Before protocol version 5, saturation postpones a period by at most this many periods and the hold.
 const MAX_SATURATED_PERIODS: u64 = 32;
 /// Deadlines wait at most this long for a validator that has restarted.
@@ -38,12 +38,14 @@ pub(super) struct Causes<'a> {
     proof_counts: &'a BTreeMap<Period, Vec<ProofCount>>,
     /// The waits of their evidence are not measured.
     has_hostile_providers: bool,
+    reconnection_rounds: u64,
 }
 
 impl<'a> Causes<'a> {
     pub fn new(workload: &Workload, history: &'a History) -> Self {
         Self {
             faults: &history.faults,
+            reconnection_rounds: RECONNECTION_MS / history.genesis.parameters.min_round_interval_ms,
             evidence_waits: &history.measurements.evidence_waits,
             proof_counts: &history.samples.proof_counts,
             has_hostile_providers: workload
@@ -72,7 +74,7 @@ impl<'a> Causes<'a> {
 
     /// Returns whether a pause can last into `span`.
     fn explains_pause(&self, committee: &Committee, span: RoundSpan) -> bool {
-        let first = span.first.saturating_sub(HOLD_ROUNDS + HEARTBEAT_RETURN_ROUNDS);
+        let first = span.first.saturating_sub(HOLD_ROUNDS + self.reconnection_rounds);
         let FaultRecord { outage_spans, api_outage_spans, .. } = self.faults;
         let unreachable = (outage_spans.iter().chain(api_outage_spans))
             .filter(|(_, spans)| RoundSpan { first, ..span }.overlaps_any(spans))
