@@ -216,6 +216,7 @@ async def run_providers(monitor: Monitor, market: Market) -> None:
             monitor.poll_certificates(),
             providers.schedule_proofs(),
             providers.send_evidence(),
+            *map(providers.heartbeats.send_heartbeats, range(len(monitor.clients))),
             *map(providers.follow_challenges, groups),
             *map(providers.confirm_evidence, groups),
         ):

@@ -25,7 +25,6 @@ from .record import Deadline, Record, Restart
 
 QUERY_TIMEOUT_SECONDS = 2
 SUBMIT_TIMEOUT_SECONDS = 10
-SATURATED_QUEUE_DELAY = 30
 
 
 class Monitor:
@@ -120,10 +119,8 @@ class Monitor:
 
     async def poll_phase(self, client: ValidatorClient) -> None:
         last_refusal: tuple[int, float] | None = None
-        previous_round, was_saturated = 0, False
         while True:
             phase, certified_index = "unreachable", self.certified_index
-            is_saturated = True
             async with self.guard_request(client, QUERY_TIMEOUT_SECONDS):
                 try:
                     status = await client.get_status()
@@ -135,9 +132,12 @@ class Monitor:
                         )
                     raise
                 phase = status.consensus.phase
-                is_saturated = status.consensus.queue_delay >= SATURATED_QUEUE_DELAY
                 if client.index in self.honest:
                     self._advance_round(status.consensus.round)
+                    self.record.max_heartbeat_weight = max(
+                        self.record.max_heartbeat_weight,
+                        status.consensus.heartbeats.weight,
+                    )
                 if phase == "ready" and last_refusal:
                     seconds = round(time.monotonic() - last_refusal[1], 1)
                     self.record.restarts.append(
@@ -150,11 +150,6 @@ class Monitor:
                     )
                     last_refusal = None
             self.phases[client.index] = phase
-            if is_saturated or was_saturated:
-                self.record.possibly_saturated_rounds.setdefault(
-                    client.index, set()
-                ).update(range(previous_round, self.round + 1))
-            previous_round, was_saturated = self.round, is_saturated
             if set(self.phases) != {"ready"}:
                 self.record.rounds_with_fault.add(self.round)
             if not self.chain.is_quorum(

@@ -26,11 +26,12 @@ from .client.formats import (
 )
 from .client.receipts import compute_response_terms
 from .customer import DUPLICATE_PROBABILITY
+from .heartbeats import Heartbeats
 from .monitor import QUERY_TIMEOUT_SECONDS, SUBMIT_TIMEOUT_SECONDS, Monitor
 from .offers import Offers
 from .owed_slots import OwedSlots
 from .record import Attempt
-from .scenario import Market
+from .scenario import Behavior, Market
 from .signers import Signers
 
 MAX_BATCH_SIZE = 1024
@@ -66,6 +67,12 @@ class Providers:
         self._signers = Signers(self._scenario, monitor.chain.parameters, market, shard)
         self._owed_slots = OwedSlots(monitor, market.get_shard_owners(shard), tasks)
         self._offers = Offers(monitor, self._signers, tasks)
+        registered_keys = {
+            provider: key
+            for provider, key in self._signers.keys.items()
+            if market.behaviors[provider] != Behavior.INVALID_SIGNATURE
+        }
+        self.heartbeats = Heartbeats(monitor, registered_keys)
         self._unconfirmed: dict[int, list[Pending]] = defaultdict(list)
         self._send_queue: list[Pending] = []
 
@@ -255,6 +262,7 @@ class Providers:
     def _apply_status(self, checkpoint: Checkpoint, status: ProviderStatus) -> None:
         self._owed_slots.apply_status(checkpoint, status)
         self._offers.apply_status(checkpoint, status)
+        self.heartbeats.apply_status(checkpoint, status)
         for terms in status.open_challenges:
             self._answer_challenge(status.provider, terms)
             parameters = self._monitor.chain.parameters

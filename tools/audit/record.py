@@ -179,8 +179,8 @@ class Record(Struct):
     rounds_without_quorum: set[int] = set()
     # The rounds in which any validator was not ready.
     rounds_with_fault: set[int] = set()
-    # By validator, the rounds next to a poll at which it was saturated or did not answer.
-    possibly_saturated_rounds: dict[int, set[int]] = {}
+    # The greatest `heartbeat_weight` that an honest validator has reported.
+    max_heartbeat_weight: int = 0
     deadlines: list[Deadline] = []
     # First receipts and challenge acknowledgements, by Unix second.
     accepted_counts: dict[int, int] = {}

@@ -118,6 +118,7 @@ def count_coverage(verdicts: Verdicts) -> dict[str, int]:
         counts["handovers"] = len(verdicts.history.handovers)
         counts["postponed_rounds"] = verdicts.final.get_extension().postponed_rounds
         counts["saturated_rounds"] = verdicts.final.get_timing().saturated_rounds
+        counts["heartbeat_weight"] = record.max_heartbeat_weight
         counts["late_close_rounds"] = sum(
             closing.round - get_closed_deadline(closing)
             for closing in verdicts.closing_checkpoints.values()

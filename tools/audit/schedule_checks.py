@@ -11,7 +11,7 @@ from .client.formats import (
 from .record import History, Record
 
 ANNOUNCEMENT_ALLOWANCE_ROUNDS = 32
-OVERLOAD_BALANCE_ROUNDS = 96
+HOLD_ROUNDS = 96
 # A restart this many rounds before a deadline can delay its close by the second constant.
 RESTART_WINDOW_ROUNDS = 35
 RESTART_DELAY_ROUNDS = 40
@@ -109,36 +109,20 @@ def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
                 yield f"checkpoint {checkpoint.index} has seed {seed}: expected {seeds[-1]}"
 
 
-def is_outage_possible(record: Record, chain: Chain, rounds: range) -> bool:
-    """Returns whether the blocks of a quorum can have reported saturation in `rounds`."""
-    validators = {
-        validator
-        for validator, observed in record.possibly_saturated_rounds.items()
-        if not observed.isdisjoint(rounds)
-    }
-    return chain.is_quorum(validators.union(record.scenario.byzantine_validators))
-
-
 def bound_overload_rounds(
-    record: Record, chain: Chain, opening: Checkpoint, closing: Checkpoint
+    chain: Chain, opening: Checkpoint, closing: Checkpoint
 ) -> int:
-    """Returns how far the proofs of one period, or an outage, can move its deadline."""
+    """Returns how far pauses, a delayed proof and the drain can move a period's deadline."""
     timing = closing.get_extension().timing
     if timing is None or closing.closed_period is None:
         return 0
-    period_rounds = chain.parameters.period_rounds
-    window_rounds = chain.parameters.response_window_rounds
-    earned_rounds = min(32 * period_rounds, closing.closed_period.slot_count)
-    saturated_rounds = timing.saturated_rounds - opening.get_timing().saturated_rounds
-    if saturated_rounds == 0:
-        earned_rounds //= 32
-    elif closing.get_extension().protocol_version >= 4 and is_outage_possible(
-        record, chain, range(opening.round, closing.commit_round + 1)
-    ):
-        # A round of an outage is a saturated one, and adds at most two unpaid rounds.
-        unpaid_rounds = min(2 * saturated_rounds, 32 * window_rounds)
-        earned_rounds = min(32 * period_rounds, earned_rounds + unpaid_rounds)
-    return OVERLOAD_BALANCE_ROUNDS + earned_rounds
+    paused_rounds = timing.saturated_rounds - opening.get_timing().saturated_rounds
+    # Delayed proofs can add another hold to each pause, which is at least that long.
+    drain_rounds = min(chain.parameters.period_rounds, closing.closed_period.slot_count)
+    return min(
+        2 * paused_rounds + HOLD_ROUNDS + drain_rounds,
+        chain.parameters.get_max_pause_rounds(),
+    )
 
 
 def bound_announcement(history: History, opening: Checkpoint) -> tuple[int, float]:
@@ -190,7 +174,7 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                     earliest = checkpoint.commit_round + 1
                     latest = checkpoints[checkpoint.index].commit_round
             limit = max(opening.round + period_rounds, latest + window)
-            limit += bound_overload_rounds(record, chain, opening, closing)
+            limit += bound_overload_rounds(chain, opening, closing)
             deadline = get_closed_deadline(closing)
             if not earliest + window <= deadline <= limit:
                 yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"

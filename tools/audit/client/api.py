@@ -5,6 +5,7 @@ from typing import Generic, TypeVar
 
 import aiohttp
 from msgspec import Struct, json
+from nacl.signing import SigningKey
 
 from . import formats
 from .chain import Chain, Submission, verify_condition
@@ -12,6 +13,7 @@ from .formats import Checkpoint, Obligation, ProofId
 from .receipts import CertifiedReceipt
 
 T = TypeVar("T")
+MAX_CREDENTIALS_PER_REQUEST = 16
 MAX_PROVIDERS_PER_REQUEST = 1024
 # After one of these, ask again or ask another validator. A submission may still count.
 TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
@@ -42,11 +44,19 @@ class SubmitResponse(Struct):
     certified_receipts: list[CertifiedReceipt] = []
 
 
+class HeartbeatResponse(Struct):
+    unauthenticated_providers: list[int]
+
+
+class HeartbeatStatus(Struct, frozen=True):
+    weight: int = 0
+
+
 class ConsensusStatus(Struct):
     phase: str
     round: int
     backfill_checkpoint_count: int
-    queue_delay: int = 0
+    heartbeats: HeartbeatStatus = HeartbeatStatus()
 
 
 class LedgerStatus(Struct):
@@ -176,6 +186,23 @@ class ValidatorClient:
             )
             obligations = self._chain.verify_receipt(answer.receipt)
         return answer.results, obligations, answer.certified_receipts
+
+    async def send_heartbeat(
+        self, providers: list[int], keys: dict[int, SigningKey]
+    ) -> list[int]:
+        """Shows a credential for each of `keys`. Returns the unauthenticated providers."""
+        headers = [("Content-Type", "application/json")]
+        for provider, key in keys.items():
+            credential = self._chain.sign_credential(key, provider, self.index)
+            headers.append(("Proofledger-Credential", credential))
+        async with self._session.post(
+            self._url + "heartbeats",
+            data=json.encode({"providers": providers}),
+            headers=headers,
+        ) as response:
+            body = await response.read()
+        response.raise_for_status()
+        return json.decode(body, type=HeartbeatResponse).unauthenticated_providers
 
     async def get_latest_checkpoint(self) -> Checkpoint:
         certified = await self.get_json(

@@ -1,5 +1,6 @@
 """Signs submissions and verifies answers, with genesis as the only trust root."""
 
+import time
 from collections.abc import Iterable
 from pathlib import Path
 from struct import pack
@@ -134,6 +135,14 @@ class Chain:
         signature = key.sign(self._add_namespace("v1/submission", message)).signature
         suffix = formats.encode_option(None if is_ordered_unsigned else signature)
         return Submission({variant: fields}, signature.hex(), message + suffix)
+
+    def sign_credential(self, key: SigningKey, provider: int, validator: int) -> Hex:
+        """Returns the value of the header `Proofledger-Credential` for the current second."""
+        credential = pack("<BIQ", 0, provider, int(time.time()))
+        message = self._add_namespace(
+            "v2/credential", pack("<H", validator) + credential
+        )
+        return (credential + key.sign(message).signature).hex()
 
     def sign_proof(
         self, key: SigningKey, provider: int, proof: ProofId, evidence: Evidence

@@ -88,7 +88,7 @@ def compute_response_terms(
     deadline = challenge.earliest_deadline_round
     if announcement := timing.announcement:
         deadline = announcement.deadline_round + min(
-            32 * parameters.response_window_rounds,
+            parameters.get_max_pause_rounds(),
             checkpoint.get_timing().saturated_rounds - announcement.saturated_rounds,
         )
     epoch = checkpoint.get_extension().epoch

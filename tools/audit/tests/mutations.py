@@ -243,42 +243,32 @@ def withdraw_postponement(record):
 
 @register_mutation("postponement", "local-epochs")
 def postpone_without_cause(record):
-    find_closing(record, 4).extension.timing.closed_period_deadline += 200
+    timing = find_closing(record, 4).extension.timing
+    timing.saturated_rounds = find_closing(record, 3).extension.timing.saturated_rounds
+    timing.closed_period_deadline += 96 + 120 + 60
 
 
-@register_mutation("postponement")
-def postpone_beyond_overload_limit(record):
-    closing = find_closing(record, 2)
-    timing = closing.extension.timing
-    timing.saturated_rounds = find_closing(record, 1).extension.timing.saturated_rounds
-    timing.closed_period_deadline += 96 + closing.closed_period.slot_count // 32 + 20
-
-
-def insert_outage(record, validators, saturated_rounds, unpaid_rounds):
-    """Moves the deadline of period 2 by `unpaid_rounds` more than its proofs can pay for."""
+def insert_pause(record, paused_rounds, added_rounds):
+    """Gives period 2 `paused_rounds`, and a deadline `added_rounds` after its regular one."""
     opening, closing = find_closing(record, 1), find_closing(record, 2)
-    record.possibly_saturated_rounds = {index: {closing.round} for index in validators}
     timing = closing.extension.timing
-    timing.saturated_rounds = opening.get_timing().saturated_rounds + saturated_rounds
-    timing.closed_period_deadline += (
-        96 + closing.closed_period.slot_count + unpaid_rounds
-    )
+    timing.saturated_rounds = opening.get_timing().saturated_rounds + paused_rounds
+    timing.closed_period_deadline = opening.round + 200 + added_rounds
 
 
 @register_mutation("postponement")
-def postpone_beyond_saturated_rounds(record):
-    insert_outage(record, range(5), 10, 2 * 10 + 20)
+def postpone_beyond_hold_and_drain(record):
+    insert_pause(record, 0, 96 + 200 + 60)
 
 
 @register_mutation("postponement")
-def postpone_beyond_32_response_windows(record):
-    insert_outage(record, range(5), 10_000, 32 * 100 + 20)
+def postpone_beyond_paused_rounds(record):
+    insert_pause(record, 500, 2 * 500 + 96 + 200 + 60)
 
 
 @register_mutation("postponement")
-def postpone_for_outage_without_quorum(record):
-    """With the Byzantine validator, these have 64% of stake."""
-    insert_outage(record, [1, 2, 3], 10_000, 32 * 100)
+def postpone_beyond_max_pause_rounds(record):
+    insert_pause(record, 10_000, 32 * 100 + 60)
 
 
 @register_mutation("postponement", "local-epochs")

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ..record import read_record, write_record
 from ..report import FaultInterval, check_record, merge_summaries
 from ..schedule_checks import check_postponement
-from .mutations import MUTATIONS, find_closing, insert_outage
+from .mutations import MUTATIONS, insert_pause
 
 COMMON_CASES = [
     "honest_receipts",
@@ -36,6 +36,7 @@ COMMON_CASES = [
             [
                 "byzantine_receipts",
                 "forged_answers",
+                "heartbeat_weight",
                 "compact_confirmations",
                 "covered_challenges",
                 "rejected_operations",
@@ -68,11 +69,9 @@ def test_doctored_record_fails(runs, promise, scenario_name, mutation):
     assert check_record(record, chain).violation_counts[promise] > 0
 
 
-def test_outage_of_a_quorum_may_postpone_a_period_by_32_windows(records, chain):
+def test_pause_may_postpone_a_period_by_32_windows(records, chain):
     record = deepcopy(records[0])
-    regular_deadline = find_closing(record, 1).round + chain.parameters.period_rounds
-    find_closing(record, 2).extension.timing.closed_period_deadline = regular_deadline
-    insert_outage(record, [0, 1, 2], 10_000, 32 * 100)
+    insert_pause(record, 10_000, 32 * 100)
     assert list(check_postponement(record, chain)) == []
 
 
