@@ -18,6 +18,7 @@ struct Run {
     /// The first and the last checkpoint round at which deadlines waited.
     waiting_rounds: Option<(u64, u64)>,
     closes_challenges: bool,
+    load_start_round: u64,
     /// The rounds above the first and up to the second are paused.
     paused_rounds: (u64, u64),
     /// The start round, the round of the answer and the latency in ms of the slowest evidence.
@@ -108,6 +109,7 @@ impl Run {
             ledger: Default::default(),
             samples: Default::default(),
         };
+        history.measurements.timeline.start_round = Round(self.load_start_round);
         for (start_round, answered_round, latency_ms) in self.waits {
             *get_or_extend(&mut history.measurements.evidence_waits, start_round as usize) =
                 EvidenceWait { latency_ms, answered_round: Round(answered_round) };
@@ -204,6 +206,14 @@ fn pause_needs_slow_evidence_or_a_fault() {
             .map(|index| (ValidatorIndex(index), vec![build_span(100, last_round)]));
         run.faults.api_outage_spans.extend(spans);
         assert_eq!(run.check_run().0, violation_count, "{validator_count} until {last_round}");
+    }
+}
+
+#[test]
+fn pause_that_begins_before_the_load_may_last_for_its_hold() {
+    for (paused_rounds, violation_count) in [((90, 210), 0), ((90, 220), 1), ((100, 110), 1)] {
+        let run = Run { paused_rounds, load_start_round: 100, ..Run::default() };
+        assert_eq!(run.check_run().0, violation_count, "{paused_rounds:?}");
     }
 }
 

@@ -39,12 +39,14 @@ pub(super) struct Causes<'a> {
     /// The waits of their evidence are not measured.
     has_hostile_providers: bool,
     reconnection_rounds: u64,
+    load_start_round: Round,
 }
 
 impl<'a> Causes<'a> {
     pub fn new(workload: &Workload, history: &'a History) -> Self {
         Self {
             faults: &history.faults,
+            load_start_round: history.measurements.timeline.start_round,
             reconnection_rounds: RECONNECTION_MS / history.genesis.parameters.min_round_interval_ms,
             evidence_waits: &history.measurements.evidence_waits,
             proof_counts: &history.samples.proof_counts,
@@ -115,7 +117,14 @@ pub(super) fn check_deadlines(
     let saturated = list_saturated_spans(&ledger.checkpoints);
     let committee = chain.latest_epoch().committee();
     findings.paused_rounds = ledger.checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
-    for span in saturated.iter().filter(|&&span| !causes.explains_pause(committee, span)) {
+    // While sessions still connect, no evidence measures their waits.
+    let has_early_pause =
+        saturated.first().is_some_and(|span| span.first < causes.load_start_round);
+    let is_early =
+        |span: RoundSpan| has_early_pause && span.first <= causes.load_start_round + DRAIN_ROUNDS;
+    for span in
+        saturated.iter().filter(|&&span| !is_early(span) && !causes.explains_pause(committee, span))
+    {
         record_violation!(
             findings,
             late_certificate,

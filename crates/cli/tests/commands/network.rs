@@ -60,6 +60,8 @@ impl Network {
             response_window_rounds: 60,
             checkpoint_interval_rounds: 5,
             slash_amount: Amount(100),
+            // Tests kill or block the only daemon, which would pause deadlines.
+            heartbeat_sample_size: Some(0),
             ..Parameters::default().with_scheme(proof_scheme)
         };
         let mut config =

@@ -101,8 +101,6 @@ fn status_says_how_many_open_challenges_it_omits() {
 fn slash_for_a_challenge_does_not_count_towards_an_eviction() {
     let network = Network::start_with(ProofScheme::Token, |config| {
         (config.parameters.period_rounds, config.parameters.eviction_miss_count) = (100, 2);
-        // The killed daemon owes half of the slots, so its silence would pause the deadlines.
-        config.parameters.heartbeat_sample_size = Some(0);
     });
     let (directory, agent) = (&network.directory, network.start_agent(0, ""));
     wait_until(|| directory.query_json("slot 0")["is_proved"] == true);

@@ -24,8 +24,6 @@ const STATUS_COMMAND: &str = "provider status --provider 0";
 fn slashes_and_evictions_during_an_outage_are_reported() {
     let network = Network::start_with(ProofScheme::Token, |config| {
         (config.parameters.period_rounds, config.parameters.eviction_miss_count) = (60, 2);
-        // The killed daemon owes half of the slots, so its silence would pause the deadlines.
-        config.parameters.heartbeat_sample_size = Some(0);
     });
     let directory = &network.directory;
     let mut agent = network.start_agent(0, "");
