@@ -37,3 +37,10 @@ Three known issues had `verify` succeed for something that it had not proved. Ea
 | `history`, `slashes`, `certificate`, and the slash in `explain` | Read again; each printed field that they call verified is checked |
 
 `changing_any_evidence_field_fails_strict_verification` changes each of more than 150 values, lists and objects of one evidence file.
+
+With the comparison against manifests removed, every test still passed at first, because a falling counter or a second digest caught each of their cases. It is needed only for a skipped generation whose counters
+are all below the manifest's, and the test now has that case.
+
+## Cost
+
+On 3 cores of a busy machine, with the optimized test build, `verify --strict` takes 14 ms for one evidence file and 1.9 s for 5,000.

@@ -74,6 +74,8 @@ fn abandoned_checkpoint_and_second_incarnation_are_refused() {
             ("replaced", json!(certify_index(first, 10))),
             ("later", json!(certify_index(first, 30))),
             ("skipped", json!(certify_index(&restart_epoch(first, 3, 1).1, 5))),
+            // No counter decreases from the skipped generation to this manifest.
+            ("distant", json!(restart_epoch(&close_epoch(first, 20, None, |_| {}).1, 30, 2).0)),
             ("sibling", json!(certify_index(&restart_epoch(first, 11, 2).1, 40))),
         ],
     );
@@ -81,6 +83,7 @@ fn abandoned_checkpoint_and_second_incarnation_are_refused() {
         ("manifest replaced", "ABANDONED: replaced is of a history"),
         ("later manifest", "ABANDONED: later is of a history"),
         ("skipped manifest", "ABANDONED: skipped is of a history"),
+        ("skipped distant", "ABANDONED: skipped is of a history"),
         ("restarted later", "ABANDONED: later is of a history"),
         ("restarted sibling", "generation 2 has the incarnations"),
         ("manifest sibling", "FORK"),
