@@ -56,13 +56,3 @@ fn files_and_keys_are_those_of_the_last_providers_in_genesis() {
     let contents: Vec<_> = paths.map(compute_content).collect();
     assert!(registry.slots.iter().all(|record| contents.contains(&record.content)));
 }
-
-#[test]
-fn commitments_are_unkeyed_before_version_4() {
-    let text = "protocol = { proof_scheme = 'compact', version = 3 }\nmarket.slot_bytes = 5000";
-    let scenario = Scenario::new(crate::workload::Workload::parse(text).unwrap());
-    let file = std::io::Cursor::new([0; 5000]);
-    let scheme = proofledger_types::ProofScheme::Compact;
-    let expected = scheme.compute_content_and_header(file).unwrap().1.unwrap().get_content();
-    assert_eq!(scenario.build_registry().slots[0].content, expected);
-}

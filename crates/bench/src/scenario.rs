@@ -163,7 +163,6 @@ impl Scenario {
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
             node_settings: self.workload.node.clone(),
-            protocol_version: self.workload.get_genesis_version(),
             core_limit: self.workload.committee.cores,
             api_tls: self.get_tls_identity().cloned(),
             ..DevnetConfig::new(directory, binary, self.seed, parameters, stakes)

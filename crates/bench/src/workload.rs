@@ -14,8 +14,8 @@ use anyhow::{Context, Result, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{
     LATEST_PROTOCOL_VERSION, MAX_PROOFS_PER_SUBMISSION, MAX_SAMPLE_COUNT, MAX_VALIDATORS,
-    Parameters, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round, ScheduledUpgrade,
-    Stake,
+    MIN_LIVE_PROTOCOL_VERSION, Parameters, Period, ProofScheme, ProtocolVersion, Round,
+    ScheduledUpgrade, Stake,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,15 +110,16 @@ impl Workload {
             protocol.response_sample_count,
             1..=MAX_SAMPLE_COUNT,
         )?;
-        let max_version = LATEST_PROTOCOL_VERSION - u32::from(protocol.upgrade_period.is_some());
-        check_range("protocol.version", version, 1..=max_version)?;
-        self.derive_parameters().validate().context("[protocol]")?;
-        let config = ProtocolConfig::new(version, self.derive_parameters(), Default::default());
+        check_range(
+            "protocol.version",
+            version,
+            MIN_LIVE_PROTOCOL_VERSION..=LATEST_PROTOCOL_VERSION,
+        )?;
         ensure!(
-            protocol.proof_scheme != ProofScheme::Compact || config.has_compact_scheme,
-            "protocol.proof_scheme is \"compact\", but the network starts in version {version}"
+            protocol.upgrade_period.is_none() || version < LATEST_PROTOCOL_VERSION,
+            "protocol.upgrade_period needs a version after {version}, which this release lacks"
         );
-        Ok(())
+        self.derive_parameters().validate().context("[protocol]")
     }
 
     fn validate_load(&self) -> Result<()> {
@@ -163,7 +164,7 @@ impl Workload {
 
     pub(crate) fn get_genesis_version(&self) -> ProtocolVersion {
         self.protocol.version.unwrap_or(match self.protocol.upgrade_period {
-            Some(_) => 1,
+            Some(_) => MIN_LIVE_PROTOCOL_VERSION,
             None => LATEST_PROTOCOL_VERSION,
         })
     }

@@ -44,7 +44,6 @@ impl Flood {
             transport_seed: derive_keys(FLOODER).transport_seed,
             listen_address: devnet.chain().genesis().validators[0].peer_address.parse().unwrap(),
             protocol_version: PEER_PROTOCOL_VERSION,
-            accepts_older_release: false,
             max_message_bytes: MAX_PEER_MESSAGE_BYTES,
         })
         .unwrap();
@@ -95,7 +94,7 @@ impl Flood {
         let blob = BlobId::Commits { start: CommitIndex(1), count: 30 };
         vec![
             ("recovery queries", encode_frame(PeerMessage::RecoveryQuery)),
-            ("pings", encode_frame(PeerMessage::Replication(ReplicationMessage::Ping))),
+            ("pings", encode_frame(PeerMessage::Stream(StreamMessage::Ping))),
             ("heartbeats", Frame::new(&[])),
             ("malformed messages", Frame::new(&[u8::MAX])),
             ("duplicate blocks", encode_consensus(duplicate)),

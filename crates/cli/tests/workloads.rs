@@ -19,8 +19,7 @@ load = { periods = 1, stampede_rounds = 30, challenges_per_second = 30 }
 cheaters = { silent_slot_fraction = 0.05 }
 ";
 
-/// File locks limit the concurrent runs to one for this many cores. Protocol versions 1 and 2 slash
-/// honest providers when rounds advance while clients wait for a core.
+/// File locks limit the concurrent runs to one for this many cores.
 const CORES_PER_RUN: usize = 4;
 
 /// The directory of one run.
@@ -181,11 +180,6 @@ fn separate_clients_with_tls_are_divided_among_processes_that_follow_the_faults(
     assert!(report["slashes"]["expected"].as_u64() >= Some(100), "{report:#}");
     assert!(report["receipt_latency_ms"]["count"].as_u64() > Some(1090), "{report:#}");
     assert!(report["validator"]["connections_max"].as_u64() > Some(500 / 4), "{report:#}");
-}
-
-#[test]
-fn upgrade_under_load_breaks_no_promise() {
-    assert_eq!(run_repository_workload("upgrade", 7)["protocol_version"], 3);
 }
 
 #[test]

@@ -20,10 +20,7 @@ use anyhow::{Context, Result, ensure};
 use proofledger_client::{Client, ClientConfig};
 use proofledger_types::api::NodePhase;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{
-    Chain, LATEST_PROTOCOL_VERSION, Parameters, ProtocolVersion, Registry, Stake, ValidatorIndex,
-    files,
-};
+use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
 use rayon::prelude::*;
 
 pub use placement::{HostLayout, Placement};
@@ -45,8 +42,6 @@ pub struct DevnetConfig {
     pub binary: PathBuf,
     /// Gives the keys of the validators and of the market.
     pub seed: TestnetSeed,
-    /// The version of epoch 0.
-    pub protocol_version: ProtocolVersion,
     pub parameters: Parameters,
     /// One entry per validator.
     pub stakes: Vec<Stake>,
@@ -72,7 +67,6 @@ impl DevnetConfig {
             directory: directory.into(),
             binary: binary.into(),
             seed,
-            protocol_version: LATEST_PROTOCOL_VERSION,
             parameters,
             stakes,
             node_settings: toml::Table::new(),
@@ -103,7 +97,6 @@ impl Devnet {
 
         let mut genesis =
             config.seed.build_genesis(config.parameters.clone(), &config.stakes, registry);
-        genesis.version = config.protocol_version;
         let local_listeners = config.placement.assign_addresses(&mut genesis)?;
         if let Some(identity) = &config.api_tls {
             require_tls(&mut genesis);

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, BlockEnvelope, Commit, Cutoff, add_parent_digests};
 use proofledger_ledger::{decode_inline_submissions, split_payload};
-use proofledger_storage::DirectoryContents;
+use proofledger_storage::{DirectoryContents, PrefixFragment};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, Digest, Fragment,
     Handover, OrderedSubmission, ProtocolConfig, Round, ValidatorId, ValidatorIndex, decode,
 };
-use proofledger_validator::{ArchiveCommand, LoggedFragment, PrefixFragment, Snapshot};
+use proofledger_validator::{ArchiveCommand, LoggedFragment, Snapshot};
 
 use crate::error::Result;
 use crate::replayer::{FragmentPool, Replayer, hash_commit_chain};

@@ -3,9 +3,10 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
+use anyhow::ensure;
 use proofledger_migrate::commands::ValidatorFiles;
 use proofledger_storage::Storage;
-use proofledger_types::{Chain, ValidatorId};
+use proofledger_types::{Chain, MIN_LIVE_PROTOCOL_VERSION, ValidatorId};
 use proofledger_validator::Config;
 
 use crate::NodeConfig;
@@ -23,6 +24,13 @@ pub enum Initialization {
 /// an empty directory as a lost disk.
 pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
     let Config { chain, own_id, .. } = load_identity(config)?;
+    let version = chain.genesis().version;
+    ensure!(
+        version >= MIN_LIVE_PROTOCOL_VERSION,
+        "{} starts in protocol version {version}, which this release does not run. A new network needs \
+         a new `proofledger genesis`. To join one that has run `proofledger migrate`, skip `init`",
+        config.genesis_file.display()
+    );
     let marker_file = get_marker_file(config, &chain);
     if marker_file.exists() && !Storage::exists(&config.data_directory) {
         return Ok(Initialization::Repeated { marker_file });

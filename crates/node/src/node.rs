@@ -234,7 +234,6 @@ fn bind_transport(
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,
-        accepts_older_release: true,
         max_message_bytes: MAX_PEER_MESSAGE_BYTES,
     })
     .with_context(|| format!("cannot listen on peer_listen_address {listen_address}"))

@@ -5,10 +5,12 @@ use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
 
-/// Every version from 1 to this one is supported, and a new network starts in this one.
+/// Every version from 1 to this one is replayed and verified, and a new network starts in this one.
 pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 5;
 /// A recovery raises the market's next sequence number to its generation times this.
 pub const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
+/// Validators run no earlier version. A network of one continues after `migrate`.
+pub const MIN_LIVE_PROTOCOL_VERSION: ProtocolVersion = 5;
 /// The largest payload of a valid block in any version.
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 /// The largest payload of a block without submissions. It holds the votes of the largest committee.

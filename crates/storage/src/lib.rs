@@ -29,6 +29,7 @@ mod tests;
 pub use emulated_delay::set_emulated_sync_delay;
 pub use error::{HistoryError, StorageError};
 pub use history::{ChallengeFilter, History, HistoryWriter};
+pub use log::{PayloadPosition, PrefixFragment};
 pub use progress::count_archive_steps;
 pub use replacement::Replacement;
 pub use stopped::{DirectoryContents, StoppedDirectory};

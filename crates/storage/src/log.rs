@@ -2,6 +2,7 @@
 //! them, and commit summaries.
 
 mod format;
+mod prefix;
 mod recovery;
 mod synced_end;
 mod writer;
@@ -10,12 +11,13 @@ use std::collections::VecDeque;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use self::prefix::{PayloadPosition, PrefixFragment};
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     CommitIndex, EpochIndex, Fragment, FragmentRef, Round, ValidatorIndex, decode, encode,
 };
-use proofledger_validator::{CommitSummary, LoggedFragment, PrefixFragment};
+use proofledger_validator::{CommitSummary, LoggedFragment};
 
 use self::format::*;
 pub use self::writer::Appender;

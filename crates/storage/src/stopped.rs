@@ -11,7 +11,7 @@ use proofledger_directory::resolve_display_path;
 use proofledger_types::{
     Chain, Checkpoint, CommitIndex, Handover, Round, ValidatorId, ValidatorIndex, decode,
 };
-use proofledger_validator::{LoggedFragment, PendingRestart, PrefixFragment, Snapshot};
+use proofledger_validator::{LoggedFragment, PendingRestart, Snapshot};
 
 use crate::cutoffs::read_cutoffs;
 use crate::directory::{Directory, HISTORY_FILE};
@@ -23,7 +23,7 @@ use crate::pending_restart::read_pending_restart;
 use crate::replacement::get_kept_name;
 use crate::snapshots::Snapshots;
 use crate::storage::RETENTION_MARGIN_ROUNDS;
-use crate::{History, StorageError};
+use crate::{History, PrefixFragment, StorageError};
 
 /// Everything in a data directory that a restart depends on, apart from the history.
 #[derive(Clone, Default)]

@@ -14,7 +14,7 @@ use proofledger_types::{
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart,
-    PrefixFragment, Snapshot, Store, StoreError, StoreResult,
+    Snapshot, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
@@ -208,9 +208,6 @@ impl LogWriter {
                 LogCommand::AppendBlock(envelope) => appender.append_block(envelope)?,
                 LogCommand::AppendCommit(commit) => appender.append_commit(&commit)?,
                 LogCommand::AppendSummary(summary) => appender.append_summary(summary)?,
-                LogCommand::AppendFragment(author, fragment) => {
-                    appender.append_fragment(author, fragment)?
-                }
                 LogCommand::AppendStreamFragment { fragment, is_promised } => {
                     appender.append_stream_fragment(fragment, is_promised)?
                 }
@@ -281,13 +278,6 @@ impl Store for Storage {
 
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>> {
         Ok(self.log.read_blocks(min_round)?)
-    }
-
-    fn read_fragments(
-        &self,
-        min_round: Round,
-    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>> {
-        Ok(self.log.read_fragments(min_round)?)
     }
 
     fn scan_stream_fragments(

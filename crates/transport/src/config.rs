@@ -13,9 +13,6 @@ pub struct TransportConfig {
     pub transport_seed: SecretSeed,
     pub listen_address: SocketAddr,
     pub protocol_version: u32,
-    /// Whether to connect to the release of ledger protocol version 2, which has the same
-    /// `protocol_version` but no chunks. It is always refused while `chain` is in protocol version 1.
-    pub accepts_older_release: bool,
     pub max_message_bytes: usize,
 }
 

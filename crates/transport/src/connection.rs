@@ -7,12 +7,12 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use proofledger_types::ValidatorIndex;
 
+use crate::Frame;
 use crate::congestion::RestartTimer;
 use crate::instance::Hello;
 use crate::receive_buffer::ReceiveBuffer;
 use crate::send_queue::SendQueue;
 use crate::tls::{PartialRecord, convert_error};
-use crate::{Frame, Priority};
 
 pub(crate) struct Connection {
     socket: TcpStream,
@@ -26,8 +26,6 @@ pub(crate) struct Connection {
     pub last_received_at: Instant,
     /// A frame was queued since the last heartbeat check.
     pub has_sent: bool,
-    /// The peer's release can receive chunks.
-    pub supports_chunks: bool,
     pub received: ReceiveBuffer,
     partial_record: PartialRecord,
     restart_timer: RestartTimer,
@@ -61,7 +59,6 @@ impl Connection {
             handshake_duration: None,
             last_received_at: Instant::now(),
             has_sent: false,
-            supports_chunks: false,
             received: ReceiveBuffer::default(),
             partial_record: PartialRecord::default(),
             restart_timer: RestartTimer::new(Instant::now()),
@@ -134,11 +131,8 @@ impl Connection {
         self.queue_frame(Frame::from_value(&hello))
     }
 
-    pub fn queue_frame(&mut self, mut frame: Frame) -> io::Result<()> {
+    pub fn queue_frame(&mut self, frame: Frame) -> io::Result<()> {
         frame.check_length()?;
-        if !self.supports_chunks {
-            frame.priority = Priority::Urgent;
-        }
         self.has_sent = true;
         self.queue.push_frame(frame)
     }

@@ -21,22 +21,13 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const PRIVATE_KEY_PREFIX: &[u8] =
     b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// Ends the ALPN name that releases with chunks prefer.
-const CHUNKS_SUFFIX: &str = "/chunks";
-
-/// Returns whether both ends of a completed handshake can receive chunks.
-pub(crate) fn supports_chunks(session: &Connection) -> bool {
-    session.alpn_protocol().is_some_and(|name| name.ends_with(CHUNKS_SUFFIX.as_bytes()))
-}
-
 /// A handshake without a common ALPN name gets the kind [`ErrorKind::Unsupported`].
 pub(crate) fn convert_error(error: Error) -> io::Error {
     match error {
         Error::NoApplicationProtocol
         | Error::AlertReceived(AlertDescription::NoApplicationProtocol) => io::Error::new(
             ErrorKind::Unsupported,
-            "the peer has another chain id, or runs an incompatible release. A validator that starts \
-             in protocol version 1 connects to no earlier release",
+            "the peer has another chain id, or runs an incompatible release",
         ),
         error => io::Error::new(ErrorKind::InvalidData, error),
     }
@@ -73,16 +64,9 @@ pub(crate) struct TlsContext {
 
 impl TlsContext {
     /// The handshake fails unless both sides have the same chain and `protocol_version`.
-    pub fn new(
-        chain: Arc<Chain>,
-        seed: &SecretSeed,
-        protocol_version: u32,
-        accepts_older_release: bool,
-    ) -> Result<Self, Error> {
+    pub fn new(chain: Arc<Chain>, seed: &SecretSeed, protocol_version: u32) -> Result<Self, Error> {
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let protocol = format!("proofledger/{protocol_version}/{}", chain.id());
-        let mut protocols = vec![format!("{protocol}{CHUNKS_SUFFIX}").into()];
-        protocols.extend(accepts_older_release.then(|| protocol.into()));
+        let protocols = vec![format!("proofledger/{protocol_version}/{}", chain.id()).into()];
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &seed.0].concat());
         let public_key = [PUBLIC_KEY_PREFIX, &seed.to_signing_key().public_key().0].concat();
         let signer = provider.key_provider.load_private_key(private_key.into())?;
@@ -110,17 +94,11 @@ impl TlsContext {
     }
 
     pub fn start_session(&self, is_dialer: bool) -> Result<Connection, Error> {
-        let (mut client, mut server) = (self.client.clone(), self.server.clone());
-        // The older release evaluates protocol version 1 differently once this one announces a later one.
-        if self.verifier.chain.latest_epoch().config().predates_upgrades {
-            Arc::make_mut(&mut client).alpn_protocols.truncate(1);
-            Arc::make_mut(&mut server).alpn_protocols.truncate(1);
-        }
         Ok(if is_dialer {
             let name = ServerName::try_from("validator").expect("a valid DNS name");
-            ClientConnection::new(client, name)?.into()
+            ClientConnection::new(self.client.clone(), name)?.into()
         } else {
-            ServerConnection::new(server)?.into()
+            ServerConnection::new(self.server.clone())?.into()
         })
     }
 
@@ -210,51 +188,4 @@ impl ClientCertVerifier for CommitteeVerifier {
     }
 
     raw_key_verifier_methods!();
-}
-
-#[cfg(test)]
-mod tests {
-    use proofledger_types::testnet::TestnetSeed;
-    use proofledger_types::{Parameters, Registry, Stake, ValidatorKeys};
-
-    use super::*;
-
-    fn create_context(validator: u16, accepts_older_release: bool) -> TlsContext {
-        let seed = TestnetSeed(1);
-        let genesis =
-            seed.build_genesis(Parameters::default(), &[Stake(1); 2], &Registry::default());
-        let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(ValidatorIndex(validator)));
-        let chain = Arc::new(Chain::new(genesis).unwrap());
-        TlsContext::new(chain, &keys.transport_seed, 3, accepts_older_release).unwrap()
-    }
-
-    fn run_handshake(dialer: &TlsContext, listener: &TlsContext) -> Result<(), Error> {
-        let (mut sender, mut receiver) =
-            (dialer.start_session(true)?, listener.start_session(false)?);
-        while sender.is_handshaking() || receiver.is_handshaking() {
-            let mut bytes = Vec::new();
-            sender.write_tls(&mut bytes).unwrap();
-            let mut unread = bytes.as_slice();
-            while !unread.is_empty() {
-                receiver.read_tls(&mut unread).unwrap();
-                receiver.process_new_packets()?;
-            }
-            std::mem::swap(&mut sender, &mut receiver);
-        }
-        Ok(())
-    }
-
-    #[test]
-    fn older_release_connects_only_if_it_is_accepted() {
-        let mut older = create_context(0, true);
-        Arc::make_mut(&mut older.client).alpn_protocols.remove(0);
-        Arc::make_mut(&mut older.server).alpn_protocols.remove(0);
-        for (is_accepted, expected) in [(true, Ok(())), (false, Err(Error::NoApplicationProtocol))]
-        {
-            let own = create_context(1, is_accepted);
-            assert_eq!(run_handshake(&older, &own), expected);
-            assert_eq!(run_handshake(&own, &older), expected);
-            assert_eq!(run_handshake(&own, &create_context(0, true)), Ok(()));
-        }
-    }
 }

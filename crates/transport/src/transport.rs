@@ -62,7 +62,6 @@ enum LogTopic {
     Failure(ErrorKind),
     PeerDuplicate,
     OwnDuplicate,
-    OlderRelease,
 }
 
 #[derive(Clone)]
@@ -167,7 +166,6 @@ impl Transport {
                 config.chain.clone(),
                 &config.transport_seed,
                 config.protocol_version,
-                config.accepts_older_release,
             )
             .map_err(io::Error::other)?,
             resolver: Resolver::new(&config.chain, options.name_service, waker.clone()),

@@ -341,7 +341,6 @@ impl CatchUp {
         if !needs_snapshot && (!prefers_snapshot || is_stalled || self.needs_commits_too) {
             blobs.extend(self.commits.plan_blobs(link));
         }
-        self.backfill.needs_customers = self.chain.latest_epoch().config().backfills_customers;
         self.finish_backfill_search();
         let customer_requests = self.plan_customer_requests(now, link.round_trip);
         blobs.extend(self.backfill.plan_blob());

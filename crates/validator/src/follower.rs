@@ -26,7 +26,6 @@ use proofledger_types::{
 };
 use tracing::{debug, warn};
 
-pub(crate) use self::evaluation::EvaluatedCommit;
 use crate::backlog::EvaluationBacklog;
 use crate::evaluator::get_earliest_close;
 use crate::log_backlog::LogBacklog;

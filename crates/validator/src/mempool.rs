@@ -6,7 +6,6 @@ mod change;
 mod clearing;
 mod delay_meter;
 mod fair_queue;
-mod inline;
 mod intake;
 mod peer_copies;
 mod rations;
@@ -38,7 +37,7 @@ const MAX_CHECKED_CHANGES: usize = 4096;
 /// The number of batches that were admitted earlier.
 pub(crate) type BatchId = u64;
 
-/// The room in a fragment or a block. The first batch may exceed a `byte_count` above 0.
+/// The room in a fragment. The first batch may exceed a `byte_count` above 0.
 #[derive(Clone, Copy)]
 pub(crate) struct Capacity {
     pub byte_count: usize,
@@ -48,7 +47,7 @@ pub(crate) struct Capacity {
 pub(crate) struct Entry<Ticket> {
     /// Its `changes` are those that no earlier entry had.
     pub batch: Batch,
-    /// The number of fragments or blocks with the batch that expired unordered.
+    /// The number of fragments with the batch that expired unordered.
     pub expiry_count: u32,
     clients: Vec<Client<Ticket>>,
     /// The outcome, once the batch is certified.
@@ -97,10 +96,8 @@ pub(crate) struct Mempool<Ticket> {
     scheduler: Scheduler,
     /// The `useful_bytes` of the queued evidence.
     queued_evidence_bytes: usize,
-    /// The size of the entries that are in a fragment or a block.
+    /// The size of the entries that are in a fragment.
     sent_bytes: usize,
-    /// The batches of each uncommitted own block, in versions without streams.
-    proposed: BTreeMap<Round, Vec<BatchId>>,
     /// Where the search for obsolete entries continues.
     next_checked_id: BatchId,
     peer_copies: PeerCopies,
@@ -122,7 +119,6 @@ impl<Ticket> Mempool<Ticket> {
             scheduler: Scheduler::default(),
             queued_evidence_bytes: 0,
             sent_bytes: 0,
-            proposed: BTreeMap::new(),
             next_checked_id: 0,
             peer_copies: PeerCopies::default(),
             rations: Rations::default(),
@@ -198,7 +194,7 @@ impl<Ticket> Mempool<Ticket> {
         entry.outcome = Some(outcome);
     }
 
-    /// Queues again the batches of a fragment or a block that can no longer be ordered.
+    /// Queues again the batches of a fragment that can no longer be ordered.
     pub fn retry_batches(&mut self, ids: impl IntoIterator<Item = BatchId>) {
         for id in ids {
             if let Some(entry) = self.entries.get_mut(&id) {
@@ -212,7 +208,6 @@ impl<Ticket> Mempool<Ticket> {
     /// epoch is given out again.
     pub fn start_epoch(&mut self, epoch: Arc<Epoch>, own_index: ValidatorIndex) {
         (self.epoch, self.own_index) = (epoch, own_index);
-        self.proposed.clear();
         let mut sent_ids = Vec::new();
         for (&id, entry) in &mut self.entries {
             (entry.expiry_count, entry.outcome) = (0, None);

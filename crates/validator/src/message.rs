@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
 use proofledger_types::{
     ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, Epoch, EpochIndex, Fragment,
-    FragmentRef, Handover, Round, Signature, ValidatorIndex, Vote,
+    FragmentRef, Handover, Round, Signature, Vote,
 };
 
-use crate::{CommitSummary, PrefixFragment, ReplicationMessage};
+use crate::CommitSummary;
 
 /// The version of [`PeerMessage`]. Validators agree on it when they connect.
 pub const PEER_PROTOCOL_VERSION: u32 = 5;
@@ -47,7 +47,6 @@ pub enum PeerMessage {
     RecoveryAnswer(RecoveryAnswer),
     CatchUpRequest(CatchUpRequest),
     CatchUpResponse(CatchUpResponse),
-    Replication(ReplicationMessage),
     /// The sender's vote for the last checkpoint of the epoch. It has synced the closing commit.
     ClosingVote(Vote),
     HandoverRequest(HandoverRequest),
@@ -70,7 +69,7 @@ pub struct HandoverRequest {
     pub min_generation: u32,
 }
 
-/// The messages that move fragments, from protocol version 3 on.
+/// The messages that move fragments.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum StreamMessage {
     /// A fragment of the sender. `offset` is the number of fragment bytes that it has sent before,
@@ -146,8 +145,6 @@ pub struct RecoveryAnswer {
     pub commit_index: CommitIndex,
     /// The latest block of the asking validator that the sender holds.
     pub latest_block: Option<Arc<Block>>,
-    /// Only releases before protocol version 3 fill it, and it is ignored.
-    pub fragments: Vec<(ValidatorIndex, PrefixFragment)>,
 }
 
 /// Names stored data. A blob of several items is their concatenated encodings, and must be
@@ -177,15 +174,9 @@ pub enum BlobId {
 /// A request that [`crate::serve_request`] can answer from disk.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CatchUpRequest {
-    Summaries {
-        start: CommitIndex,
-    },
-    Chunk {
-        blob: BlobId,
-        offset: u64,
-    },
+    Summaries { start: CommitIndex },
+    Chunk { blob: BlobId, offset: u64 },
     Fragments(FragmentRequest),
-    /// Sent only from protocol version 4 on.
     Customers(CustomerRequest),
 }
 

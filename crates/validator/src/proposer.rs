@@ -24,11 +24,10 @@ use proofledger_types::{
 use tracing::info;
 
 pub(crate) use self::vote_outbox::VoteOutbox;
-use crate::follower::{EvaluatedCommit, Follower, FragmentCache};
+use crate::follower::{Follower, FragmentCache};
 use crate::mempool::Mempool;
 use crate::outage_detector::OutageDetector;
 use crate::recovery::Recovery;
-use crate::replication::PromisedPrefixes;
 use crate::streams::{Attestations, EvaluatedPayload, Sender, Witness};
 use crate::{
     Admission, Batch, BatchOutcome, Config, DiskState, Evaluator, EvaluatorReport, FatalError,
@@ -49,7 +48,6 @@ pub(crate) struct Proposer<Ticket> {
     sender: Sender,
     witness: Witness,
     attestations: Attestations,
-    prefixes: PromisedPrefixes,
     outbox: VoteOutbox,
     recovery: Recovery,
     pacing: Pacing,
@@ -84,7 +82,6 @@ impl<Ticket> Proposer<Ticket> {
             sender: Sender::new(epoch.clone(), own_index),
             witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
             attestations: Attestations::new(epoch.clone(), own_index),
-            prefixes: PromisedPrefixes::default(),
             outbox,
             recovery: Recovery::new(epoch.clone(), own_index, now),
             pacing: Pacing::new(config.leader_timeout),
@@ -125,7 +122,6 @@ impl<Ticket> Proposer<Ticket> {
         let mut signing_floor = store.read_signing_floor()?;
         if store.get_log_epoch() == epoch.index() {
             proposer.witness.restore_fragments(follower.order(), store)?;
-            proposer.prefixes = PromisedPrefixes::restore(&epoch, follower.consensus(), store)?;
         } else {
             signing_floor = signing_floor.and(Some(Round(0)));
         }
@@ -185,8 +181,9 @@ impl<Ticket> Proposer<Ticket> {
         has_recovered
     }
 
-    pub fn get_next_timeout(&self, now: Duration) -> Option<Duration> {
-        self.pacing.get_next_timeout(now).into_iter().chain(self.get_stream_timeout()).min()
+    pub fn get_next_timeout(&self, now: Duration) -> Duration {
+        let tick_at = self.stream_clock.next_tick_at;
+        self.pacing.get_next_timeout(now).map_or(tick_at, |timeout| timeout.min(tick_at))
     }
 
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
@@ -241,16 +238,10 @@ impl<Ticket> Proposer<Ticket> {
         self.attestations.handle_block(block);
     }
 
-    pub fn handle_evaluated(&mut self, evaluated: &EvaluatedCommit) {
-        if self.epoch.config().uses_streams {
-            self.witness.handle_evaluated(&evaluated.payload);
-            self.sender.handle_evaluated(&evaluated.payload, &mut self.mempool);
-            self.are_promises_due = true;
-        } else if let Some(commit) = &evaluated.commit {
-            let own_blocks = commit.blocks.iter().filter(|block| block.author() == self.own_index);
-            let own_rounds = own_blocks.map(|block| block.round());
-            self.mempool.handle_evaluated_blocks(commit.leader().round(), own_rounds);
-        }
+    pub fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
+        self.witness.handle_evaluated(evaluated);
+        self.sender.handle_evaluated(evaluated, &mut self.mempool);
+        self.are_promises_due = true;
     }
 
     /// Takes the reports about votes, certificates and its own checks.

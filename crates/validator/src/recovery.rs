@@ -12,7 +12,6 @@ use proofledger_types::api::RecoveryWait;
 use proofledger_types::{CommitIndex, Committee, Epoch, Round, Stake, ValidatorIndex};
 use tracing::{info, warn};
 
-use crate::replication::get_promise_horizon;
 use crate::streams::get_max_due_distance;
 use crate::{DiskState, RecoveryAnswer};
 
@@ -31,7 +30,7 @@ pub(crate) struct Recovery {
     /// The highest round that the disk or a peer shows to be signed, or the signing floor.
     /// It leaves out `proposals`.
     known_round: Round,
-    /// The blocks that this process has signed in its last [`get_horizon`] rounds.
+    /// The blocks that this process has signed in its last [`get_securing_distance`] rounds.
     proposals: VecDeque<BlockRef>,
     /// The latest answer of each peer, without its block.
     answers: BTreeMap<ValidatorIndex, RecoveryAnswer>,
@@ -43,12 +42,6 @@ pub(crate) struct Recovery {
     next_log_at: Duration,
     next_query_at: Duration,
     next_refresh_at: Duration,
-}
-
-/// Returns for how many rounds after an own block later ones must keep its promises to forward,
-/// and descend from it for the sake of secured blocks.
-fn get_horizon(epoch: &Epoch) -> u64 {
-    get_promise_horizon(epoch).max(get_securing_distance(epoch))
 }
 
 impl Recovery {
@@ -81,8 +74,10 @@ impl Recovery {
             self.disk_state = DiskState::Lost;
         }
         // Own blocks below the horizon may have been pruned, and bind no later block.
-        let pruned_round =
-            consensus.commit_state().leader_round().saturating_sub(get_horizon(&self.epoch));
+        let pruned_round = consensus
+            .commit_state()
+            .leader_round()
+            .saturating_sub(get_securing_distance(&self.epoch));
         let logged_round = consensus.own_round().max(pruned_round);
         self.known_round = logged_round.max(signing_floor.unwrap_or(Round(0)));
     }
@@ -137,12 +132,12 @@ impl Recovery {
             answer.round = answer.round.min(earlier.round);
             answer.commit_index = answer.commit_index.min(earlier.commit_index);
         }
-        let answer = RecoveryAnswer { latest_block: None, fragments: Vec::new(), ..answer };
+        let answer = RecoveryAnswer { latest_block: None, ..answer };
         self.answers.insert(peer, answer);
     }
 
     pub fn record_proposal(&mut self, proposal: BlockRef) {
-        let horizon = get_horizon(&self.epoch);
+        let horizon = get_securing_distance(&self.epoch);
         self.proposals.retain(|earlier| earlier.round + horizon >= proposal.round);
         self.proposals.push_back(proposal);
     }
@@ -152,7 +147,7 @@ impl Recovery {
         let proposed_round = self.proposals.back().map_or(Round(0), |proposal| proposal.round);
         block.author() == self.own_index
             && block.round() > self.known_round
-            && block.round() >= proposed_round.saturating_sub(get_horizon(&self.epoch))
+            && block.round() >= proposed_round.saturating_sub(get_securing_distance(&self.epoch))
             && !self.proposals.contains(&block.reference())
             && block.verify(&self.epoch).is_ok()
     }
@@ -236,16 +231,14 @@ impl Recovery {
         let signed_round = self.bound_signed_round()?;
         let quorum_at = *self.quorum_at.get_or_insert(now);
         if self.disk_state == DiskState::Lost {
-            let round = signed_round.saturating_add(get_horizon(&self.epoch));
+            let round = signed_round.saturating_add(get_securing_distance(&self.epoch));
             // If the epoch closed below `signed_round`, the forgotten blocks may be of the next one.
             let has_passed =
                 consensus.highest_round() > round && consensus.commit_limit() >= signed_round;
-            if self.epoch.config().uses_streams {
-                // The validator must not clear a round that it may have promised to hold back.
-                let due_round = signed_round.saturating_add(get_max_due_distance(&self.epoch));
-                if settled_round < due_round {
-                    return Err(RecoveryWait::NetworkProgress { round: due_round });
-                }
+            // The validator must not clear a round that it may have promised to hold back.
+            let due_round = signed_round.saturating_add(get_max_due_distance(&self.epoch));
+            if settled_round < due_round {
+                return Err(RecoveryWait::NetworkProgress { round: due_round });
             }
             return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
         }

@@ -232,7 +232,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// Returns when to call [`Self::advance`] if no input comes first.
     pub fn get_next_timeout(&self, now: Duration) -> Duration {
         let proposer = self.proposer.as_ref().filter(|_| self.follower.is_live());
-        let timeout = proposer.and_then(|proposer| proposer.get_next_timeout(now));
+        let timeout = proposer.map(|proposer| proposer.get_next_timeout(now));
         timeout.into_iter().fold(self.follower.get_next_timeout(now), Duration::min)
     }
 

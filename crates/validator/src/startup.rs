@@ -207,11 +207,8 @@ fn replay_log(
             return Err(FatalError::BrokenCommitChain(index));
         }
         previous_digest = commit.compute_digest();
-        let fragments = match evaluator.epoch().config().uses_streams {
-            _ if !replay.waiting_commits.is_empty() => None,
-            true => store.read_payload(index, |_| true)?,
-            false => Some(Vec::new()),
-        };
+        let is_next = replay.waiting_commits.is_empty();
+        let fragments = if is_next { store.read_payload(index, |_| true)? } else { None };
         let Some(fragments) = fragments else {
             replay.waiting_commits.push(Arc::new(commit));
             continue;

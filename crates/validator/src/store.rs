@@ -12,8 +12,6 @@ use proofledger_types::{
     ValidatorIndex,
 };
 
-use crate::PrefixFragment;
-
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct CommitSummary {
@@ -74,12 +72,9 @@ pub enum LogCommand {
     AppendCommit(Arc<Commit>),
     /// Follows the `AppendCommit` of the same index, possibly after later commits. Indexes ascend.
     AppendSummary(CommitSummary),
-    /// A fragment of this author that the validator promises to forward. An empty one at offset 0
-    /// ends the promise for its label.
-    AppendFragment(ValidatorIndex, PrefixFragment),
     /// A fragment that the validator holds as a witness. It may be appended again.
     AppendStreamFragment { fragment: Arc<Fragment>, is_promised: bool },
-    /// The fragments that a commit orders, from protocol version 3 on. Appends those that the log lacks,
+    /// The fragments that a commit orders. Appends those that the log lacks,
     /// and then their list. It follows the `AppendCommit` of the same index, and indexes ascend.
     AppendPayload(CommitIndex, Vec<Arc<Fragment>>),
     /// Records that every promise whose `due_round` is at most this has ended. Pruning keeps the
@@ -178,12 +173,6 @@ pub trait Store {
 
     /// Returns every block of the log's epoch whose round is at least `min_round`, in log order.
     fn read_blocks(&self, min_round: Round) -> StoreResult<Vec<BlockEnvelope>>;
-
-    /// Returns every fragment of the log's epoch whose label is at least `min_round`, in log order.
-    fn read_fragments(
-        &self,
-        min_round: Round,
-    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>>;
 
     /// Visits the fragments of the log's epoch whose round is at least `min_round`, and the promised
     /// ones whose `due_round` is above the promise floor, in log order. A digest may repeat.

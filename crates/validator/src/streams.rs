@@ -1,4 +1,4 @@
-//! The data plane of protocol version 3: submissions travel in fragments, outside blocks.
+//! The data plane: submissions travel in fragments, outside blocks.
 
 mod assembler;
 mod attestations;

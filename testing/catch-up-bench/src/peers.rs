@@ -38,7 +38,6 @@ impl Peers {
             transport_seed: derive_keys(own_index).transport_seed,
             listen_address: entry.peer_address.parse()?,
             protocol_version: PEER_PROTOCOL_VERSION,
-            accepts_older_release: false,
             max_message_bytes: MAX_PEER_MESSAGE_BYTES,
         })?;
         let envelope = BlockEnvelope { block: last_block, parent_digests: None };

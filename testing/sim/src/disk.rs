@@ -11,8 +11,8 @@ use proofledger_types::{
     decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PrefixFragment, Snapshot, SnapshotPins,
-    Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, Snapshot, SnapshotPins, Store,
+    StoreResult,
 };
 use rand::RngExt;
 
@@ -66,7 +66,6 @@ enum LogEntry {
     Block(BlockEnvelope),
     Commit(CommitIndex),
     Summary(CommitIndex),
-    PrefixFragment(ValidatorIndex, PrefixFragment),
     StreamFragment { fragment: Arc<Fragment>, is_promised: bool },
     Payload(CommitIndex),
     EpochStart,
@@ -149,9 +148,6 @@ impl Disk {
                 LogCommand::AppendBlock(envelope) => self.append_block(envelope),
                 LogCommand::AppendCommit(commit) => self.append_commit(commit)?,
                 LogCommand::AppendSummary(summary) => self.append_summary(summary)?,
-                LogCommand::AppendFragment(author, fragment) => {
-                    self.log.push_back(LogEntry::PrefixFragment(author, fragment))
-                }
                 LogCommand::AppendStreamFragment { fragment, is_promised } => {
                     self.append_stream_fragment(fragment, is_promised)
                 }
@@ -292,9 +288,6 @@ impl Disk {
             LogEntry::Block(envelope) => {
                 envelope.block.round() < commit_round.saturating_sub(round_count)
             }
-            LogEntry::PrefixFragment(_, fragment) => {
-                fragment.start.round < commit_round.saturating_sub(round_count)
-            }
             LogEntry::StreamFragment { fragment, is_promised } => {
                 let is_open = *is_promised && fragment.due_round > self.promise_floor;
                 !is_open && fragment.round < commit_round.saturating_sub(fragment_rounds)
@@ -309,7 +302,7 @@ impl Disk {
                 LogEntry::Block(envelope) => {
                     _ = self.logged_digests.remove(&envelope.block.digest())
                 }
-                LogEntry::PrefixFragment(..) | LogEntry::EpochStart => {}
+                LogEntry::EpochStart => {}
                 LogEntry::StreamFragment { fragment, .. } => {
                     *self.fragment_counts.entry(fragment.digest()).or_default() -= 1
                 }
@@ -355,19 +348,6 @@ impl Store for Disk {
             _ => None,
         });
         Ok(envelopes.cloned().collect())
-    }
-
-    fn read_fragments(
-        &self,
-        min_round: Round,
-    ) -> StoreResult<Vec<(ValidatorIndex, PrefixFragment)>> {
-        let fragments = self.iter_epoch_entries().filter_map(|entry| match entry {
-            LogEntry::PrefixFragment(author, fragment) if fragment.start.round >= min_round => {
-                Some((*author, fragment.clone()))
-            }
-            _ => None,
-        });
-        Ok(fragments.collect())
     }
 
     fn scan_stream_fragments(

@@ -29,8 +29,8 @@ fn error_names_the_key() {
         ("committee = { validators = 4, stake = [1, 2] }", "committee.stake"),
         ("committee.stake = 'even'", "stake must be"),
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
-        ("protocol = { proof_scheme = 'compact', upgrade_period = 2 }", "protocol.proof_scheme"),
-        ("protocol = { version = 5, upgrade_period = 2 }", "protocol.version"),
+        ("protocol.upgrade_period = 2", "protocol.upgrade_period"),
+        ("protocol.version = 4", "protocol.version"),
         ("market.daemons = 400", "market.daemons is 400"),
         ("market.daemons = 1", "market.daemons needs files"),
         ("market.slot_bytes = 0", "market.slot_bytes"),
@@ -59,19 +59,6 @@ fn error_names_the_key() {
     ] {
         let message = format!("{:#}", Workload::parse(text).unwrap_err());
         assert!(message.contains(expected), "{text}: {message}");
-    }
-}
-
-#[test]
-fn upgrades_continue_every_second_period_while_the_load_lasts() {
-    for (text, expected) in [
-        ("protocol.upgrade_period = 2\nload.periods = 3", &[(2, 2)][..]),
-        ("protocol.upgrade_period = 2\nload.periods = 9", &[(2, 2), (3, 4), (4, 6), (5, 8)]),
-        ("protocol = { version = 2, upgrade_period = 2 }", &[(3, 2)]),
-    ] {
-        let upgrades = Workload::parse(text).unwrap().list_upgrades();
-        let pairs = upgrades.iter().map(|upgrade| (upgrade.protocol_version, upgrade.first_period));
-        assert_eq!(pairs.collect::<Vec<_>>(), expected, "{text}");
     }
 }
 

@@ -6,7 +6,7 @@ mod resume;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{Digest, Period, ProofScheme, ValidatorIndex};
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::{Network, generate_contents};
@@ -197,34 +197,4 @@ fn file_moves_to_a_compact_slot_without_a_slash() {
     // The daemons start during period 0.
     let slashes = network.collect_slashes(period + 1);
     assert!(slashes.iter().all(|slash| slash.0 == 0), "{slashes:?}");
-}
-
-#[test]
-fn schedule_upgrade_warns_of_the_slots_that_it_will_release() {
-    let network = Network::start_with(ProofScheme::Token, |config| {
-        (config.protocol_version, config.parameters.period_rounds) = (1, 36_000);
-        config.parameters.slash_amount = INITIAL_COLLATERAL / 2;
-    });
-    let (directory, missing_amount) = (&network.directory, INITIAL_COLLATERAL / 2);
-    directory.run_command(&format!("market add-collateral --provider 1 --amount {missing_amount}"));
-    let command = "market schedule-upgrade --protocol-version 2 --first-period 5 --validator 0";
-    wait_until(|| {
-        directory
-            .run_command("provider list --csv --validator 0")
-            .contains(&format!(",{missing_amount},"))
-    });
-    let output = directory.build_command(command).output().unwrap();
-    let warning = String::from_utf8(output.stderr).unwrap();
-    assert_contains(&warning, "the upgrade will release 1 slots");
-    assert_contains(&warning, &format!("provider 0 needs {missing_amount} more for 1 slots"));
-
-    // These take effect before the upgrade.
-    directory.run_command("market move --slot 0 --provider 1");
-    directory.run_command(&format!(
-        "market assign --provider 1 --commitment {} --size-bytes 1",
-        Digest::default()
-    ));
-    let result = directory.query_json(command);
-    let expected = json!([{"provider": 1, "uncovered_slot_count": 2, "missing_collateral": INITIAL_COLLATERAL}]);
-    assert_eq!(result["collateral_shortfalls"], expected);
 }

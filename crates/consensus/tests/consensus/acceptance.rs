@@ -7,7 +7,7 @@ use proofledger_consensus::{
     Block, BlockEnvelope, BlockQuery, BlockRef, Commit, Consensus, Event, MAX_PAYLOAD_BYTES,
     Message,
 };
-use proofledger_types::{CommitIndex, Digest, Round, encode};
+use proofledger_types::{CommitIndex, Digest, Round, Stake, encode};
 
 use crate::builder::DagBuilder;
 use crate::fixture::{Fixture, to_validator};
@@ -173,7 +173,7 @@ fn rising_floor_releases_a_waiting_block_and_ends_its_fetches() {
 
 #[test]
 fn far_future_blocks_and_invented_parents_take_bounded_memory() {
-    let dag = DagBuilder::with_rounds(4, 0);
+    let dag = DagBuilder::with_large_blocks(4);
     let mut observer = Observer::new(&dag, 0);
     let conflicting_blocks = (0..2000).map(|variant| sign_orphan(&dag, Round(2), variant));
     assert_eq!(count_retained(&mut observer, conflicting_blocks), 1);
@@ -191,7 +191,8 @@ fn far_future_blocks_and_invented_parents_take_bounded_memory() {
 
 #[test]
 fn responses_and_retained_payloads_are_limited_in_bytes() {
-    let mut dag = DagBuilder::with_gc_depth(3);
+    let mut dag =
+        DagBuilder::new(Fixture::with_version(2, &[Stake(1); 4], |edited| edited.gc_depth = 3));
     for round in Round::iter(1..=30) {
         let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(Round((round - 1).0)));
         dag.insert_block(fill_payload(&dag, envelope));
@@ -306,7 +307,7 @@ fn missing_parent_is_excused_only_below_the_floor_of_a_quorum() {
 /// A newer block of the author keeps the chain out of every answer to a `HistoryRequest`.
 #[test]
 fn withheld_chain_above_the_quota_is_fetched_in_one_pass() {
-    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut dag = DagBuilder::with_large_blocks(4);
     for round in Round::iter(1..=30) {
         let envelope = dag.fixture.sign_block(3, round, 0, &dag.list_round(Round((round - 1).0)));
         dag.insert_block(fill_payload(&dag, envelope));
@@ -351,7 +352,8 @@ fn sources_that_never_answer_cost_a_logarithmic_delay() {
 
 #[test]
 fn block_above_the_floor_is_served_with_the_digests_of_evicted_parents() {
-    let mut dag = DagBuilder::with_gc_depth(100);
+    let mut dag =
+        DagBuilder::new(Fixture::with_version(2, &[Stake(1); 4], |edited| edited.gc_depth = 100));
     dag.add_full_rounds(400);
     let consensus = Observer::observe(&dag).consensus;
     let floor = consensus.get_shared_floor();
@@ -512,7 +514,7 @@ fn missing_blocks_are_requested_only_after_fetching_resumes() {
 
 #[test]
 fn rounds_larger_than_a_response_are_fetched_in_parallel() {
-    let mut dag = DagBuilder::with_rounds(10, 0);
+    let mut dag = DagBuilder::with_large_blocks(10);
     for round in Round::iter(1..=12) {
         for author in 1..10 {
             let envelope =

@@ -26,6 +26,11 @@ impl DagBuilder {
     }
 
     /// Returns an empty DAG of four equal validators.
+    /// Returns an empty DAG of [`Fixture::with_large_blocks`].
+    pub fn with_large_blocks(validator_count: usize) -> Self {
+        Self::new(Fixture::with_large_blocks(&vec![Stake(1); validator_count]))
+    }
+
     pub fn with_gc_depth(gc_depth: u64) -> Self {
         Self::new(Fixture::with_parameters(&[Stake(1); 4], |parameters| {
             parameters.gc_depth = gc_depth

@@ -35,7 +35,7 @@ fn observe_without(dag: &DagBuilder, index: usize, absent: Option<BlockRef>) -> 
 
 #[test]
 fn leader_over_the_credit_gets_no_vote_and_causes_no_wait() {
-    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut dag = DagBuilder::with_large_blocks(4);
     let ranking = dag.get_ranking(Round(30));
     dag.add_rounds_by(&ranking[1..], 30);
     let leader = add_full_chain(&mut dag, ranking[0]);
@@ -50,7 +50,7 @@ fn leader_over_the_credit_gets_no_vote_and_causes_no_wait() {
 fn leader_and_votes_may_exceed_the_shared_credit() {
     let round = Round(SHARED_CREDIT_BLOCKS.into()) + 4;
     for is_leader in [true, false] {
-        let mut dag = DagBuilder::with_rounds(7, 0);
+        let mut dag = DagBuilder::with_large_blocks(7);
         let (ranking, voted) = (dag.get_ranking(round), dag.get_ranking(round - 1)[0]);
         let followers =
             Vec::from_iter(ranking[1..].iter().copied().filter(|&index| index != voted));
@@ -77,7 +77,8 @@ fn leader_and_votes_may_exceed_the_shared_credit() {
 #[test]
 fn parent_over_the_credit_completes_a_quorum_only_after_a_proportional_wait() {
     for credit_count in [3, 6] {
-        let (mut dag, round) = (DagBuilder::with_rounds(4, 0), credit_count * SHARED_CREDIT_BLOCKS);
+        let (mut dag, round) =
+            (DagBuilder::with_large_blocks(4), credit_count * SHARED_CREDIT_BLOCKS);
         dag.add_rounds_by(&[0, 1, 2], round.into());
         let (head, late) = (add_full_chain(&mut dag, 3), dag.get_reference(Round(round.into()), 2));
         for is_late_block_delivered in [false, true] {
@@ -99,7 +100,7 @@ fn parent_over_the_credit_completes_a_quorum_only_after_a_proportional_wait() {
 #[test]
 fn credit_is_not_restored_until_a_quorum_references_the_blocks() {
     const PEERS: [usize; 2] = [1, 2];
-    let mut dag = DagBuilder::new(Fixture::new(&[1, 4, 4, 1, 1].map(Stake)));
+    let mut dag = DagBuilder::new(Fixture::with_large_blocks(&[1, 4, 4, 1, 1].map(Stake)));
     let mut observer = Observer::new(&dag, 0);
     for round in Round::iter(1..=50) {
         observer.advance_ms(1000);
@@ -121,7 +122,8 @@ fn credit_is_not_restored_until_a_quorum_references_the_blocks() {
 #[test]
 fn full_blocks_change_no_parent_and_no_proposal_time() {
     let [empty_headers, full_headers] = [0, MAX_PAYLOAD_BYTES].map(|byte_count| {
-        let mut network = Network::start(Fixture::new(&[Stake(1); 10]), build_wide_area_links(1));
+        let mut network =
+            Network::start(Fixture::with_large_blocks(&[Stake(1); 10]), build_wide_area_links(1));
         for validator in &mut network.validators {
             validator.payload = FULL_PAYLOAD[..byte_count].into();
         }
@@ -140,7 +142,8 @@ fn backlog_of_an_honest_validator_is_committed() {
     for (lagging_count, byte_count, outage_ms) in
         [(1, 2 << 20, 2000), (1, 2 << 20, 6000), (3, 2 << 20, 6000)]
     {
-        let mut network = Network::start(Fixture::new(&[1; 10].map(Stake)), build_uniform_links(5));
+        let mut network =
+            Network::start(Fixture::with_large_blocks(&[1; 10].map(Stake)), build_uniform_links(5));
         for validator in &mut network.validators[..lagging_count] {
             validator.payload = FULL_PAYLOAD[..byte_count].into();
         }
@@ -160,7 +163,7 @@ fn backlog_of_an_honest_validator_is_committed() {
 /// With the coalition, validator 4 makes more than 1/3 of stake.
 #[test]
 fn full_block_of_one_honest_validator_does_not_raise_the_credit() {
-    let mut dag = DagBuilder::with_rounds(7, 0);
+    let mut dag = DagBuilder::with_large_blocks(7);
     dag.add_rounds_by(&[0, 1, 2, 3, 4], 30);
     let empty = dag.blocks.remove(&dag.get_reference(Round(30), 4)).unwrap();
     dag.insert_block(fill_payload(&dag, empty));
@@ -176,7 +179,7 @@ fn full_block_of_one_honest_validator_does_not_raise_the_credit() {
 #[test]
 fn coalition_of_many_small_authors_gets_credit_by_stake() {
     let stakes = Vec::from_iter((0..16).map(|index| Stake(if index < 3 { 9 } else { 1 })));
-    let mut dag = DagBuilder::new(Fixture::new(&stakes));
+    let mut dag = DagBuilder::new(Fixture::with_large_blocks(&stakes));
     for round in Round::iter(1..=4) {
         for author in 0..16 {
             let parents = dag.list_blocks(round - 1, &[0, 1, 2, author]);

@@ -6,7 +6,7 @@ use proofledger_consensus::{
     Block, BlockHeader, BlockRef, EquivocationProof, MAX_PAYLOAD_BYTES, Message,
 };
 use proofledger_expected_failure::expect_failure;
-use proofledger_types::{LATEST_PROTOCOL_VERSION, Round, Stake};
+use proofledger_types::{Round, Stake};
 
 use crate::acceptance::fill_payload;
 use crate::builder::DagBuilder;
@@ -29,8 +29,9 @@ fn add_conflicting_tree(dag: &mut DagBuilder, author: usize, round: Round, depth
 }
 
 fn build_honest_rounds() -> DagBuilder {
-    let mut dag =
-        DagBuilder::new(Fixture::new(&[3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1, 1, 1, 1].map(Stake)));
+    let mut dag = DagBuilder::new(Fixture::with_large_blocks(
+        &[3, 3, 3, 3, 3, 3, 3, 1, 1, 1, 1, 1, 1, 1].map(Stake),
+    ));
     dag.add_rounds_by(&HONEST, 8);
     dag
 }
@@ -85,7 +86,7 @@ fn accepted_conflicting_blocks_count_toward_the_budget_of_a_later_block() {
 
 #[test]
 fn budget_grows_only_while_a_quorum_needs_the_block() {
-    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut dag = DagBuilder::with_large_blocks(4);
     for _ in 0..10 {
         dag.add_round(|author, parent| parent != 3 || author == 3);
     }
@@ -131,7 +132,12 @@ fn only_a_valid_proof_is_adopted_and_it_is_relayed_once() {
 /// No quorum is connected, so no round begins and the floor stands still.
 #[test]
 fn one_validator_cannot_grow_the_dag_while_rounds_stall() {
-    let mut dag = DagBuilder::new(Fixture::new(&[Stake(1000), Stake(1000), Stake(1000), Stake(1)]));
+    let mut dag = DagBuilder::new(Fixture::with_large_blocks(&[
+        Stake(1000),
+        Stake(1000),
+        Stake(1000),
+        Stake(1),
+    ]));
     dag.add_full_rounds(5);
     let mut observer = Observer::observe(&dag);
     let (attacker, epoch) = (3, dag.fixture.epoch.clone());
@@ -244,9 +250,9 @@ fn copies_past_the_limit_of_a_response_are_not_verified() {
 }
 
 /// Validators 7 to 13 have 0.1% of stake together.
-fn build_rounds_with_small_keys(version: u32) -> DagBuilder {
+fn build_rounds_with_small_keys() -> DagBuilder {
     let stakes = [[Stake(1000); 7], [Stake(1); 7]].concat();
-    let mut dag = DagBuilder::new(Fixture::with_version(version, &stakes, |_| {}));
+    let mut dag = DagBuilder::new(Fixture::new(&stakes));
     dag.add_rounds_by(&HONEST, 8);
     dag
 }
@@ -263,14 +269,8 @@ fn assert_small_keys_add_few_blocks(dag: &mut DagBuilder) -> Observer {
 }
 
 #[test]
-fn known_issue_small_keys_multiply_the_equivocation_budget_in_version_2() {
-    let mut dag = build_rounds_with_small_keys(2);
-    expect_failure("0.1% of stake", || _ = assert_small_keys_add_few_blocks(&mut dag));
-}
-
-#[test]
 fn small_keys_do_not_multiply_the_equivocation_budget() {
-    let mut dag = build_rounds_with_small_keys(LATEST_PROTOCOL_VERSION);
+    let mut dag = build_rounds_with_small_keys();
     let mut observer = assert_small_keys_add_few_blocks(&mut dag);
     // A small key can still cite a few conflicting blocks, and a large one many.
     for (author, depth) in [(10, 2), (1, 5)] {
@@ -282,7 +282,7 @@ fn small_keys_do_not_multiply_the_equivocation_budget() {
 /// Validator 10 may have cited the tree before its authors were exposed, and 1 to 4 before they knew.
 #[test]
 fn small_key_exceeds_its_budget_while_a_quorum_needs_its_block() {
-    let mut dag = build_rounds_with_small_keys(LATEST_PROTOCOL_VERSION);
+    let mut dag = build_rounds_with_small_keys();
     let mut observer = Observer::observe(&dag);
     let root = add_conflicting_tree(&mut dag, 10, Round(8), 5);
     assert!(!deliver_root(&mut observer, &dag, root, 1));
@@ -295,7 +295,7 @@ fn small_key_exceeds_its_budget_while_a_quorum_needs_its_block() {
 /// Validator 1 has a block in each of ten rounds, and each cites another 20 MiB of conflicting blocks.
 #[test]
 fn waiting_blocks_of_one_author_share_the_growth_of_the_budget() {
-    let mut dag = DagBuilder::with_rounds(7, 0);
+    let mut dag = DagBuilder::with_large_blocks(7);
     dag.add_rounds_by(&[0, 2, 3, 4, 5], 50);
     let mut observer = Observer::observe(&dag);
     let signers = dag.add_blocks(Round(51), &[2, 3, 4, 5], |_, _| true);
@@ -325,7 +325,7 @@ fn waiting_blocks_of_one_author_share_the_growth_of_the_budget() {
 /// honest, so its block must be accepted.
 #[test]
 fn known_issue_stall_raises_the_equivocation_budget_without_a_limit() {
-    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut dag = DagBuilder::with_large_blocks(4);
     for _ in 0..50 {
         dag.add_round(|author, parent| parent != 3 || author == 3);
     }

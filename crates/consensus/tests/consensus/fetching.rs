@@ -108,7 +108,7 @@ fn conflicting_chain_above_the_last_leader_is_fetched_in_few_round_trips() {
 /// `HistoryRequest`.
 #[test]
 fn invented_parents_do_not_displace_the_query_for_parent_digests() {
-    let (mut dag, honest) = (DagBuilder::with_rounds(10, 0), Vec::from_iter(0..9));
+    let (mut dag, honest) = (DagBuilder::with_large_blocks(10), Vec::from_iter(0..9));
     dag.add_rounds_by(&honest, 40);
     let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
     let mut previous = None;
@@ -259,7 +259,7 @@ fn empty_history_answers_do_not_cost_a_timeout_per_faulty_peer() {
 /// The server has accepted full blocks that no validator cites.
 #[test]
 fn history_answer_omits_blocks_that_commits_have_passed_over() {
-    let mut dag = DagBuilder::with_rounds(4, 0);
+    let mut dag = DagBuilder::with_large_blocks(4);
     dag.add_rounds_by(&[0, 1, 2], 30);
     let (mut client, mut server) = (Observer::new(&dag, 0), Observer::new(&dag, 1));
     for round in Round::iter(1..25) {
@@ -273,7 +273,7 @@ fn history_answer_omits_blocks_that_commits_have_passed_over() {
 }
 
 fn withhold_ten_full_parents() -> (Observer, Observer, BlockRef) {
-    let mut dag = DagBuilder::with_rounds(31, 0);
+    let mut dag = DagBuilder::with_large_blocks(31);
     dag.add_rounds_by(&Vec::from_iter(0..21), 1);
     let (mut client, mut server) = (Observer::observe(&dag), Observer::new(&dag, 1));
     for author in 21..31 {

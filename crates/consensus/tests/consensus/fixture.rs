@@ -8,7 +8,8 @@ use proofledger_consensus::{
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Epoch, Parameters, Round, SignatureMode, SigningKey, Stake, ValidatorIndex,
+    Chain, Epoch, LATEST_PROTOCOL_VERSION, Parameters, Round, SignatureMode, SigningKey, Stake,
+    ValidatorIndex,
 };
 
 pub const ROUND_INTERVAL: Duration = Duration::from_millis(50);
@@ -25,8 +26,14 @@ impl Fixture {
         Self::with_parameters(stakes, |_| {})
     }
 
+    /// Has the limits of protocol version 2: blocks of 2 MiB and a `gc_depth` of 60. A few such blocks
+    /// reach each limit on bytes, and the code that enforces those is the same in every version.
+    pub fn with_large_blocks(stakes: &[Stake]) -> Self {
+        Self::with_version(2, stakes, |_| {})
+    }
+
     pub fn with_parameters(stakes: &[Stake], edit: impl FnOnce(&mut Parameters)) -> Self {
-        Self::with_version(2, stakes, edit)
+        Self::with_version(LATEST_PROTOCOL_VERSION, stakes, edit)
     }
 
     pub fn with_version(

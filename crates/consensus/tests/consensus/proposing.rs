@@ -1,6 +1,6 @@
 //! The pacemaker and parent selection.
 
-use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, MAX_SECURING_ROUNDS, Message};
+use proofledger_consensus::{DEFAULT_LEADER_TIMEOUT, Message, get_securing_distance};
 use proofledger_protocol::Round;
 
 use crate::builder::DagBuilder;
@@ -259,11 +259,12 @@ fn unacceptable_own_block_delays_proposals_only_while_it_can_secure_a_block() {
     let mut parents = dag.list_round(Round(1));
     parents[3].digest = Default::default();
     observer.receive_message(1, Message::Block(dag.fixture.sign_block(0, Round(2), 0, &parents)));
-    for round in 2..=2 + MAX_SECURING_ROUNDS {
+    let distance = get_securing_distance(&dag.fixture.epoch);
+    for round in 2..=2 + distance {
         assert_eq!(observer.get_proposal_round(), None);
         let blocks = dag.add_blocks(Round(round), &[1, 2, 3], |_, _| true);
         observer.receive_blocks(&dag, &blocks);
         observer.advance_ms(1000);
     }
-    assert_eq!(observer.get_proposal_round(), Some(Round(3) + MAX_SECURING_ROUNDS));
+    assert_eq!(observer.get_proposal_round(), Some(Round(3) + distance));
 }

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use proofledger_consensus::{
-    Block, BlockEnvelope, BlockError, BlockHeader, BlockQuery, Commit, CommitState,
-    MAX_PAYLOAD_BYTES, Message,
+    Block, BlockEnvelope, BlockError, BlockHeader, BlockQuery, Commit, CommitState, Message,
 };
 use proofledger_types::{CommitIndex, Digest, Round, SignatureMode, Stake, decode, encode};
 use proptest::prelude::*;
@@ -27,10 +26,11 @@ fn each_validity_rule_rejects_a_block_that_breaks_it() {
             .verify(epoch)
             .err()
     };
+    let max_bytes = epoch.config().max_payload_bytes;
     use BlockError::*;
-    assert_eq!(verify(MAX_PAYLOAD_BYTES, |header| header.parent_ages[3] = 3), None);
+    assert_eq!(verify(max_bytes, |header| header.parent_ages[3] = 3), None);
     assert_eq!(verify(0, |header| header.parent_ages[0] = 0), None);
-    assert_eq!(verify(MAX_PAYLOAD_BYTES + 1, |_| {}), Some(PayloadTooLarge(MAX_PAYLOAD_BYTES + 1)));
+    assert_eq!(verify(max_bytes + 1, |_| {}), Some(PayloadTooLarge(max_bytes + 1)));
     let check = |edit, expected| assert_eq!(verify(0, edit), Some(expected));
     check(|header| header.author.0 = 4, UnknownAuthor(to_validator(4)));
     check(|header| header.author.0 = 1, InvalidSignature(to_validator(1)));

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::Block;
 use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex, decode};
-use proofledger_validator::{CommitSummary, PrefixFragment};
+use proofledger_validator::CommitSummary;
+
+use super::PrefixFragment;
 
 use crate::error::Result;
 use crate::record_file::{HEADER_BYTES, RecordFile, SECTOR_BYTES};
@@ -60,9 +62,9 @@ pub enum Record {
     PrefixFragment(ValidatorIndex, PrefixFragment),
     /// Later blocks and fragments belong to this epoch.
     Epoch(EpochIndex),
-    /// Replaces [`Record::Start`] once the log has a [`StreamState`].
+    /// Replaces [`Record::Start`], which only earlier releases wrote.
     StreamStart(StreamState, LogState),
-    /// Replaces [`Record::Index`] if the previous segment has payloads.
+    /// Replaces [`Record::Index`] likewise.
     StreamIndex(Offsets, SegmentIndex),
     StreamFragment {
         is_promised: bool,
@@ -73,14 +75,9 @@ pub enum Record {
     PromiseFloor(Round),
 }
 
-/// A segment uses the newer form of its first two records only if it must, so that an earlier
-/// release can open the log until protocol version 3 starts.
 impl Record {
     pub fn from_state(state: LogState) -> Self {
-        match state.streams == StreamState::default() {
-            true => Self::Start(state),
-            false => Self::StreamStart(state.streams, state),
-        }
+        Self::StreamStart(state.streams, state)
     }
 
     pub fn into_state(self) -> Option<LogState> {
@@ -92,10 +89,7 @@ impl Record {
     }
 
     pub fn from_index(mut index: SegmentIndex) -> Self {
-        match index.payloads.is_empty() {
-            true => Self::Index(index),
-            false => Self::StreamIndex(std::mem::take(&mut index.payloads), index),
-        }
+        Self::StreamIndex(std::mem::take(&mut index.payloads), index)
     }
 
     pub fn into_index(self) -> Option<SegmentIndex> {

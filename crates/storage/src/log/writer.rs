@@ -5,8 +5,8 @@ use std::mem;
 use std::sync::Arc;
 
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit};
-use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round, ValidatorIndex};
-use proofledger_validator::{CommitSummary, PrefixFragment};
+use proofledger_types::{CommitIndex, Digest, EpochIndex, Fragment, Round};
+use proofledger_validator::CommitSummary;
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 
 use super::format::{Location, Record, SegmentContents};
@@ -129,14 +129,6 @@ impl Appender {
     pub fn append_summary(&mut self, summary: CommitSummary) -> Result<()> {
         self.check_order("summary", self.pending.state.summary_index, summary.index)?;
         self.append_record(Record::Summary(summary)).map(drop)
-    }
-
-    pub fn append_fragment(
-        &mut self,
-        author: ValidatorIndex,
-        fragment: PrefixFragment,
-    ) -> Result<()> {
-        self.append_record(Record::PrefixFragment(author, fragment)).map(drop)
     }
 
     pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {

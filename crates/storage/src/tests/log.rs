@@ -9,9 +9,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{CommitIndex, EpochIndex, Round, encode};
-use proofledger_validator::{
-    ArchiveCommand, CommitSummary, LogCommand, PayloadPosition, PrefixFragment, Store,
-};
+use proofledger_validator::{ArchiveCommand, CommitSummary, LogCommand, Store};
 use proptest::prelude::*;
 
 use super::fixtures::*;
@@ -52,8 +50,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
                 contents.blocks.clear();
                 contents.signing_floor = contents.signing_floor.map(|_| Round(0));
             }
-            LogCommand::AppendFragment(..)
-            | LogCommand::AppendStreamFragment { .. }
+            LogCommand::AppendStreamFragment { .. }
             | LogCommand::AppendPayload(..)
             | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
@@ -118,16 +115,13 @@ fn restart_after_any_command_continues_the_log() {
 }
 
 #[test]
-fn new_epoch_hides_the_blocks_and_promises_of_the_old_one_but_keeps_its_commits() {
+fn new_epoch_hides_the_blocks_of_the_old_one_but_keeps_its_commits() {
     for signing_floor in [None, Some(Round(9))] {
         let directory = DataDirectory::new();
-        let start = PayloadPosition { round: Round(8), offset: 0 };
-        let fragment = PrefixFragment { start, provider_count: 1, bytes: vec![9].into() };
         let mut commands = build_log_commands(Round(1)..=Round(4), 3000);
         commands.extend([
             LogCommand::SetSigningFloor(signing_floor),
             LogCommand::AppendBlock(build_block(Round(7), 0, 10).into()),
-            LogCommand::AppendFragment(VALIDATOR, fragment),
             LogCommand::StartEpoch(EpochIndex(1)),
         ]);
         commands.extend(build_log_commands(Round(5)..=Round(12), 3000));
@@ -138,7 +132,6 @@ fn new_epoch_hides_the_blocks_and_promises_of_the_old_one_but_keeps_its_commits(
             let contents = read_contents(&lock_directory(&directory)).unwrap();
             assert!(contents == compute_contents(&commands[..executed_count]), "{executed_count}");
         }
-        assert!(directory.open_storage().unwrap().0.read_fragments(Round(0)).unwrap().is_empty());
     }
 }
 
@@ -151,24 +144,6 @@ fn each_block_is_stored_once() {
     let rounds =
         storage.read_blocks(Round(9)).unwrap().into_iter().map(|logged| logged.block.round());
     assert_eq!(rounds.collect::<Vec<_>>(), [9, 9, 10, 10, 9]);
-}
-
-#[test]
-fn fragment_above_every_block_survives_a_restart() {
-    let directory = DataDirectory::new();
-    let [old, new] = [3, 20].map(|round| PrefixFragment {
-        start: PayloadPosition { round: Round(round), offset: 5 },
-        provider_count: 1,
-        bytes: vec![9; 10].into(),
-    });
-    let appends =
-        [old, new.clone()].map(|fragment| LogCommand::AppendFragment(VALIDATOR, fragment));
-    execute_commands(
-        &directory,
-        &[appends.to_vec(), build_log_commands(Round(1)..=Round(12), 3000)].concat(),
-    );
-    let fragments = directory.open_storage().unwrap().0.read_fragments(Round(20)).unwrap();
-    assert_eq!(encode(&fragments), encode(&vec![(VALIDATOR, new)]));
 }
 
 #[test]
@@ -242,7 +217,7 @@ fn truncation_at_any_offset_leaves_a_prefix_of_the_commands() {
     // Without this file, as after an earlier release, nothing shows how much was synced.
     fs::remove_file(&directory.list_files("synced")[0]).unwrap();
     let mut prefixes = Vec::new();
-    for length in (100..file.metadata().unwrap().len()).rev() {
+    for length in (132..file.metadata().unwrap().len()).rev() {
         file.set_len(length).unwrap();
         prefixes.push(find_prefix(&commands, &read_contents(&locked).unwrap()).unwrap());
     }

@@ -10,13 +10,12 @@ use mio::{Interest, Token};
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
 use socket2::SockRef;
-use tracing::{debug, error, warn};
+use tracing::{debug, error};
 
 use super::{LogTopic, MAX_ATTEMPTS_PER_PEER, MAX_HANDSHAKES_PER_POLL, Transport, TransportEvent};
 use crate::congestion::select_bbr;
 use crate::connection::Connection;
 use crate::instance::{Hello, KeyStatus};
-use crate::tls::supports_chunks;
 
 /// The delay before a process that was refused as a duplicate dials that peer again.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
@@ -242,12 +241,8 @@ impl Transport {
         self.resolver.get_host(peer).move_to_front(connection.address);
         connection.peer = Some(peer);
         connection.handshake_duration = Some(now - connection.last_received_at);
-        connection.supports_chunks = supports_chunks(&connection.session);
         let state = &mut self.peers[peer.to_usize()];
         (state.token, state.last_failure) = (Some(token), None);
-        if !connection.supports_chunks && state.try_log(now, LogTopic::OlderRelease) {
-            warn!(%peer, "a validator runs an older release, which lacks protocol version 3");
-        }
     }
 
     /// Handles a connection whose other end has proved that it holds the own key. Of two such

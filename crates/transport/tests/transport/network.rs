@@ -85,7 +85,6 @@ impl Network {
             transport_seed: derive_keys(index).transport_seed,
             listen_address: self.addresses[usize::from(index)],
             protocol_version: 1,
-            accepts_older_release: false,
             max_message_bytes: MAX_MESSAGE_BYTES,
         };
         edit_config(&mut config);

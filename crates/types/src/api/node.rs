@@ -132,6 +132,11 @@ pub enum RecoveryWait {
          {generation}; {voted_stake} of {total_stake} has voted for it"
     )]
     RestartVotes { generation: u32, voted_stake: Stake, total_stake: Stake },
+    #[error(
+        "this release does not run protocol version {protocol_version}; waiting for a peer with the \
+         manifest of `proofledger migrate`"
+    )]
+    Migration { protocol_version: ProtocolVersion },
 }
 
 /// The evaluated state.

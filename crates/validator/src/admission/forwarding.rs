@@ -2,9 +2,7 @@
 
 use std::iter::zip;
 
-use proofledger_ledger::ItemCheck;
-use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Fragment, OrderedSubmission, Submission, decode};
+use proofledger_types::{Fragment, OrderedSubmission, decode};
 
 use super::{Admission, Inspection};
 use crate::mempool::{Batch, Priority};
@@ -57,34 +55,6 @@ impl Admission {
             pending.batches.push(batch);
         }
         pending
-    }
-
-    /// Keeps those `submissions` of a prefix that an earlier release promised which are authentic,
-    /// and can still affect a verdict.
-    pub(crate) fn retain_unsettled(&self, submissions: &mut Vec<Submission>) {
-        let signed = submissions.iter().map(|signed| (&signed.body, Some(signed.signature)));
-        let (mut inspections, _) = self.inspect_submissions(signed);
-        self.verify_signatures(&mut inspections);
-        let is_kept = |inspection: Inspection| {
-            inspection.signer_key.is_ok() && !inspection.checks.into_iter().all(is_settled)
-        };
-        let mut flags = Vec::from_iter(inspections.into_iter().map(is_kept)).into_iter();
-        submissions.retain(|_| flags.next() == Some(true));
-    }
-}
-
-/// Returns whether a proof or response with the result `check` has counted or never can. Any other
-/// rejection may only mean that this ledger is behind the one that admitted it.
-fn is_settled(check: ItemCheck) -> bool {
-    use Rejection::{InvalidEvidence, InvalidProofCount, TooLate, UnknownSlot, WrongProvider};
-    match check {
-        ItemCheck::Decided(ItemResult::Rejected { reason }) => {
-            matches!(
-                reason,
-                TooLate | InvalidProofCount | UnknownSlot | WrongProvider | InvalidEvidence
-            )
-        }
-        check => !check.is_admissible(),
     }
 }
 

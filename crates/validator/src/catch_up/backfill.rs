@@ -58,8 +58,6 @@ struct PendingGroup {
 
 pub(super) struct Backfill {
     limits: Limits,
-    /// The peers' protocol version serves the customers of challenges.
-    pub needs_customers: bool,
     /// The customers of the first are fetched, concurrently with the next records.
     pending_groups: VecDeque<PendingGroup>,
     /// The first gap is being filled, from its end. There is one per snapshot install.
@@ -87,7 +85,6 @@ impl Backfill {
     pub fn new(limits: Limits) -> Self {
         Self {
             limits,
-            needs_customers: false,
             pending_groups: VecDeque::new(),
             gaps: Vec::new(),
             headers: Vec::new(),
@@ -416,12 +413,10 @@ impl Backfill {
 
     fn add_records(&mut self, records: Vec<CheckpointRecord>) {
         let (start, record_count) = (self.headers.len() - records.len(), records.len() as u64);
-        let ranges = records.iter().filter(|_| self.needs_customers).map(
-            |CheckpointRecord { checkpoint, .. }| {
-                checkpoint.closed_challenge_start.0.max(self.first_retained_challenge)
-                    ..checkpoint.closed_challenge_end.0
-            },
-        );
+        let ranges = records.iter().map(|CheckpointRecord { checkpoint, .. }| {
+            checkpoint.closed_challenge_start.0.max(self.first_retained_challenge)
+                ..checkpoint.closed_challenge_end.0
+        });
         let customers = CustomerFetch::new(ranges);
         let mut commands = Vec::new();
         // Newest first, so that a crash leaves a single gap that ends at a trusted digest.

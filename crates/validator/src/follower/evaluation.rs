@@ -14,13 +14,6 @@ use crate::{
     CommitSource, CommitSummary, DeadlineClock, Effect, EvaluatorInput, EvaluatorReport, LogCommand,
 };
 
-/// The outcome of a commit or a snapshot, for the proposer.
-pub(crate) struct EvaluatedCommit {
-    /// `None` for a snapshot.
-    pub commit: Option<Arc<Commit>>,
-    pub payload: EvaluatedPayload,
-}
-
 impl Follower {
     /// Takes the fields of [`EvaluatorReport::Evaluated`].
     pub fn finish_evaluation(
@@ -30,7 +23,7 @@ impl Follower {
         ignored_blocks: Vec<u32>,
         commit_limit: Round,
         clock: DeadlineClock,
-    ) -> EvaluatedCommit {
+    ) -> EvaluatedPayload {
         self.deadline_clock.advance(clock);
         self.core.consensus.set_commit_limit(commit_limit);
         let Unevaluated {
@@ -51,11 +44,11 @@ impl Follower {
         let load = EvaluatorLoad { delay: now - started_at, backlog_bytes };
         let payload =
             EvaluatedPayload { leader_round, settled_round, fragments: fragments.collect(), load };
-        if let Some(commit) = &commit {
+        if let Some(commit) = commit {
             let (digest, byte_count) = (commit.compute_digest(), byte_count as u64);
             self.append_summary(CommitSummary { index, digest, byte_count, ignored_blocks });
         }
-        EvaluatedCommit { commit, payload }
+        payload
     }
 
     /// Notes the checkpoint that `report` shows to be certified, if any.
@@ -113,9 +106,7 @@ impl Follower {
         while let Some(CompleteCommit { commit, fragments, source }) =
             self.core.assembler.poll_complete(|digest| cache.get_fragment(digest).cloned())
         {
-            if self.core.epoch.config().uses_streams {
-                self.append_payload(&commit, &fragments, &source, cache);
-            }
+            self.append_payload(&commit, &fragments, &source, cache);
             self.evaluation.start_commit(now, fragments.clone());
             self.forward_votes();
             let is_verified = |fragment: &Arc<_>| cache.is_verified(fragment);

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use proofledger_types::api::{RecoveryWait, RestartVoteInfo};
 use proofledger_types::{
-    Chain, Checkpoint, CommitIndex, Digest, Handover, Round, StakeTally, ValidatorIndex, Vote,
+    Chain, Checkpoint, CommitIndex, Digest, Handover, MIN_LIVE_PROTOCOL_VERSION, Round, StakeTally,
+    ValidatorIndex, Vote,
 };
 
 use super::Follower;
@@ -68,10 +69,11 @@ impl Follower {
             || self.has_applied_manifest()
     }
 
-    /// Returns whether no restart has ended the epoch. Otherwise the node accepts no block or commit
-    /// of it, and must sign nothing in it but the vote for its own manifest.
+    /// Returns whether this release runs the epoch's version, and no restart has ended the epoch.
+    /// Otherwise the node accepts no block or commit of it, and must sign nothing in it but the vote for its own manifest.
     pub fn is_live(&self) -> bool {
         self.get_min_generation() == self.core.epoch.epoch_identity().generation
+            && self.core.epoch.config().version >= MIN_LIVE_PROTOCOL_VERSION
     }
 
     /// Returns whether the node has applied a manifest, and thus needs nothing but its certificate.
@@ -115,11 +117,15 @@ impl Follower {
         self.core.restart_votes.received.get(&validator).copied()
     }
 
-    /// Returns how much stake has voted for the applied manifest, if there is one.
+    /// Returns how much stake has voted for the applied manifest, or that the epoch's version needs one.
     pub fn get_restart_wait(&self) -> Option<RecoveryWait> {
         let (RestartVotes { applied, received }, committee) =
             (&self.core.restart_votes, self.core.epoch.committee());
-        let applied = (*applied)?;
+        let Some(applied) = *applied else {
+            let protocol_version = self.config.chain.latest_epoch().config().version;
+            let wait = RecoveryWait::Migration { protocol_version };
+            return (protocol_version < MIN_LIVE_PROTOCOL_VERSION).then_some(wait);
+        };
         let voters = received.iter().filter(|&(_, &vote)| vote == applied);
         Some(RecoveryWait::RestartVotes {
             generation: applied.generation,

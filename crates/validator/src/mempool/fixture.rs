@@ -55,14 +55,14 @@ pub struct Author {
 }
 
 impl Author {
-    /// Returns an author of version 3 that has signed enough blocks to clear rounds.
+    /// Returns an author that has signed enough blocks to clear rounds.
     pub fn start() -> Self {
-        let mut author = Self::new(3, Limits::default());
+        let mut author = Self::new(Limits::default());
         (0..20).for_each(|_| author.mempool.record_block(true));
         author
     }
 
-    pub fn new(version: ProtocolVersion, limits: Limits) -> Self {
+    pub fn new(limits: Limits) -> Self {
         let parameters = Parameters {
             period_rounds: PERIOD_DEADLINE.0,
             response_window_rounds: 100,
@@ -70,8 +70,7 @@ impl Author {
         };
         let owners = (0..3 * SLOTS_PER_PROVIDER).map(|slot| ProviderId(slot / SLOTS_PER_PROVIDER));
         let registry = Arc::new(SEED.build_registry(3, 2, owners));
-        let genesis =
-            Genesis { version, ..SEED.build_genesis(parameters, &[Stake(1); 4], &registry) };
+        let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
         let epoch =
             Chain::new(genesis).unwrap().with_limits(limits).unwrap().genesis_epoch().clone();
         let executor = Executor::new(epoch.clone(), registry);
@@ -203,7 +202,7 @@ impl Author {
     pub fn order_queue(&mut self) -> usize {
         let ids = self.take_batches(usize::MAX);
         let fragments: Vec<_> = ids.iter().map(|&id| self.build_fragment(&[id])).collect();
-        self.execute_commit(&fragments, &[]);
+        self.execute_commit(&fragments);
         self.mempool.remove_ordered(ids);
         self.mempool.record_block(true);
         fragments.iter().map(|fragment| fragment.count_bytes()).sum()
@@ -214,21 +213,21 @@ impl Author {
         let encode_body = |body| encode(&OrderedSubmission::from(self.sign_body(body))).into();
         let submissions = bodies.into_iter().map(encode_body).collect();
         let body = FragmentBody { author: ValidatorIndex(1), submissions, ..Default::default() };
-        self.execute_commit(&[Fragment::new(body).into()], &[]);
+        self.execute_commit(&[Fragment::new(body).into()]);
     }
 
     /// Files one challenge to slot 0 for each of `nonces`, and waits until their opening is seeded.
     pub fn open_challenges(&mut self, nonces: std::ops::Range<u64>) {
         self.commit_bodies(nonces.map(|nonce| build_challenge(0, nonce, Round(200))).collect());
         while !self.get_challenge(0).terms.is_seeded() {
-            self.execute_commit(&[], &[]);
+            self.execute_commit(&[]);
         }
     }
 
     /// Evaluates empty commits until the leader round is `round`.
     pub fn advance_to(&mut self, round: Round) {
         while self.own_round < round {
-            self.execute_commit(&[], &[]);
+            self.execute_commit(&[]);
         }
     }
 
@@ -243,17 +242,17 @@ impl Author {
                 let signature = self.epoch.aggregate_shares(&shares).unwrap();
                 Certificate { index, digest, signers: Bitmap(vec![0b111]), signature }
             });
-            self.execute_commit(&[], &[]);
+            self.execute_commit(&[]);
         }
     }
 
-    /// Evaluates a commit whose leader is the next own block, with the `inline` submissions.
-    pub fn execute_commit(&mut self, fragments: &[Arc<Fragment>], inline: &[u8]) {
+    /// Evaluates a commit whose leader is the next own block.
+    pub fn execute_commit(&mut self, fragments: &[Arc<Fragment>]) {
         self.own_round += 1;
         let mut header =
             PayloadHeader { certificate: self.certificate.take(), ..Default::default() };
         header.add_reveal(&self.epoch, &derive_keys(OWN_INDEX).bls_key, self.own_round);
-        let payload = [&header.encode(self.epoch.config())[..], inline].concat();
+        let payload = header.encode(self.epoch.config());
         let commit = OrderedCommit {
             index: self.executor.ledger().read().get_status().commit_index + 1,
             leader_round: self.own_round,

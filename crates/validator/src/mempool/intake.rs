@@ -145,8 +145,7 @@ impl<Ticket> Mempool<Ticket> {
             _ => queue.byte_count() >= limits.signer_queue_bytes,
         };
         let divisor = if is_full { FULL_QUEUE_DIVISOR } else { 1 };
-        let is_protected = batch.is_evidence && self.epoch.config().uses_streams;
-        let min_bytes = if is_protected { MIN_EVIDENCE_QUEUE_BYTES } else { 0 };
+        let min_bytes = if batch.is_evidence { MIN_EVIDENCE_QUEUE_BYTES } else { 0 };
         queue.count_signer_bytes(batch.signer)
             < limits.signer_queue_bytes.div_ceil(divisor).max(min_bytes)
     }

@@ -102,7 +102,7 @@ mod tests {
     fn copy_that_counts_while_it_is_held_back_is_never_sent() {
         let (mut author, fragment) = start_with_copies(Duration::from_secs(1));
         assert_eq!(author.take_batches(1 << 20), [2]);
-        author.execute_commit(&[fragment], &[]);
+        author.execute_commit(&[fragment]);
         author.mempool.release_held_back(Round::MAX);
         assert!(author.take_batches(1 << 20).is_empty());
         assert!(author.mempool.get_entry(0).is_none());

@@ -136,7 +136,7 @@ fn market_operations_of_a_request_stay_together_and_take_a_turn_among_proofs() {
     let tickets = author.submit_request((0..2048).map(build_deposit).collect(), false);
     let ids = Vec::from_iter((0..3).flat_map(|_| author.take_batches(1)));
     assert!(author.list_signers(&ids).contains(&Signer::Market));
-    author.execute_commit(&[author.build_fragment(&ids)], &[]);
+    author.execute_commit(&[author.build_fragment(&ids)]);
     author.mempool.remove_ordered(ids);
     let outcomes = Vec::from_iter(tickets.iter().flat_map(|&ticket| author.get_outcome(ticket)));
     let response = author.admission.finish_request(author.requests.pop().unwrap(), &outcomes);
@@ -146,7 +146,7 @@ fn market_operations_of_a_request_stay_together_and_take_a_turn_among_proofs() {
 #[test]
 fn provider_fills_only_its_own_queue() {
     for (mempool_bytes, expected_count) in [(Limits::default().mempool_bytes, 8), (1, 1)] {
-        let mut author = Author::new(3, Limits { mempool_bytes, ..Limits::default() });
+        let mut author = Author::new(Limits { mempool_bytes, ..Limits::default() });
         for provider in 0..3 {
             let build_body =
                 |index: u32| author.build_proofs(provider, index * 3600..(index + 1) * 3600);
@@ -283,27 +283,6 @@ fn response_to_a_later_challenge_of_an_opening_counts_after_the_first_has_closed
     assert!(author.mempool.entries.is_empty() && author.mempool.holders.is_empty());
 }
 
-#[test]
-fn version_3_admits_no_challenges_beside_one_beyond_the_limit_of_its_provider() {
-    let mut author = Author::start();
-    let build_challenges = |slots: std::ops::Range<u32>| {
-        let (customer, slots) = (CustomerId(0), slots.map(SlotId).collect());
-        vec![SubmissionBody::Challenges {
-            customer,
-            slots,
-            first_nonce: 0,
-            expiry_round: Round(99),
-        }]
-    };
-    author.commit_bodies(build_challenges(0..3000));
-    assert_eq!(author.submit_request(build_challenges(3000..6000), false).len(), 1);
-    author.order_queue();
-    assert_eq!(author.submit_request(build_challenges(32_767..32_769), false).len(), 0);
-    let response = author.admission.finish_request(author.requests.pop().unwrap(), &[]);
-    assert_eq!(response.results, [ItemResult::Rejected { reason: api::Rejection::Overloaded }; 2]);
-    assert_eq!(author.submit_request(build_challenges(32_768..32_769), false).len(), 1);
-}
-
 impl Author {
     /// Submits challenges to `slots`, calls `before_ordering`, orders them, and returns the results.
     fn file_challenges(
@@ -344,7 +323,7 @@ fn challenge_is_rejected_for_its_period_only_if_it_expires_in_that_period() {
 fn challenge_beyond_a_limit_gets_no_final_rejection_and_is_reported_if_it_is_filed() {
     let overloaded = ItemResult::Rejected { reason: api::Rejection::Overloaded };
     let filed = |id| ItemResult::Filed { challenge: ChallengeId(id) };
-    let mut author = Author::new(4, Limits::default());
+    let mut author = Author::new(Limits::default());
     for first_slot in [0, 3000] {
         author.file_challenges((&Vec::from_iter(first_slot..first_slot + 3000), 9), |_| {});
     }
@@ -367,7 +346,7 @@ fn challenges_that_expire_on_their_way_are_rationed() {
         author.submit_request(bodies.collect(), false);
         let ids = author.take_batches(usize::MAX);
         author.advance_to(Round(1));
-        author.execute_commit(&[author.build_fragment(&ids)], &[]);
+        author.execute_commit(&[author.build_fragment(&ids)]);
         author.mempool.remove_ordered(ids);
         assert_eq!(author.is_admitted(build_challenge(0, 0, Round(99))), expected);
         assert!(author.is_admitted(build_challenge(1, 0, Round(99))));
@@ -431,7 +410,7 @@ fn late_evidence_does_not_hold_its_deadline_back() {
 
 #[test]
 fn restarted_validator_clears_nothing_until_providers_could_resubmit() {
-    let mut author = Author::new(3, Limits::default());
+    let mut author = Author::new(Limits::default());
     author.own_round = PERIOD_DEADLINE + 5;
     (0..30).for_each(|_| author.mempool.record_block(false));
     (0..19).for_each(|_| author.mempool.record_block(true));
@@ -573,61 +552,4 @@ fn a_burst_explains_twice_its_verification_and_a_lasting_load_explains_more() {
     let is_saturated = |delay| delay >= QueueDelay::SATURATED.to_duration();
     let onsets = [3, 5, 15, 50].map(|percentage| list_delays(percentage).position(is_saturated));
     assert_eq!(onsets, [None, Some(56), Some(11), Some(3)]);
-}
-
-mod inline {
-    use super::*;
-
-    impl Author {
-        fn fill_block(&mut self, round: u64, item_count: usize) -> Vec<u8> {
-            let mut payload = Vec::new();
-            self.mempool.fill_payload(self.now, Round(round), &mut payload, item_count);
-            payload
-        }
-    }
-
-    #[test]
-    fn block_carries_signed_submissions_and_the_commit_answers_them() {
-        let mut author = Author::new(2, Limits::default());
-        let ticket = author.submit_proofs(0, [0]);
-        let payload = author.fill_block(1, 0);
-        assert_eq!(payload, encode(&author.sign_body(author.build_proofs(0, [0]))));
-        assert_eq!(author.get_outcome(ticket), None);
-        author.execute_commit(&[], &payload);
-        author.mempool.handle_evaluated_blocks(Round(1), [Round(1)]);
-        assert_eq!(author.get_outcome(ticket), UNCERTIFIED);
-    }
-
-    #[test]
-    fn batch_of_a_collected_block_is_proposed_again() {
-        let mut author = Author::new(2, Limits::default());
-        author.submit_proofs(0, [0]);
-        let payload = author.fill_block(1, 0);
-        let payloads = [60, 61].map(|round| {
-            author.mempool.handle_evaluated_blocks(Round(round), []);
-            author.fill_block(round, 0)
-        });
-        assert_eq!(payloads, [Vec::new(), payload]);
-    }
-
-    #[test]
-    fn block_stays_within_the_item_limit() {
-        let mut author = Author::new(2, Limits::default());
-        author.submit_proofs(0, 0..10);
-        let block_items = Limits::default().block_items;
-        assert!(author.fill_block(1, block_items - 9).is_empty());
-        assert!(!author.fill_block(2, block_items - 10).is_empty());
-    }
-
-    #[test]
-    fn uncommitted_payload_is_limited_until_a_block_commits() {
-        let mut author = Author::new(2, Limits { uncommitted_bytes: 1, ..Limits::default() });
-        let are_empty = [1, 2].map(|round| {
-            author.submit_proofs(0, [round as u32]);
-            author.fill_block(round, 0).is_empty()
-        });
-        assert_eq!(are_empty, [false, true]);
-        author.mempool.handle_evaluated_blocks(Round(1), [Round(1)]);
-        assert!(!author.fill_block(3, 0).is_empty());
-    }
 }

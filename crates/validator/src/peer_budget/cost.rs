@@ -7,10 +7,7 @@ use proofledger_types::{CustomerId, Epoch, Limits};
 
 use crate::catch_up::MAX_CUSTOMER_COUNT;
 use crate::streams::get_reopening_rate;
-use crate::{
-    CatchUpRequest, CatchUpResponse, FragmentResponse, PeerMessage, ReplicationMessage,
-    StreamMessage,
-};
+use crate::{CatchUpRequest, CatchUpResponse, FragmentResponse, PeerMessage, StreamMessage};
 
 pub(crate) type Cost = i64;
 
@@ -20,8 +17,8 @@ const MESSAGE_COST: Cost = 2_000;
 const READ_COST: Cost = 10_000;
 /// A byte of framing: the smallest TLS record has 22.
 const OVERHEAD_BYTE_COST: Cost = 16;
-/// Hashing a whole prefix, and a pass over the committee.
-const REPLICATION_COST: Cost = 8_000;
+/// Sorting the committee by its floors.
+const FLOOR_COST: Cost = 8_000;
 /// A signature that is verified alone.
 const SIGNATURE_COST: Cost = 60_000;
 const BATCHED_SIGNATURE_COST: Cost = 20_000;
@@ -91,10 +88,9 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
             BATCHED_SIGNATURE_COST * acknowledgement.promises.len() as Cost
         }
         PeerMessage::Stream(StreamMessage::Ping | StreamMessage::Pong)
-        | PeerMessage::Replication(ReplicationMessage::Ping | ReplicationMessage::Pong)
         | PeerMessage::Consensus(Message::ProbeResponse(_)) => 0,
         PeerMessage::Consensus(Message::Equivocation(_)) => 2 * SIGNATURE_COST,
-        PeerMessage::Replication(_) | PeerMessage::Consensus(Message::Floor(_)) => REPLICATION_COST,
+        PeerMessage::Consensus(Message::Floor(_)) => FLOOR_COST,
         PeerMessage::CatchUpResponse(
             CatchUpResponse::Summaries(_) | CatchUpResponse::Customers(_),
         ) => LOOKUP_COST + field_cost,
@@ -146,20 +142,14 @@ pub(crate) fn estimate_fetched_block(byte_count: usize) -> Cost {
 /// The cost of what an honest peer may send in each round: a full block.
 pub(super) fn estimate_round(epoch: &Epoch) -> Cost {
     let block_cost = READ_COST + MESSAGE_COST + SIGNATURE_COST;
-    if epoch.config().uses_streams {
-        // Short rounds have two ticks. The budget for time covers the ticks of longer ones.
-        let tick_cost = READ_COST + 2 * MESSAGE_COST + PROMISE_COST + BATCHED_SIGNATURE_COST;
-        return block_cost + 2 * tick_cost + 2 * estimate_half(epoch.config().max_payload_bytes);
-    }
-    let Limits { block_target_bytes, round_target_bytes, .. } = *epoch.limits();
-    let byte_count = block_target_bytes.min(round_target_bytes / epoch.committee().size());
-    block_cost + 2 * estimate_half(byte_count)
+    // Short rounds have two ticks. The budget for time covers the ticks of longer ones.
+    let tick_cost = READ_COST + 2 * MESSAGE_COST + PROMISE_COST + BATCHED_SIGNATURE_COST;
+    block_cost + 2 * tick_cost + 2 * estimate_half(epoch.config().max_payload_bytes)
 }
 
 /// The cost, in microseconds per second, of fragments at the rate that a receive window allows.
 pub(super) fn estimate_stream_rate(epoch: &Epoch) -> usize {
-    let byte_count =
-        if epoch.config().uses_streams { get_reopening_rate(epoch) as usize } else { 0 };
+    let byte_count = get_reopening_rate(epoch) as usize;
     let submission_cost = SUBMISSION_COST * (byte_count / MIN_SUBMISSION_BYTES) as Cost;
     (2 * estimate_half(byte_count) + submission_cost) as usize / 1000
 }

@@ -12,7 +12,7 @@ use crate::follower::Follower;
 /// A block this many rounds after a committed checkpoint round waits for the own vote, which
 /// leaves two rounds of slack in the promise of a certificate within ten.
 const VOTE_DUE_ROUNDS: u64 = 8;
-/// The least interval between rounds while a certificate is overdue, from protocol version 3.
+/// The least interval between rounds while a certificate is overdue.
 const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
 /// The block this many rounds after a close waits for the certificate while a signer is late. A faulty
 /// validator can be one round ahead, which is still within the promise.
@@ -157,7 +157,7 @@ impl<Ticket> Proposer<Ticket> {
         let is_overdue = due_round.is_some_and(|due_round| round > due_round);
         let is_slow_round =
             round <= self.pacing.last_slow_round || is_unsettled && !is_draining() || is_overdue;
-        let interval = match is_overdue && self.epoch.config().uses_streams {
+        let interval = match is_overdue {
             true if self.awaits_late_signer(follower, round) => LATE_SIGNER_TIMEOUT,
             true => self.pacing.slow_interval.max(MIN_UNCERTIFIED_INTERVAL),
             false => self.pacing.slow_interval,

@@ -25,7 +25,6 @@ impl<Ticket> Proposer<Ticket> {
             round: consensus.highest_round().max(own_round),
             commit_index: consensus.commit_state().index(),
             latest_block: consensus.get_latest_block(peer).cloned(),
-            fragments: Vec::new(),
         };
         follower.send_message(peer, PeerMessage::RecoveryAnswer(answer));
     }

@@ -26,7 +26,7 @@ const STARVED_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(500);
 /// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
 #[derive(Default)]
 pub(super) struct StreamClock {
-    next_tick_at: Duration,
+    pub next_tick_at: Duration,
     /// The sends of the last tick wait for its sync.
     is_send_due: bool,
 }
@@ -53,12 +53,8 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
-    pub(super) fn get_stream_timeout(&self) -> Option<Duration> {
-        self.epoch.config().uses_streams.then_some(self.stream_clock.next_tick_at)
-    }
-
     pub(super) fn advance_streams(&mut self, follower: &mut Follower, now: Duration) {
-        if self.get_stream_timeout().is_none_or(|tick_at| now < tick_at) {
+        if now < self.stream_clock.next_tick_at {
             return;
         }
         self.start_tick(follower, now);
@@ -80,7 +76,7 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Lets a starved sequencer's tick share the sync and the writes of the own block.
     pub(super) fn join_tick_to_proposal(&mut self, follower: &Follower, now: Duration) {
-        if follower.is_starved() && self.epoch.config().uses_streams {
+        if follower.is_starved() {
             self.start_tick(follower, now);
             self.stream_clock.is_send_due = true;
         }
@@ -139,7 +135,6 @@ impl<Ticket> Proposer<Ticket> {
         message: StreamMessage,
     ) {
         match message {
-            _ if !self.epoch.config().uses_streams => {}
             StreamMessage::Fragment { offset, fragment } => {
                 let (progress, can_promise) = (get_progress(follower), !self.recovery.is_active());
                 let sync_number = follower.log().count_started_syncs() + 1;
@@ -175,7 +170,7 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Has the overdue promises verified, and ends or forwards those that are.
     pub(super) fn advance_promises(&mut self, follower: &mut Follower, now: Duration) {
-        if !std::mem::take(&mut self.are_promises_due) || !self.epoch.config().uses_streams {
+        if !std::mem::take(&mut self.are_promises_due) {
             return;
         }
         let promises = &mut self.witness.promises;

@@ -152,8 +152,7 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::RecoveryAnswer(answer) if let Some(proposer) = proposer => {
                 proposer.handle_recovery_answer(follower, now, from, answer);
             }
-            PeerMessage::Replication(_)
-            | PeerMessage::Stream(_)
+            PeerMessage::Stream(_)
             | PeerMessage::RecoveryQuery
             | PeerMessage::RecoveryAnswer(_) => {}
         }

@@ -87,7 +87,7 @@ impl<Ticket> Sequencer<Ticket> {
     fn find_queue_delay(&self, validator: ValidatorIndex) -> Option<QueueDelay> {
         let (epoch, consensus) = (self.epoch(), self.consensus());
         let block = consensus.get_latest_block(validator)?;
-        (epoch.config().uses_streams && block.round() + RECENT_ROUNDS >= consensus.highest_round())
+        (block.round() + RECENT_ROUNDS >= consensus.highest_round())
             .then(|| decode_stream_header(block, epoch.config()).queue_delay.max(self.stall_delay))
     }
 

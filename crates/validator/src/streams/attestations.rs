@@ -116,9 +116,6 @@ impl Attestations {
 
     /// Takes the list and the attestations of an authentic `block`, after those of its parents.
     pub fn handle_block(&mut self, block: &Block) {
-        if !self.epoch.config().uses_streams {
-            return;
-        }
         let StreamHeader { fragments, attestations, .. } =
             decode_stream_header(block, self.epoch.config());
         attestations.iter().for_each(|attestation| self.add_attestation(block, attestation));

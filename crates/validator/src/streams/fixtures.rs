@@ -10,7 +10,7 @@ use proofledger_types::*;
 const SEED: TestnetSeed = TestnetSeed(0);
 
 pub fn build_epoch(stakes: &[u64]) -> Arc<Epoch> {
-    build_epoch_of_version(3, stakes)
+    build_epoch_of_version(proofledger_types::LATEST_PROTOCOL_VERSION, stakes)
 }
 
 pub fn build_epoch_of_version(version: ProtocolVersion, stakes: &[u64]) -> Arc<Epoch> {

@@ -98,9 +98,7 @@ impl Witness {
 
     /// Starts the offsets of `author` at 0, and makes an acknowledgement due that opens its window.
     pub fn reset_connection(&mut self, author: ValidatorIndex) {
-        if self.epoch.config().uses_streams {
-            self.authors[author.to_usize()].connection = Some(Connection::default());
-        }
+        self.authors[author.to_usize()].connection = Some(Connection::default());
     }
 
     /// Makes an acknowledgement due, because `author` may have dropped the last one.

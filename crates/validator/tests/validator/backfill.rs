@@ -51,10 +51,6 @@ fn omit_challenged_slots(message: &mut PeerMessage) {
 
 /// Nobody proves the `slot_count` slots.
 fn start_cluster(slot_count: usize) -> Cluster {
-    start_cluster_in_version(slot_count, LATEST_PROTOCOL_VERSION)
-}
-
-fn start_cluster_in_version(slot_count: usize, version: ProtocolVersion) -> Cluster {
     let parameters = Parameters {
         period_rounds: 80,
         min_round_interval_ms: 20,
@@ -64,7 +60,7 @@ fn start_cluster_in_version(slot_count: usize, version: ProtocolVersion) -> Clus
         ..Parameters::default()
     };
     let registry = SEED.build_registry(2, 1, vec![ProviderId(0); slot_count]);
-    let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(1); 4], &registry) };
+    let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
     let mut cluster = Cluster::new(genesis, registry);
     cluster.initialize_validators(4);
     cluster.snapshot_threshold_commits = 1;
@@ -390,17 +386,6 @@ fn count_backfilled_challenges(
 #[test]
 fn backfill_restores_the_customers_of_challenges() {
     assert_eq!(count_backfilled_challenges(0..0, |_| {}), Some(1));
-}
-
-#[test]
-fn backfill_in_version_3_restores_the_customers_of_challenges() {
-    let mut cluster = close_challenge(start_cluster_in_version(1, 3));
-    cluster.backfill_from_omitting_peers(0..0, |_| {});
-    let filter = ChallengeFilter { slot: None, customer: Some(CustomerId(0)) };
-    let [peer_page, page] = [0, 3]
-        .map(|index| cluster.get_validator(index).storage.history().list_challenges(filter, 0, 10));
-    assert_eq!(peer_page.unwrap().items.len(), 1);
-    expect_failure("ChallengeNotRecorded", || assert_eq!(page.unwrap().items.len(), 1));
 }
 
 #[test]

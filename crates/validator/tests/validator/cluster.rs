@@ -30,10 +30,6 @@ impl Network {
     }
 
     pub fn with_slot_count(stakes: &[Stake], slot_count: usize) -> Self {
-        Self::with_version(LATEST_PROTOCOL_VERSION, stakes, slot_count)
-    }
-
-    pub fn with_version(version: ProtocolVersion, stakes: &[Stake], slot_count: usize) -> Self {
         let parameters = Parameters {
             signatures: SignatureMode::Simulated,
             min_round_interval_ms: 60,
@@ -43,7 +39,7 @@ impl Network {
             ..Parameters::default()
         };
         let registry = Arc::new(SEED.build_registry(1, 1, vec![ProviderId(0); slot_count]));
-        let genesis = Genesis { version, ..SEED.build_genesis(parameters, stakes, &registry) };
+        let genesis = SEED.build_genesis(parameters, stakes, &registry);
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let derive_keys = |index| ValidatorKeys::from_seed(&SEED.derive_validator_seed(index));
         let keys = chain.genesis_epoch().committee().iter_validators().map(derive_keys).collect();

@@ -87,17 +87,8 @@ pub fn copy_directory(directory: &std::path::Path) -> TempDir {
 impl Cluster {
     /// Starts the first `running_count` validators. Provider 0 owns slot 0; provider 1 owns no slot.
     pub fn start(parameters: Parameters, stakes: &[Stake], running_count: usize) -> Self {
-        Self::start_in_version(LATEST_PROTOCOL_VERSION, parameters, stakes, running_count)
-    }
-
-    pub fn start_in_version(
-        version: ProtocolVersion,
-        parameters: Parameters,
-        stakes: &[Stake],
-        running_count: usize,
-    ) -> Self {
         let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
-        let genesis = Genesis { version, ..SEED.build_genesis(parameters, stakes, &registry) };
+        let genesis = SEED.build_genesis(parameters, stakes, &registry);
         let mut cluster = Self::new(genesis, registry);
         cluster.initialize_validators(running_count);
         cluster

@@ -12,7 +12,7 @@ use crate::durable_cluster::*;
 const PERIOD_ROUNDS: u64 = 80;
 const EVERYONE: [usize; 4] = [0, 1, 2, 3];
 
-/// Starts four validators in version 1, and schedules version 2.
+/// Starts four validators and schedules the version that exists only for tests.
 fn start_cluster() -> Cluster {
     let parameters = Parameters {
         period_rounds: PERIOD_ROUNDS,
@@ -22,10 +22,9 @@ fn start_cluster() -> Cluster {
         ..Parameters::default()
     };
     let registry = SEED.build_registry(2, 1, [ProviderId(0)]);
-    let genesis =
-        Genesis { version: 1, ..SEED.build_genesis(parameters, &[Stake(1); 4], &registry) };
+    let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
     let mut cluster = Cluster::new(genesis, registry);
-    cluster.max_protocol_version = TEST_PROTOCOL_VERSION;
+    cluster.max_protocol_version = TEST_PROTOCOL_VERSION + 1;
     cluster.initialize_validators(4);
     cluster.run_until(|cluster| cluster.get_consensus(0).commit_state().index() > 5);
     cluster.schedule_upgrade();
@@ -98,7 +97,7 @@ fn proof_that_is_admitted_after_the_close_gets_its_receipt_in_the_next_epoch() {
     cluster.run_until(|cluster| cluster.is_closed(0));
     let receipt = cluster.obtain_receipt(0);
     assert_eq!(receipt.obligations, [Obligation::Proof { slot: SlotId(0), period: 2 }]);
-    assert_eq!(cluster.get_epoch(0).config().version, 2);
+    assert_eq!(cluster.get_epoch(0).config().version, TEST_PROTOCOL_VERSION);
     assert_eq!(cluster.get_ledger_status(0).proved_count, 1);
 }
 
@@ -252,7 +251,7 @@ fn recovery_continues_from_a_survivor_on_either_side_of_the_handover() {
 #[test]
 fn validator_without_the_next_version_relays_the_handover_and_then_stops() {
     let mut cluster = start_cluster();
-    cluster.max_protocol_version = 1;
+    cluster.max_protocol_version = LATEST_PROTOCOL_VERSION;
     cluster.restart_validator(3);
     cluster.approach_close(5);
     cluster.get_validator(2).withholds_votes = true;
@@ -266,10 +265,12 @@ fn validator_without_the_next_version_relays_the_handover_and_then_stops() {
     });
     assert!((0..3).all(|index| cluster.get_epoch(index).index() == EpochIndex(1)));
     let error = cluster.get_validator(3).error.take().unwrap().to_string();
-    assert!(error.starts_with("epoch 1 uses protocol version 2, but this binary"), "{error}");
+    let expected =
+        format!("epoch 1 uses protocol version {TEST_PROTOCOL_VERSION}, but this binary");
+    assert!(error.starts_with(&expected), "{error}");
     cluster.stop_validator(3);
     assert_eq!(cluster.try_start_validator(3).unwrap_err().to_string(), error);
-    cluster.max_protocol_version = 2;
+    cluster.max_protocol_version = TEST_PROTOCOL_VERSION;
     cluster.start_validator(3);
     cluster.run_until_epoch(1, &EVERYONE);
 }
@@ -345,7 +346,7 @@ fn handover_with_a_certificate_of_the_next_epoch_is_ignored() {
 #[test]
 fn upgrade_waits_for_a_supporter_that_stops_shortly_before_it() {
     let mut cluster = start_cluster();
-    cluster.max_protocol_version = 1;
+    cluster.max_protocol_version = LATEST_PROTOCOL_VERSION;
     cluster.restart_validator(3);
     cluster.approach_close(50);
     cluster.stop_validator(2);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_consensus::{Block, BlockEnvelope, BlockQuery, MAX_PAYLOAD_BYTES, Message};
+use proofledger_consensus::{Block, BlockEnvelope, BlockQuery, Message};
 use proofledger_types::*;
 use proofledger_validator::*;
 
@@ -68,22 +68,10 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
         Message::FetchRequest(vec![query]),
         Message::HistoryRequest { known_rounds: vec![Round(0); 4] },
     ];
-    let start = PayloadPosition { round: Round(5), offset: 0 };
-    let fragment = PrefixFragment { start, provider_count: 0, bytes: vec![0].into() };
-    let replication = [
-        ReplicationMessage::Ping,
-        ReplicationMessage::Pong,
-        ReplicationMessage::Fragment { fragment, sync_delay_ms: 0 },
-        ReplicationMessage::Acknowledgement(Acknowledgement {
-            end: start,
-            digest: Digest::default(),
-        }),
-    ];
     let blob = BlobId::SnapshotCheckpoint;
     let mut messages = run_flood_step(&mut start_cluster(network), &PeerMessage::RecoveryQuery, 1);
     messages.retain(|message| matches!(message, PeerMessage::RecoveryAnswer(_)));
     messages.extend(consensus.map(PeerMessage::Consensus));
-    messages.extend(replication.map(PeerMessage::Replication));
     let epoch = FragmentEpoch::new(network.chain.genesis_epoch());
     let body = FragmentBody {
         epoch,
@@ -109,13 +97,9 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
 
 #[test]
 fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
-    assert_floods_are_limited(2, Duration::from_millis(280));
     // An honest author of four may also send 50 MB of fragments in a second.
-    assert_floods_are_limited(3, Duration::from_millis(280 + 150));
-}
-
-fn assert_floods_are_limited(version: ProtocolVersion, max_cpu_time: Duration) {
-    let network = Network::with_version(version, &[Stake(1); 4], 1);
+    let max_cpu_time = Duration::from_millis(280 + 150);
+    let network = Network::with_slot_count(&[Stake(1); 4], 1);
     for message in list_messages(&network) {
         let name = format!("{:.60}", format!("{message:?}"));
         let mut cluster = start_cluster(&network);
@@ -152,19 +136,20 @@ fn burst_above_the_budget_is_delayed_and_not_lost() {
 
 #[test]
 fn request_waits_until_earlier_answers_are_sent() {
-    // Each answer has the flooder's block, which is large only in this version.
-    let network = Network::with_version(2, &[Stake(1); 4], 1);
+    let network = Network::with_slot_count(&[Stake(1); 4], 1);
     let mut cluster = start_cluster(&network);
     let query = PeerMessage::RecoveryQuery;
-    assert_eq!(count_recovery_answers(&run_flood_step(&mut cluster, &query, 2)), 1);
-    for (unsent_bytes, expected_count) in [(MAX_PAYLOAD_BYTES, 0), (0, 1)] {
+    // Each answer has the flooder's block, and this many of those fill the queue.
+    let max_bytes = Limits::default().peer_unsent_bytes;
+    let max_count = max_bytes.div_ceil(network.chain.genesis_epoch().config().max_payload_bytes);
+    let first_count = count_recovery_answers(&run_flood_step(&mut cluster, &query, max_count + 1));
+    assert!((1..=max_count).contains(&first_count), "first_count is {first_count}");
+    for unsent_bytes in [max_bytes, 0] {
         let sequencer = &mut cluster.validators[0].sequencer;
         sequencer.update_unsent_bytes(|_| unsent_bytes);
         assert!(sequencer.get_throttled_peers().is_empty(), "its blocks must still be read");
-        assert_eq!(
-            count_recovery_answers(&run_flood_step(&mut cluster, &query, 0)),
-            expected_count
-        );
+        let count = count_recovery_answers(&run_flood_step(&mut cluster, &query, 0));
+        assert_eq!(count > 0, unsent_bytes == 0, "unsent_bytes is {unsent_bytes}");
     }
 }
 

@@ -152,25 +152,6 @@ fn generate_restart_message(network: &Network) -> impl Strategy<Value = PeerMess
     ]
 }
 
-fn generate_replication() -> impl Strategy<Value = ReplicationMessage> {
-    let position = (generate_integer(), prop_oneof![Just(0), generate_integer()])
-        .prop_map(|(round, offset)| PayloadPosition { round: Round(round), offset: offset as u32 });
-    let fragment = (position.clone(), generate_integer(), any::<(Vec<u8>, u8)>()).prop_map(
-        |(start, count, (bytes, sync_delay_ms))| {
-            let fragment =
-                PrefixFragment { start, provider_count: count as u32, bytes: bytes.into() };
-            ReplicationMessage::Fragment { fragment, sync_delay_ms }
-        },
-    );
-    let acknowledgement = position.prop_map(|end| {
-        ReplicationMessage::Acknowledgement(Acknowledgement {
-            end,
-            digest: Digest::hash_bytes(&[]),
-        })
-    });
-    prop_oneof![Just(ReplicationMessage::Pong), fragment, acknowledgement]
-}
-
 /// Generates blocks that [`BYZANTINE`] signed, under its own index or one outside the committee.
 fn generate_block(network: &Network) -> impl Strategy<Value = Arc<Block>> + use<> {
     let (chain, key) =
@@ -208,39 +189,22 @@ fn generate_message(network: &Network) -> impl Strategy<Value = PeerMessage> + u
             known_rounds: known_rounds.into_iter().map(Round).collect()
         }),
     ];
-    let fragment =
-        (0..6_u16, generate_integer(), any::<Vec<u8>>()).prop_map(|(author, round, bytes)| {
-            let start = PayloadPosition { round: Round(round), offset: 0 };
-            (
-                ValidatorIndex(author),
-                PrefixFragment { start, provider_count: 0, bytes: bytes.into() },
-            )
-        });
     let disk_state =
         prop::sample::select(vec![DiskState::Confirmed, DiskState::Unconfirmed, DiskState::Lost]);
-    let answer = (
-        disk_state,
-        generate_integer(),
-        generate_integer(),
-        option::of(generate_block(network)),
-        vec(fragment, 0..3),
-    )
-        .prop_map(|(disk_state, round, commit_index, latest_block, fragments)| {
-            RecoveryAnswer {
+    let answer =
+        (disk_state, generate_integer(), generate_integer(), option::of(generate_block(network)))
+            .prop_map(|(disk_state, round, commit_index, latest_block)| RecoveryAnswer {
                 disk_state,
                 round: Round(round),
                 commit_index: CommitIndex(commit_index),
                 latest_block,
-                fragments,
-            }
-        });
+            });
     prop_oneof![
         3 => consensus.prop_map(PeerMessage::Consensus),
         1 => Just(PeerMessage::RecoveryQuery),
         1 => answer.prop_map(PeerMessage::RecoveryAnswer),
         1 => generate_catch_up_request().prop_map(PeerMessage::CatchUpRequest),
         2 => generate_catch_up_response(epoch).prop_map(PeerMessage::CatchUpResponse),
-        3 => generate_replication().prop_map(PeerMessage::Replication),
         3 => generate_stream_message(epoch).prop_map(PeerMessage::Stream),
         2 => generate_restart_message(network),
     ]

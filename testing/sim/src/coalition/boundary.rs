@@ -2,7 +2,7 @@
 
 use proofledger_consensus::BlockRef;
 use proofledger_types::*;
-use proofledger_validator::{EpochTag, PeerMessage, ReplicationMessage};
+use proofledger_validator::{EpochTag, PeerMessage, StreamMessage};
 use rand::RngExt;
 
 use super::{Coalition, EpochState};
@@ -60,7 +60,7 @@ impl Coalition {
         let Some(mut handover) = self.find_handover() else {
             let index = EpochIndex(epoch.0 + self.random.random_range(1..=2));
             let claimed = EpochTag { index, ..EpochTag::new(&self.dag.epoch) };
-            let ping = PeerMessage::Replication(ReplicationMessage::Ping);
+            let ping = PeerMessage::Stream(StreamMessage::Ping);
             return self.send_envelopes(member, victim, ping.into_envelope(claimed), 1);
         };
         let Handover { certified: CertifiedCheckpoint { checkpoint, certificate, .. }, next_epoch } =

@@ -258,8 +258,9 @@ fn highest_cleared_round_of_each_author_counts() {
 }
 
 #[test]
-fn saturated_stake_is_that_of_the_recent_blocks_that_report_a_queue() {
-    let mut harness = Harness::new(&[1, 1, 2, 2]);
+fn saturated_stake_of_version_4_is_that_of_the_recent_blocks_that_report_a_queue() {
+    let epoch = build_epoch_of_version(4, &[1, 1, 2, 2]);
+    let mut harness = Harness { order: PayloadOrder::new(&epoch), epoch };
     let steps = [
         ((1, 2), 30, 2),
         ((2, 0), 29, 2),

@@ -105,7 +105,7 @@ impl Network {
     /// Evaluates commits up to `leader_round`. The last one orders `fragments`.
     fn evaluate_commit(&mut self, leader_round: u64, fragments: &[Arc<Fragment>]) {
         self.author.advance_to(Round(leader_round - 1));
-        self.author.execute_commit(fragments, &[]);
+        self.author.execute_commit(fragments);
         let to_evaluated = |fragment| EvaluatedFragment { fragment, is_ignored: false };
         let evaluated = EvaluatedPayload {
             leader_round: Round(leader_round),
@@ -268,12 +268,21 @@ fn delayed_evidence_has_a_fragment_of_its_own() {
 
 #[test]
 fn fragment_is_as_large_as_the_window_of_a_quorum_and_a_slow_witness_delays_nobody() {
-    let mut network = Network::start();
-    [(2, 5000), (3, 1)]
-        .into_iter()
-        .for_each(|(witness, limit)| network.connect_witness(witness, limit));
-    (0..100).for_each(|index| _ = network.author.submit_proofs(0, [index]));
-    assert!((4800..=5000).contains(&network.run_tick()[0].count_bytes()));
+    let send_first_fragment = |limit: usize| {
+        let mut network = Network::start();
+        network.connect_witness(2, limit as u64);
+        network.connect_witness(3, 1);
+        (0..100).for_each(|index| _ = network.author.submit_proofs(0, [index]));
+        let byte_count = network.run_tick()[0].count_bytes();
+        (network, byte_count)
+    };
+    let (_, byte_count) = send_first_fragment(5000);
+    assert!((4800..=5000).contains(&byte_count));
+    // This window keeps room for an empty fragment and one more byte.
+    let epoch = FragmentEpoch::new(&Network::start().author.epoch);
+    let empty_bytes = FragmentBody { epoch, ..Default::default() }.count_bytes();
+    let (mut network, same_count) = send_first_fragment(byte_count + empty_bytes + 1);
+    assert_eq!(same_count, byte_count);
     // The next fragment does not fit in the rest of the window, so no quorum is sent everything.
     assert_eq!([(); 2].map(|()| network.run_tick().len()), [1, 0]);
     network.connect_witness(2, u64::MAX);
