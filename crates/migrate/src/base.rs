@@ -8,8 +8,8 @@ use proofledger_consensus::{BlockHeader, Cutoff, DecidedCommits};
 use proofledger_ledger::Shortfall;
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
-    Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, ProtocolVersion, Restart,
-    RestartKind,
+    Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, LATEST_PROTOCOL_VERSION,
+    ProtocolVersion, Restart, RestartKind,
 };
 use proofledger_validator::{ArchiveCommand, PendingRestart, Snapshot};
 
@@ -18,6 +18,8 @@ use crate::replayer::{FragmentPool, Replayer, hash_commit_chain};
 use crate::unordered::{AppliedSubmissions, apply_submissions};
 use crate::{Bundle, Network, RestartError};
 
+/// The default grace of a restart that changes the protocol version. Every daemon needs a new release.
+const UPGRADE_GRACE_PERIODS: u64 = 24;
 /// The most by which one restart raises the generation, so that no bundle can exhaust the numbers.
 const MAX_GENERATION_STEP: u32 = 1024;
 
@@ -49,6 +51,7 @@ pub struct BaseSummary {
     /// A description of each operation that the bundle has chosen over another.
     pub selected_operations: Vec<String>,
     pub grace_rounds: u64,
+    pub default_grace_rounds: u64,
     /// The duration of the grace with the shortest rounds.
     pub min_grace: Duration,
 }
@@ -195,6 +198,15 @@ impl Base {
         self.replayer.get_checkpoint_index()
     }
 
+    pub(crate) fn get_default_grace_rounds(&self) -> u64 {
+        let config = self.epoch().config();
+        if config.version < LATEST_PROTOCOL_VERSION {
+            config.parameters.period_rounds.saturating_mul(UPGRADE_GRACE_PERIODS)
+        } else {
+            config.parameters.response_window_rounds
+        }
+    }
+
     pub fn summarize(&self) -> BaseSummary {
         let config = self.epoch().config();
         let grace_ms = self.grace_rounds.saturating_mul(config.parameters.min_round_interval_ms);
@@ -206,6 +218,7 @@ impl Base {
             item_count: self.applied.item_count,
             selected_operations: self.applied.selected_operations.clone(),
             grace_rounds: self.grace_rounds,
+            default_grace_rounds: self.get_default_grace_rounds(),
             min_grace: Duration::from_millis(grace_ms),
         }
     }

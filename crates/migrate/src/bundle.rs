@@ -14,9 +14,6 @@ use crate::error::Result;
 use crate::replayer::FragmentPool;
 use crate::{Base, Export, Network, ReplayedLog, RestartError};
 
-/// The default grace of a restart that changes the protocol version. Every daemon needs a new release.
-const UPGRADE_GRACE_PERIODS: u64 = 24;
-
 /// Everything from which a validator derives the manifest. Nothing in it is trusted.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Bundle {
@@ -189,11 +186,7 @@ impl BundleBuilder {
         if request.requires_upgrade && config.version >= LATEST_PROTOCOL_VERSION {
             return Err(RestartError::AlreadyMigrated(config.version));
         }
-        let default_rounds = match config.version {
-            LATEST_PROTOCOL_VERSION.. => config.parameters.response_window_rounds,
-            _ => config.parameters.period_rounds.saturating_mul(UPGRADE_GRACE_PERIODS),
-        };
-        bundle.grace_rounds = request.grace_rounds.unwrap_or(default_rounds);
+        bundle.grace_rounds = request.grace_rounds.unwrap_or(base.get_default_grace_rounds());
         base.grace_rounds = bundle.grace_rounds;
         let ordering_commits = &base.replayer.ordering_commits;
         bundle.fragments.retain(|fragment| ordering_commits.contains_key(&fragment.digest()));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_consensus::{Commit, CommitState};
-use proofledger_ledger::{CommitOutput, Executor, OrderedCommit};
+use proofledger_ledger::{CommitOutput, Executor};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CommitIndex, Digest,
     Epoch, Fragment, Handover, Registry,
@@ -97,8 +97,7 @@ impl Replayer {
             self.executor.install_snapshot(epoch.clone(), checkpoint, bytes)?;
         self.sequence = SequenceState::decode(&epoch, &consensus_state)?;
         self.checkpoints.insert(checkpoint.index, checkpoint.clone());
-        self.certified.push(certified.clone());
-        Ok(())
+        self.add_certified(certified)
     }
 
     pub fn epoch(&self) -> &Arc<Epoch> {
@@ -141,19 +140,7 @@ impl Replayer {
         let payload = sequence.apply_commit(&epoch, commit);
         let fragments = payload.iter_fragments().map(|entry| pool.get(&entry.digest).cloned());
         let Some(fragments) = fragments.collect::<Option<Vec<_>>>() else { return Ok(false) };
-        let blocks = commit.blocks.iter().map(|block| (block.author(), &block.payload()[..]));
-        let ordered = OrderedCommit {
-            index: commit.index,
-            digest: sequence.commits.digest(),
-            leader_round: sequence.commits.leader_round(),
-            time_ms: sequence.commits.time_ms(),
-            is_first_rank: commit.leader().author() == first_leader,
-            blocks: blocks.collect(),
-            fragments: &fragments,
-            verified_fragments: &[],
-            settled_round: sequence.payloads.settled_round(),
-            saturated_stake: payload.saturated_stake,
-        };
+        let ordered = sequence.build_ordered_commit(commit, first_leader, &payload, &fragments);
         let output = self.executor.execute_commit(&ordered, None, || sequence.encode(&epoch))?;
         self.sequence = sequence;
         let digests = fragments.iter().map(|fragment| (fragment.digest(), commit.index));

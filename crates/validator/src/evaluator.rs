@@ -263,7 +263,6 @@ impl Evaluator {
             "commit {} orders another number of fragments",
             commit.index
         );
-        let state = &self.sequence.commits;
         let (closed_round, verified_fragments, known_ignored) = match source {
             CommitSource::Decided { closed_round, verified_fragments } => {
                 (*closed_round, &verified_fragments[..], None)
@@ -273,20 +272,8 @@ impl Evaluator {
             }
         };
         let ordered = OrderedCommit {
-            index: state.index(),
-            digest: state.digest(),
-            leader_round: state.leader_round(),
-            time_ms: state.time_ms(),
-            is_first_rank: commit.leader().author() == first_leader,
-            blocks: commit
-                .blocks
-                .iter()
-                .map(|block| (block.author(), &block.payload()[..]))
-                .collect(),
-            fragments,
             verified_fragments,
-            settled_round: self.sequence.payloads.settled_round(),
-            saturated_stake: payload.saturated_stake,
+            ..self.sequence.build_ordered_commit(commit, first_leader, &payload, fragments)
         };
         let output = self
             .executor

@@ -8,7 +8,9 @@ use serde_json::Value;
 
 /// Returns every certificate of a checkpoint in the file, at any depth.
 pub fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
-    let (mut values, mut certificates) = (vec![files::read_json::<Value>(path)?], Vec::new());
+    let document: Value = files::read_json(path)
+        .context("--certificate takes every following file, and expects JSON")?;
+    let (mut values, mut certificates) = (vec![document], Vec::new());
     while let Some(value) = values.pop() {
         match value {
             Value::Object(ref fields)

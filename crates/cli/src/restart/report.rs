@@ -64,7 +64,15 @@ pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
     let grace =
         format!("{} rounds, at least {}", base.grace_rounds, format_duration(base.min_grace));
     fields.extend([("grace", grace), ("manifest", manifest_digest.to_string())]);
-    print_fields(&fields)
+    print_fields(&fields)?;
+    if base.grace_rounds < base.default_grace_rounds {
+        print_diagnostic!(
+            "warning: the grace is shorter than the default of {} rounds. Providers that are not \
+             ready by its end are slashed",
+            base.default_grace_rounds
+        );
+    }
+    Ok(())
 }
 
 pub fn print_prepared(prepared: &PreparedBundle) -> Result<()> {

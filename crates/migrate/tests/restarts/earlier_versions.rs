@@ -1,27 +1,39 @@
 //! The derivation from the directories that the earlier releases wrote.
 
 use std::fs::File;
+use std::path::PathBuf;
 
 use proofledger_consensus::Cutoff;
+use proofledger_migrate::commands::*;
 use proofledger_migrate::*;
-use proofledger_storage::{DirectoryContents, StoppedDirectory};
+use proofledger_storage::{DirectoryContents, StoppedDirectory, Storage};
 use proofledger_types::RestartKind::{Migration, Recovery};
 use proofledger_types::*;
+use proofledger_validator::Store;
+use tempfile::TempDir;
 
 use crate::harness::build_request;
 
-/// Reads the network that `crates/cli/tests/commands/upgrade/stored_network.rs` describes.
-fn read_stored_network(version: u32) -> (Network, [DirectoryContents; 4]) {
+/// Extracts the network that `crates/cli/tests/commands/upgrade/stored_network.rs` describes.
+fn extract_stored_network(version: u32) -> (TempDir, Network) {
     let root = tempfile::tempdir().unwrap();
     let file = File::open(format!("../cli/tests/commands/upgrade/version-{version}.tar.zst"));
     tar::Archive::new(zstd::Decoder::new(file.unwrap()).unwrap()).unpack(&root).unwrap();
     let chain = files::read_chain(&root.path().join("genesis.json")).unwrap();
     let registry = files::read_registry(&root.path().join("registry.bin"), &chain).unwrap();
+    (root, Network { chain: chain.into(), registry: registry.into() })
+}
+
+fn read_stored_network(version: u32) -> (Network, [DirectoryContents; 4]) {
+    let (root, network) = extract_stored_network(version);
     let contents = [0, 1, 2, 3].map(|index| {
         let path = root.path().join(format!("validator-{index}/data"));
-        StoppedDirectory::open(&path, &chain).unwrap().read_contents(&chain).unwrap()
+        StoppedDirectory::open(&path, &network.chain)
+            .unwrap()
+            .read_contents(&network.chain)
+            .unwrap()
     });
-    (Network { chain: chain.into(), registry: registry.into() }, contents)
+    (network, contents)
 }
 
 fn replay_contents(network: &Network, contents: &DirectoryContents) -> ReplayedLog {
@@ -90,4 +102,34 @@ fn blocks_that_a_cutoff_abandons_decide_no_commit() {
     let result =
         unfiltered.check_log(&replay_contents(&network, &survivor), &Confirmation::default());
     assert!(matches!(result, Err(RestartError::ConflictingHistory)), "{result:?}");
+}
+
+#[test]
+fn lost_disk_imports_the_history_that_an_earlier_release_stored() {
+    for version in 1..=4 {
+        let (root, network) = extract_stored_network(version);
+        let [survivor, path] = ["validator-0/data", "bundle"].map(|name| root.path().join(name));
+        let sources =
+            BundleSources { data_directory: &survivor, export_files: &[], certificates: &[] };
+        let base = prepare_bundle(&network, &sources, build_request(Recovery), &path).unwrap().base;
+        let checkpoint = Some(base.status.checkpoint_index);
+        let apply_bundle = |id, data_directory: PathBuf| {
+            let record_file = data_directory.with_extension("json");
+            let validator = ValidatorFiles { id, data_directory, record_file };
+            let opened = OpenBundle::new(&network, &validator, Recovery, &path).unwrap();
+            let applied = opened.apply(&Confirmation { checkpoint, ..Confirmation::default() });
+            let expected = Installation::Replaced { is_disk_lost: false, lost_ranges: Vec::new() };
+            assert_eq!(applied.unwrap().installation, expected, "version {version}");
+            Storage::open(&validator.data_directory, &network.chain, id, 0).unwrap().0
+        };
+        let kept = apply_bundle(ValidatorId(0), survivor);
+        let imported = apply_bundle(ValidatorId(1), root.path().join("empty"));
+        for index in CheckpointIndex::iter(CheckpointIndex(1)..=base.status.checkpoint_index) {
+            let expected = kept.read_record(index).unwrap();
+            assert!(expected.is_some() && imported.read_record(index).unwrap() == expected);
+            let has_certificate =
+                |storage: &Storage| storage.read_checkpoint(index).unwrap().unwrap().1.is_some();
+            assert_eq!(has_certificate(&imported), has_certificate(&kept), "checkpoint {index}");
+        }
+    }
 }
