@@ -48,7 +48,7 @@ pub struct StateDirectory {
 impl StateDirectory {
     /// Its jobs wait for a [`StateLock`].
     pub fn new(scheduler: &Arc<Scheduler>, location: &Path) -> Arc<Self> {
-        scheduler.add_state_volume(location);
+        scheduler.add_volume(location, true);
         Self::create(scheduler, location, true, Access::Pending)
     }
 

@@ -341,11 +341,11 @@ impl Scheduler {
         self.state.lock().find_volume(path, false)
     }
 
-    /// Makes the volume of the state directory at `path` keep its share before its first job.
-    pub fn add_state_volume(&self, path: &Path) {
+    /// Gives the volume of `path` its share before its first job.
+    pub fn add_volume(&self, path: &Path, is_state: bool) {
         let mut state = self.state.lock();
-        let volume_id = state.find_volume(path, true);
-        state.volumes.get_volume(volume_id);
+        let volume_id = state.find_volume(path, is_state);
+        state.volumes.get_volume(volume_id).is_used = true;
     }
 
     /// Returns whether the last call on `path` has timed out, or has not returned since it was killed.

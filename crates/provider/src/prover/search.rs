@@ -242,6 +242,8 @@ impl Prover {
         self.search.lock().catalog_cursor = next_cursor;
         let mut keys = Vec::new();
         for record in records {
+            // After a restart, the slots of a disk may be proved already while another one hangs.
+            self.scheduler.add_volume(&record.path, false);
             let mut index = self.index.lock();
             if index.get_record(&record.path) != Some(&record) {
                 keys.extend(record.list_keys());

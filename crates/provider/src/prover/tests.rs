@@ -771,6 +771,15 @@ async fn file_without_any_stored_tree_is_hashed_at_most_once() {
 }
 
 #[tokio::test]
+async fn volume_of_a_cataloged_file_has_its_share_before_its_first_job() {
+    let fixture = Fixture::restart_after_proof(ProofScheme::Merkle, 1).await;
+    let has_volume = || fixture.prover.scheduler.has_volume(&fixture.get_path("slots/7"));
+    assert!(!has_volume());
+    fixture.prover.read_catalog().await;
+    assert!(has_volume());
+}
+
+#[tokio::test]
 async fn catalog_lock_is_readable_and_writable() {
     let fixture = Fixture::new(ProofScheme::Merkle, 1);
     let catalog = Catalog::new(&fixture.get_path("state"));

@@ -87,7 +87,7 @@ impl Simulation {
             }
         };
         let scheduler = Scheduler::start_with(&directories, MAX_WORKERS, fork_worker);
-        scheduler.add_state_volume(Path::new("/state"));
+        scheduler.add_volume(Path::new("/state"), true);
         let simulation = Self { scheduler, disks };
         for root in roots {
             simulation.start_jobs(&format!("{root}/first"), 0..1, Class::Proof).join_all().await;

@@ -43,6 +43,11 @@ impl Scheduler {
         state.worker_count += count;
     }
 
+    pub fn has_volume(&self, path: &Path) -> bool {
+        let id = self.find_volume(path);
+        self.state.lock().volumes.0.contains_key(&id)
+    }
+
     pub fn count_queued_jobs(&self) -> u64 {
         self.state.lock().next_sequence
     }
