@@ -46,6 +46,21 @@ A request now runs its copies side by side instead of polling which mount is sta
 **Cost.** While a file is lost, the search takes up to a fifth of its volume's workers during proofs, where it used to wait for them. A slow subdirectory gets an equal part of the window, where the old queue
 shared workers at every depth.
 
+## Results
+
+Single runs on 3 cores of a busy machine, shared with 4 validators. The earlier figures are of the release build of 0.4.0, and the later ones of a build at optimization level 1, so the times are not comparable.
+
+| | Before | After |
+| --- | --- | --- |
+| Peak memory with one lost file beside 400,000 others | 1.3 GiB | 264 MiB |
+| Intact slots missed beside a dead FUSE mount in 8 periods, at 30, 80 and 160 tasks | Not run | 0, 0, 0 |
+| 40,000 files of 4 KiB: time until all are proved, CPU time, processes | 11.7 s, 15.8 s, 93 | 13.2 s, 19.2 s, 104 |
+| Processes with 3 slots, and with 10 | 7, 17 | 13, 19 |
+| 30,000 hung and 30,000 intact files, periods of 15 s | Slots missed in periods 5 and 3 | None missed in 13 periods, then 5,795 at a load average above 200 |
+
+**The code did not shrink much.** The goal was far below the 4,075 lines of the prover and the scheduler, and they have about 4,000. The scheduler's rules and the urgent scans went, but the
+queues of the search, the count of copies and the second name of trees came. What remains is mostly the fallbacks of trees and the rehashing of doubtful files, each of which has a fault test.
+
 ## Drain
 
 N anonymous copies of one size need N reads, whatever the daemon does. So `provider drain` makes those reads before the originals go. It also needs the files of pending offers, because the daemon can accept one
