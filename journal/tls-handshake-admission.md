@@ -42,6 +42,46 @@ An account gets 5 s, because accounts need collateral.
 A refusal costs the acceptor's thread an accept, a parse and a reset. It skips the credential's signature if the queue is full. Without a core of its own, that thread takes up to half of the server's.
 A lower priority for it would flatten the last row, but would move the excess into the listen backlog, where strangers keep out providers.
 
+## The next two collapses
+
+With handshakes fixed, the script with 18,000 clients and one API thread slashed nobody, but only because deadlines paused. The clients never all got in. The first guess was a lack of CPU
+time, since the builds of other work shared the cores. With a whole core it was the same, and the counters showed 55,645 key exchanges and 43,958 displaced connections.
+
+**The memory limit.** A stream is charged 22 KB, and each waiting request about as much again. At about 14,000 clients that is `max_buffered_bytes`, and each further request displaced a
+connection, whose client came back with a handshake. A higher default would only move that number, and give strangers more. Instead each account's first connection has 192 KiB outside the limits.
+
+**Equal shares.** That alone did not help 40,000 clients with ten validators: requests waited 8 s on average, and after 140 s some clients still had no status. Handshakes kept half of the thread, and each brought more requests than the other half could serve. Those
+timed out, and their clients connected again.
+
+| Option | Result |
+| --- | --- |
+| No key exchange while many accounts wait | Not built. In a lasting overload it would serve a majority well, so that no deadline pauses, and slash the rest |
+| A small fixed share for handshakes | Not built. One busy provider could then slow every reconnection |
+| **Handshakes cost 1 + waiting accounts / 64 times their CPU time, at most 16** | Chosen |
+
+The factor also needed a correction of the pools' clock. It followed the pool that had just run, so a pool's debt was forgiven after each poll but the last of a time slice.
+
+| 18,000 clients, one API thread, 180,000 proofs, 500 challenges a second | Clients with a status | Counted proofs | Displaced connections |
+| --- | --- | --- | --- |
+| Only the admission of handshakes, after 50 s | 15,599, of which 5,364 had none for 30 s | 84,150 | 43,958 |
+| With both changes, after 50 s | 15,353, of which 1 had none for 30 s | 145,060 | 0 |
+| With both changes, after 70 s | 17,986 | 180,060 | 0 |
+
+## Memory per connection
+
+The aim was 16 KiB for an idle TLS connection with a stream. It is 54 KiB, by `heaptrack` on 1,000 connections, and was not reduced.
+
+| Part | KiB |
+| --- | --- |
+| `h2`'s buffers for writing, reading and header decoding | 16 + 8 + 4 |
+| `rustls`'s read buffer | 4 |
+| Other state of `h2`, `hyper` and `rustls` | about 11 |
+| The API's tasks, stream and accounting | about 11 |
+
+The four buffers are private constants, and are never released. Forks of both libraries that allocate them on demand would reach 22 KiB, which still misses the aim, and
+would put two parsers of hostile input under this project's maintenance. HTTP/1.1 has 16 KiB of buffers, and needs a second connection beside the stream. What was gained instead is the number of connections: a daemon now keeps about one,
+so 400,000 daemons cost each of 100 validators about 220 MiB.
+
 ## Limits
 
 - A flood from over 500 addresses leaves an anonymous client only a proportional chance per attempt. Over 500 accounts can do the same to providers.

@@ -21,7 +21,8 @@ pub struct ApiConfig {
     /// Open server-sent event streams.
     pub max_streams: usize,
     pub max_streams_per_client: usize,
-    /// The resident memory of all submissions, queries and buffers of connections together. The fixed
+    /// The resident memory of all submissions, queries and buffers of connections together, beyond
+    /// 192 KiB per connected account. The fixed
     /// amounts of all connections but one of each account may take as much again.
     pub max_buffered_bytes: usize,
     /// All of one client's resident memory, including a fixed amount for each connection.

@@ -18,6 +18,8 @@ use crate::ApiConfig;
 use crate::error::{ApiResult, ErrorCode};
 
 pub const POOL_COUNT: usize = 5;
+/// The first pools are those of providers and customers.
+pub const ACCOUNT_POOL_COUNT: usize = 2;
 /// A client may send the requests of this much time at once.
 const BURST_DURATION: Duration = Duration::from_secs(2);
 /// Each thread keeps the working memory of its last jobs, so more threads would take one account
@@ -61,6 +63,10 @@ impl ClientId {
 
     pub fn is_provider(self) -> bool {
         matches!(self, Self::Account(Account::Provider(_)))
+    }
+
+    pub fn is_handshake(self) -> bool {
+        matches!(self, Self::Handshakes(_) | Self::AccountHandshakes { .. })
     }
 
     pub fn get_pool_index(self) -> usize {

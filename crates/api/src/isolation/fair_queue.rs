@@ -10,7 +10,11 @@ use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, MutexGuard};
 
-use super::client::{Client, ClientId, POOL_COUNT};
+use super::client::{ACCOUNT_POOL_COUNT, Client, ClientId, POOL_COUNT};
+
+/// The time of handshakes counts once more for each this many waiting accounts, up to the maximum.
+const ACCOUNTS_PER_COST_STEP: usize = 64;
+const MAX_COST_FACTOR: usize = 16;
 
 /// Orders the waiters of one client.
 pub type Ticket = u64;
@@ -98,11 +102,33 @@ impl<T> FairQueue<T> {
         self.next_ticket
     }
 
+    /// Each new connection adds requests. If those wait until their clients time out and connect again,
+    /// the validator does nothing but handshakes. So handshakes get less time the more accounts wait.
+    fn get_cost_factor(&self, client: &Client) -> u128 {
+        if !client.id.is_handshake() {
+            return 1;
+        }
+        let pools = self.pools[..ACCOUNT_POOL_COUNT].iter();
+        let account_count: usize = pools.map(|pool| pool.orders[0].clients.len()).sum();
+        (1 + account_count / ACCOUNTS_PER_COST_STEP).min(MAX_COST_FACTOR) as u128
+    }
+
+    /// Returns the index of the pool with waiters that is furthest below its share.
+    fn find_next_pool(&self) -> Option<usize> {
+        let has_waiters = |&index: &usize| {
+            !self.pools[index].orders[0].clients.is_empty() || !self.preferred[index].is_empty()
+        };
+        (0..POOL_COUNT).filter(has_waiters).min_by_key(|&index| self.pools[index].virtual_time)
+    }
+
     pub fn charge_time(&mut self, client: &Client, duration: Duration) {
-        let (pool, nanoseconds) =
-            (&mut self.pools[client.id.get_pool_index()], duration.as_nanos());
-        self.clock = self.clock.max(pool.virtual_time);
-        pool.virtual_time = self.clock + nanoseconds;
+        let (pool_index, cost_factor) = (client.id.get_pool_index(), self.get_cost_factor(client));
+        let earliest_index = self.find_next_pool().unwrap_or(pool_index);
+        let [earliest_time, own_time] =
+            [earliest_index, pool_index].map(|index| self.pools[index].virtual_time);
+        self.clock = self.clock.max(earliest_time.min(own_time));
+        let pool = &mut self.pools[pool_index];
+        pool.virtual_time = self.clock.max(own_time) + duration.as_nanos() * cost_factor;
         let weights = get_weights(client);
         let mut virtual_times = lock_virtual_times(client, self.name);
         for (index, order) in pool.orders.iter_mut().enumerate() {
@@ -138,15 +164,11 @@ impl<T> FairQueue<T> {
     /// Removes the oldest waiter of the client that is furthest below its share.
     pub fn pop_waiter(&mut self) -> Option<T> {
         loop {
-            let pools = self.pools.iter_mut().zip(&mut self.preferred);
-            let (pool, preferred) = pools
-                .filter(|(pool, preferred)| {
-                    !pool.orders[0].clients.is_empty() || !preferred.is_empty()
-                })
-                .min_by_key(|(pool, _)| pool.virtual_time)?;
-            if let Some((_, waiter)) = preferred.pop_first() {
+            let pool_index = self.find_next_pool()?;
+            if let Some((_, waiter)) = self.preferred[pool_index].pop_first() {
                 return Some(waiter);
             }
+            let pool = &mut self.pools[pool_index];
             let index = pool.next_order_index;
             let &(lower_bound, ticket, id) = pool.orders[index].clients.first()?;
             let WaitingClient { client, entries, weights, waiters } = self.waiters.get_mut(&id)?;
@@ -204,6 +226,36 @@ mod tests {
         }
         let expected_ms = [5000, 1250, 1250, 1250, 1250].into_iter().chain([50; 200]);
         assert!(expected_ms.zip(&used_ms).all(|(ms, &used)| used.abs_diff(ms) <= 5), "{used_ms:?}");
+    }
+
+    /// The server's threads run several waiters of one pool in a row.
+    #[test]
+    fn handshakes_get_less_time_the_more_accounts_wait() {
+        for (account_count, expected_ratio) in [(1, 1), (200, 4), (5000, 16)] {
+            let accounts = (0..account_count)
+                .map(|index| ClientId::Account(Account::Provider(ProviderId(index))));
+            let handshakes =
+                (0..10).map(|bits| ClientId::Handshakes(Ipv4Addr::from_bits(bits).into()));
+            let mut queue = FairQueue::new("test");
+            for client in accounts.chain(handshakes).map(|id| Arc::new(Client::new(id))) {
+                (0..4).for_each(|ticket| queue.insert_waiter(&client, ticket, client.clone()));
+            }
+            let mut handshake_count: u32 = 0;
+            for ticket in (4..).step_by(4).take(1700) {
+                for (client, offset) in
+                    [(); 4].map(|()| queue.pop_waiter().unwrap()).iter().zip(0..)
+                {
+                    handshake_count += u32::from(client.id.is_handshake());
+                    queue.charge_time(client, Duration::from_millis(1));
+                    queue.insert_waiter(client, ticket + offset, client.clone());
+                }
+            }
+            let expected_count = 6800 / (1 + expected_ratio);
+            assert!(
+                handshake_count.abs_diff(expected_count) <= 8,
+                "{handshake_count}, expected {expected_count}"
+            );
+        }
     }
 
     #[test]

@@ -35,6 +35,9 @@ const CHARGE_HEADROOM_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (6 << 20);
 /// The limits are on resident memory. Size classes, the heaps of other threads and partly used huge
 /// pages take more than the allocated bytes again (journal/client-isolation.md).
 const RESIDENT_BYTES_PER_BYTE: usize = 3;
+/// The memory of one connection of each account that is outside the limits. It holds a daemon's stream and
+/// four requests, so the number of daemons is limited by `max_connections` alone.
+pub(super) const ACCOUNT_ALLOWANCE_BYTES: usize = RESIDENT_BYTES_PER_BYTE * (64 << 10);
 /// The granularity of the limit on one receive buffer.
 const BUFFER_STEP_BYTES: usize = 16 << 10;
 /// An address may have this fraction of the receive buffer capacity that all addresses have left.
@@ -69,7 +72,8 @@ pub enum Resource {
     /// The capacity of receive buffers beyond [`CONNECTION_BYTES`]. Most of it is empty, so it only
     /// stops growing at a limit. The content also counts as [`Self::TransportBytes`].
     ReceiveBufferBytes,
-    /// The sum of [`Self::MEMORY`], which has the total limit. The usage index derives it.
+    /// The sum of [`Self::MEMORY`] beyond [`ACCOUNT_ALLOWANCE_BYTES`], which has the total limit. The
+    /// usage index derives it.
     MemoryBytes,
 }
 
@@ -593,8 +597,10 @@ impl Connection {
         let (setting, total_limit, client_limit) = resource.get_limits(&table.config);
         let (mut index, client) = (table.index.lock(), self.get_client());
         let is_memory = Resource::MEMORY.contains(&resource);
+        let counted_amount =
+            amount.saturating_sub(if is_memory { index.get_unused_allowance(self.id) } else { 0 });
         let unfreed_bytes = if is_memory { client.input_gate.get_unfreed_bytes() } else { 0 };
-        if table.exceeds_client_limit(&client, resource, amount + unfreed_bytes, 0) {
+        if table.exceeds_client_limit(&client, resource, counted_amount + unfreed_bytes, 0) {
             return Err(ErrorCode::ClientLimit.with_message(format_args!(
                 "client {} exceeds {setting}_per_client = {client_limit}",
                 client.id
@@ -611,11 +617,11 @@ impl Connection {
         let exceeds_total = |index: &UsageIndex| {
             let charged_bytes =
                 if is_memory { index.get_total(Resource::TransportBytes) } else { 0 };
-            index.get_total(total_resource) + amount
+            index.get_total(total_resource) + counted_amount
                 > total_limit.saturating_add(charged_bytes.min(CHARGE_HEADROOM_BYTES))
         };
         while !self.closed.is_cancelled() && exceeds_total(&index) {
-            let victim = index.find_victim(&client, total_resource, amount);
+            let victim = index.find_victim(&client, total_resource, counted_amount);
             table.displace_for_total_limit(&mut index, victim.ok_or_else(report_overload)?);
         }
         index.update_usage(self.id, resource, |usage| usage + amount);

@@ -16,6 +16,7 @@ use super::Resource;
 use super::client::{Client, ClientId, POOL_COUNT};
 use super::credential_log::{CredentialLog, CredentialScope};
 use super::handshakes::HandshakeTable;
+use super::resources::ACCOUNT_ALLOWANCE_BYTES;
 
 pub const RESOURCE_COUNT: usize = Resource::ALL.len();
 /// Bounds the work of one update of the order.
@@ -42,6 +43,21 @@ struct ConnectionEntry {
     ranked_usage: [usize; RESOURCE_COUNT],
     is_unranked: bool,
     closed: CancellationToken,
+}
+
+impl ConnectionEntry {
+    fn sum_memory_bytes(&self) -> usize {
+        Resource::MEMORY.iter().map(|&resource| self.usage[resource as usize]).sum()
+    }
+
+    fn get_allowance_bytes(&self) -> usize {
+        let is_first = self.usage[Resource::ExtraConnections as usize] == 0;
+        if is_first && matches!(self.client.id, ClientId::Account(_)) {
+            ACCOUNT_ALLOWANCE_BYTES
+        } else {
+            0
+        }
+    }
 }
 
 /// The usage of one resource.
@@ -203,7 +219,7 @@ impl UsageIndex {
         self.connections.entry(id).and_modify(|entry| {
             (entry.client, *entry.client_cell.lock()) = (client.clone(), client.clone());
         });
-        for resource in Resource::ALL {
+        for resource in Resource::ALL.into_iter().filter(|&kind| kind != Resource::MemoryBytes) {
             self.update_usage(id, resource, |_| usage[resource as usize]);
         }
     }
@@ -260,16 +276,23 @@ impl UsageIndex {
                 self.update_rankings();
             }
         }
-        if let total = resource.get_total_resource()
-            && total != resource
-        {
-            self.add_to_total(id, total, new_amount, old_amount);
+        if Resource::MEMORY.contains(&resource) || resource == Resource::ExtraConnections {
+            self.derive_memory_bytes(id);
         }
     }
 
     /// It is not generic, which ends the recursion of [`Self::update_usage`].
-    fn add_to_total(&mut self, id: ConnectionId, total: Resource, added: usize, removed: usize) {
-        self.update_usage(id, total, |amount| amount + added - removed);
+    fn derive_memory_bytes(&mut self, id: ConnectionId) {
+        let entry = &self.connections[&id];
+        let byte_count = entry.sum_memory_bytes().saturating_sub(entry.get_allowance_bytes());
+        self.update_usage(id, Resource::MemoryBytes, |_| byte_count);
+    }
+
+    /// Returns the memory that the connection can add before its [`Resource::MemoryBytes`] grow.
+    pub fn get_unused_allowance(&self, id: ConnectionId) -> usize {
+        let entry = self.connections.get(&id);
+        entry
+            .map_or(0, |entry| entry.get_allowance_bytes().saturating_sub(entry.sum_memory_bytes()))
     }
 
     fn update_rankings(&mut self) {

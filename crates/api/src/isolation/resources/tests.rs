@@ -337,8 +337,30 @@ fn all_uses_of_memory_by_many_providers_share_max_buffered_bytes() {
     ));
     let holders = connections.iter().chain(reservations.iter().map(|held| &held.connection));
     let chunk_count = holders.filter(|connection| !connection.closed.is_cancelled()).count();
-    let (resident_bytes, max_bytes) =
-        (chunk_count * chunk_bytes * RESIDENT_BYTES_PER_BYTE, table.config.max_buffered_bytes);
+    let open_count =
+        connections.iter().filter(|connection| !connection.closed.is_cancelled()).count();
+    let resident_bytes = chunk_count * chunk_bytes * RESIDENT_BYTES_PER_BYTE;
+    let max_bytes = table.config.max_buffered_bytes + open_count * ACCOUNT_ALLOWANCE_BYTES;
     let expected = max_bytes * 9 / 10..=max_bytes + CHARGE_HEADROOM_BYTES;
     assert!(expected.contains(&resident_bytes), "{resident_bytes}");
+}
+
+/// Each holds a stream and three waiting requests, as after a restart of the validator.
+#[test]
+fn reconnecting_daemons_displace_no_connection_and_leave_the_memory_limit_to_others() {
+    let table = build_table("tls = { certificate_file = '', key_file = '' }");
+    let reservations = Vec::from_iter((0..20_000).map(|index| {
+        let connection = connect_address(&table, index);
+        connection.set_account(Account::Provider(ProviderId(index)), 1);
+        connection.set_transport_bytes(16 << 10);
+        connection.reserve_resource(Resource::QueryBytes, 4 * (8 << 10)).unwrap()
+    }));
+    assert!(reservations.iter().all(|held| !held.connection.closed.is_cancelled()));
+    assert_eq!(table.index.lock().get_total(Resource::MemoryBytes), 0);
+
+    // An account has one allowance, however many connections it opens.
+    let second = connect_address(&table, 0);
+    second.set_account(Account::Provider(ProviderId(0)), 1);
+    let _reservation = second.reserve_resource(Resource::QueryBytes, 1000).unwrap();
+    assert_eq!(table.index.lock().get_total(Resource::MemoryBytes), 3000);
 }
