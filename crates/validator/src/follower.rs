@@ -225,6 +225,11 @@ impl Follower {
         self.effects.push_back(Effect::Log(command));
     }
 
+    /// Makes a sync due within the log's idle interval, and returns its number.
+    pub fn request_sync(&mut self) -> u64 {
+        self.log.request_sync()
+    }
+
     /// Returns the number of the sync.
     pub fn start_sync(&mut self, now: Duration) -> u64 {
         self.effects.push_back(Effect::Log(LogCommand::Sync));

@@ -58,6 +58,8 @@ pub enum PeerMessage {
         generation: u32,
         vote: Vote,
     },
+    /// Votes that the sender's blocks have not carried in time. It has synced their commits.
+    OverdueVotes(Vec<Vote>),
 }
 
 /// Asks for the next handover, or for those that replace abandoned ones.

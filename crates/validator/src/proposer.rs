@@ -51,6 +51,8 @@ pub(crate) struct Proposer<Ticket> {
     outbox: VoteOutbox,
     recovery: Recovery,
     pacing: Pacing,
+    /// When votes may be sent outside a block again.
+    next_votes_at: Duration,
     stream_clock: StreamClock,
     stop_detector: StopDetector,
     lag: LagDetector,
@@ -85,6 +87,7 @@ impl<Ticket> Proposer<Ticket> {
             outbox,
             recovery: Recovery::new(epoch.clone(), own_index, now),
             pacing: Pacing::new(config.leader_timeout),
+            next_votes_at: now,
             stream_clock: StreamClock::default(),
             stop_detector: StopDetector::default(),
             lag: LagDetector::default(),
@@ -176,6 +179,7 @@ impl<Ticket> Proposer<Ticket> {
         if let Some(round) = self.get_due_round(follower, now) {
             self.propose_block(follower, now, unix_time_ms, round, phase);
         }
+        self.send_overdue_votes(follower, now);
         // The stream's tick follows the block, so that it can share the block's sync.
         self.advance_streams(follower, now);
         has_recovered
@@ -245,7 +249,7 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     /// Takes the reports about votes, certificates and its own checks.
-    pub fn handle_report(&mut self, report: EvaluatorReport) {
+    pub fn handle_report(&mut self, follower: &mut Follower, report: EvaluatorReport) {
         match report {
             EvaluatorReport::PromisesChecked(results) => {
                 self.witness.promises.handle_checked(results);
@@ -254,7 +258,11 @@ impl<Ticket> Proposer<Ticket> {
             EvaluatorReport::SignaturesChecked(results) => {
                 self.attestations.handle_checked(results);
             }
-            report => self.outbox.handle_report(&report, self.epoch.limits()),
+            report => {
+                let is_vote = matches!(report, EvaluatorReport::Voted { .. });
+                let sync_number = if is_vote { follower.request_sync() } else { 0 };
+                self.outbox.handle_report(&report, sync_number, self.epoch.limits());
+            }
         }
     }
 

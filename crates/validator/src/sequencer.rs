@@ -144,7 +144,7 @@ impl<Ticket> Sequencer<Ticket> {
             report => {
                 self.follower.record_certificate(&report);
                 if let Some(proposer) = &mut self.proposer {
-                    proposer.handle_report(report);
+                    proposer.handle_report(&mut self.follower, report);
                 }
             }
         }

@@ -176,7 +176,7 @@ fn replay_log(
                     replay.handover = Some(handover);
                 }
                 EvaluatorEffect::Report(report) => {
-                    replay.outbox.handle_report(&report, evaluator.epoch().limits())
+                    replay.outbox.handle_report(&report, 0, evaluator.epoch().limits())
                 }
                 effect => handle_effect(effect)?,
             }

@@ -1,6 +1,5 @@
 //! Announcements, schedules and the end of an epoch.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::{CommitOutput, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;

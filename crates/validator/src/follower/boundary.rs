@@ -13,8 +13,7 @@ use super::Follower;
 use super::epoch_core::EpochCore;
 use super::restart::{MAX_HANDOVER_COUNT, select_handovers};
 use crate::{
-    BlockVote, Effect, EpochTag, EvaluatorInput, FatalError, HandoverRequest, LogCommand,
-    PeerMessage,
+    Effect, EpochTag, EvaluatorInput, FatalError, HandoverRequest, LogCommand, PeerMessage,
 };
 
 /// The interval at which a closing vote or a request for a handover is repeated.
@@ -146,12 +145,6 @@ impl Follower {
         }
         self.next_tick_at = now;
         true
-    }
-
-    pub fn handle_closing_vote(&mut self, author: ValidatorIndex, vote: Vote) {
-        let block_round = self.core.consensus.highest_round();
-        self.core.new_votes.push(BlockVote { author, block_round, vote });
-        self.forward_votes();
     }
 
     /// Takes the next step of a handover. `own_vote` is for the last evaluated checkpoint.

@@ -4,14 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{CommitIndex, Fragment, Round};
+use proofledger_types::{CommitIndex, Fragment, Round, ValidatorIndex, Vote};
 
 use super::epoch_core::EpochCore;
 use super::{Follower, FragmentCache};
 use crate::backlog::Unevaluated;
 use crate::streams::{CompleteCommit, EvaluatedFragment, EvaluatedPayload, EvaluatorLoad};
 use crate::{
-    CommitSource, CommitSummary, DeadlineClock, Effect, EvaluatorInput, EvaluatorReport, LogCommand,
+    BlockVote, CommitSource, CommitSummary, DeadlineClock, Effect, EvaluatorInput, EvaluatorReport,
+    LogCommand,
 };
 
 impl Follower {
@@ -144,6 +145,14 @@ impl Follower {
     pub(super) fn append_summary(&mut self, summary: CommitSummary) {
         self.log.add_bytes(size_of::<CommitSummary>());
         self.effects.push_back(Effect::Log(LogCommand::AppendSummary(summary)));
+    }
+
+    /// Takes votes that `author` has sent outside a block.
+    pub fn handle_direct_votes(&mut self, author: ValidatorIndex, votes: &[Vote]) {
+        let block_round = self.core.consensus.highest_round();
+        let votes = votes.iter().take(self.core.epoch.limits().block_votes);
+        self.core.new_votes.extend(votes.map(|&vote| BlockVote { author, block_round, vote }));
+        self.forward_votes();
     }
 
     pub(super) fn forward_votes(&mut self) {

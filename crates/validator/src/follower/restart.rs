@@ -98,7 +98,7 @@ impl Follower {
         let info = RestartVoteInfo { generation, checkpoint_digest: vote.digest };
         self.core.restart_votes.received.insert(author, info);
         if self.core.restart_votes.is_applied(vote.digest) {
-            self.handle_closing_vote(author, vote);
+            self.handle_direct_votes(author, &[vote]);
         }
     }
 
@@ -109,7 +109,7 @@ impl Follower {
             self.handle_restart_vote(own_index, generation, vote);
         } else {
             self.broadcast_message(PeerMessage::ClosingVote(vote));
-            self.handle_closing_vote(own_index, vote);
+            self.handle_direct_votes(own_index, &[vote]);
         }
     }
 

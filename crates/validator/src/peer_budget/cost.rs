@@ -64,6 +64,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
     let work = match message {
         PeerMessage::Consensus(Message::Block(_)) => SIGNATURE_COST,
         PeerMessage::ClosingVote(_) | PeerMessage::RestartVote { .. } => PAIRING_COST + field_cost,
+        PeerMessage::OverdueVotes(votes) => votes.len() as Cost * PAIRING_COST + field_cost,
         PeerMessage::Handovers(handovers) => handovers.len() as Cost * PAIRING_COST + field_cost,
         PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use proofledger_types::{Parameters, QueueDelay, Round, ValidatorIndex};
 
 use super::Proposer;
+use crate::PeerMessage;
 use crate::backlog::MAX_UNEVALUATED_COMMITS;
 use crate::follower::Follower;
 
@@ -19,6 +20,8 @@ const MIN_UNCERTIFIED_INTERVAL: Duration = Duration::from_millis(250);
 const CERTIFICATE_DUE_ROUNDS: u64 = 9;
 /// The longest such wait. It covers the longest round trip that a connection survives.
 const LATE_SIGNER_TIMEOUT: Duration = Duration::from_secs(64);
+/// The interval at which overdue votes that no own block can carry are repeated.
+const OVERDUE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// Rounds have stalled when none begins for this long, plus one interval.
 const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
@@ -171,8 +174,8 @@ impl<Ticket> Proposer<Ticket> {
     /// Returns whether `round` is the last one for a missing certificate, and a connected validator has
     /// yet to propose the block that carries its vote.
     ///
-    /// Honest validators that have proposed so far have voted. So the others complete a quorum only with
-    /// faulty ones, which could cause the same wait by proposing nothing.
+    /// The wait delays no vote, because of [`Self::send_overdue_votes`]. So it ends once honest
+    /// validators with a quorum of stake have evaluated the checkpoint.
     fn awaits_late_signer(&self, follower: &Follower, round: Round) -> bool {
         self.outbox.find_oldest_sent_vote().is_some_and(|(checkpoint_round, closed_round)| {
             let vote_round = (checkpoint_round + VOTE_DUE_ROUNDS).max(closed_round + 1);
@@ -180,6 +183,21 @@ impl<Ticket> Proposer<Ticket> {
                 && !follower.is_closed()
                 && has_connected_peer_below(follower, vote_round)
         })
+    }
+
+    /// Broadcasts the overdue votes that no own block has carried. The peers hold back a round for
+    /// those votes, and the next own block may need that round, or wait for the end of a recovery.
+    pub(super) fn send_overdue_votes(&mut self, follower: &mut Follower, now: Duration) {
+        if now < self.next_votes_at {
+            return;
+        }
+        let max_round = follower.consensus().highest_round().saturating_sub(VOTE_DUE_ROUNDS);
+        let votes = self.outbox.list_unsent_votes(max_round, follower.log().finished_count());
+        if !votes.is_empty() {
+            self.next_votes_at = now + OVERDUE_VOTE_INTERVAL;
+            follower.handle_direct_votes(self.own_index, &votes);
+            follower.broadcast_message(PeerMessage::OverdueVotes(votes));
+        }
     }
 
     /// Returns whether admission should refuse new challenges and acceptances as overloaded.

@@ -127,7 +127,8 @@ impl<Ticket> Sequencer<Ticket> {
         let Self { follower, proposer, .. } = self;
         match message {
             _ if follower.is_foreign_message(epoch, &message) => {}
-            PeerMessage::ClosingVote(vote) => follower.handle_closing_vote(from, vote),
+            PeerMessage::ClosingVote(vote) => follower.handle_direct_votes(from, &[vote]),
+            PeerMessage::OverdueVotes(votes) => follower.handle_direct_votes(from, &votes),
             PeerMessage::RestartVote { generation, vote } => {
                 follower.handle_restart_vote(from, generation, vote)
             }

@@ -40,6 +40,33 @@ fn certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close() {
     [3, 8, 60].map(Duration::from_secs).into_iter().for_each(assert_certificate_is_timely);
 }
 
+/// Validator 3 is connected but silent. Validator 0 gets its vote only after it has proposed the round
+/// that the others hold back for that vote, so no block can carry it.
+#[test]
+fn wait_for_a_late_signer_does_not_delay_its_vote() {
+    let signatures = SignatureMode::Simulated;
+    let parameters = Parameters { signatures, period_rounds: 50, ..Parameters::default() };
+    let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
+    cluster.run_until_round(Round(45));
+    cluster.get_validator(0).withholds_votes = true;
+    let run_until_round = |cluster: &mut Cluster, timeout_seconds, round: Round| {
+        cluster.run_with_timeout(timeout_seconds, |cluster| {
+            cluster.packets.retain(|packet| packet.from != 3);
+            cluster.get_consensus(1).own_round() >= round
+        })
+    };
+    assert!(!run_until_round(&mut cluster, 15, Round(70)));
+    let [held_round, round] = [0, 1].map(|index| cluster.get_consensus(index).own_round());
+    assert_eq!(held_round, round + 1);
+
+    let (now, validator) = (cluster.now, cluster.get_validator(0));
+    validator.withholds_votes = false;
+    for report in std::mem::take(&mut validator.withheld_votes) {
+        validator.sequencer.handle_report(now, report);
+    }
+    assert!(run_until_round(&mut cluster, 3, held_round), "the round is still held back");
+}
+
 #[test]
 fn known_issue_signer_that_is_70_seconds_late_delays_the_certificate() {
     expect_failure("rounds after the close", || {

@@ -31,7 +31,9 @@ pub struct Validator {
     pub error: Option<FatalError>,
     outcome: Option<BatchOutcome>,
     pub storage: Arc<Storage>,
+    /// While it is set, the evaluator's votes go to `withheld_votes` instead of the sequencer.
     pub withholds_votes: bool,
+    pub withheld_votes: Vec<EvaluatorReport>,
     /// While it is set, it collects the checks of overdue promises, which the test then runs.
     pub deferred_checks: Option<Vec<PromiseCheck>>,
     /// The submissions that all other such checks have found pending.
@@ -180,6 +182,7 @@ impl Cluster {
             ignored_block_count,
             error: None,
             withholds_votes: false,
+            withheld_votes: Vec::new(),
             deferred_checks: None,
             pending_batch_count: 0,
             pending_archive: Vec::new(),
@@ -454,7 +457,11 @@ impl Validator {
         }
         for effect in self.evaluator.handle_input(input).unwrap() {
             match effect {
-                EvaluatorEffect::Report(EvaluatorReport::Voted { .. }) if self.withholds_votes => {}
+                EvaluatorEffect::Report(report @ EvaluatorReport::Voted { .. })
+                    if self.withholds_votes =>
+                {
+                    self.withheld_votes.push(report);
+                }
                 EvaluatorEffect::Report(report) => {
                     if let EvaluatorReport::Evaluated { ignored_blocks, .. } = &report {
                         self.ignored_block_count += ignored_blocks.len();

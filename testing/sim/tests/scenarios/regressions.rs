@@ -81,8 +81,8 @@ fn slow_refusals_and_false_tables_cause_no_miss_in_a_short_window() {
 
 /// A validator with an empty disk is connected, and a needed one evaluates slowly.
 #[test]
-fn known_issue_wait_for_a_late_signer_outlasts_its_fault() {
-    expect_failure("no commit followed", || _ = run_checked(&load_schedule(12_014_650)));
+fn wait_for_a_late_signer_ends_with_its_fault() {
+    run_checked(&load_schedule(12_014_650));
 }
 
 /// With a `backlog_bytes` of 1, each sync drops the blocks that arrive meanwhile.
