@@ -19,3 +19,8 @@ validator without the version, because the authors of recent blocks are always a
 a version with a bare quorum. One Byzantine validator of four could then block every upgrade, also the one that ends a cheater's advantage, and
 `validator_that_lacks_the_version_stops_and_rejoins_with_a_new_binary` requires the opposite. Waiting a few periods first would only move the halt.
 A second check found no gap in this argument. In the new version the validator without it counts as crashed, so the stop is the second fault among four validators, which no quorum rule survives.
+
+**The default now avoids it.** Since no rule can tell a bare quorum that will run from one that will not, the choice belongs to whoever schedules. `market schedule-upgrade` refuses unless every validator supports the version, or the supporters
+are a quorum without their largest member. Then the upgrade costs no tolerance of a single failure, whenever that occurs. `--allow-bare-quorum` keeps the way past a Byzantine validator.
+The same rule in the ledger would also cover a validator that is downgraded after the schedule, but needs the override as a signed field and a change of both reference models. It was not built.
+The expected failure is now `bare_quorum_starts_the_version_although_a_supporter_has_just_stopped`, which asserts the rule. A committee proposal should get the same check.

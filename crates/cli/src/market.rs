@@ -52,7 +52,7 @@ use crate::table::Row;
   proofledger market register-provider --public-key \"$(proofledger keygen new.key)\" --collateral 5000
   proofledger market add-collateral --provider 2 --amount 1000 --reference INV-2027-0042
   proofledger market assign --from-csv new-slots.csv --csv > assigned-slots.csv
-  proofledger market schedule-upgrade --protocol-version 4 --first-period 900
+  proofledger market schedule-upgrade --protocol-version 6 --first-period 900
   proofledger market move --slot 7 --provider 2 --key secrets/market.key")]
 pub struct MarketArguments {
     #[command(subcommand)]
@@ -122,14 +122,10 @@ impl MarketArguments {
                 let connection = self.network.connect().await?;
                 list.print_list(&connection, |client| client.list_offers(*provider)).await
             }
-            MarketCommand::ScheduleUpgrade(options) => {
-                self.change_schedule(options.to_operation()).await
-            }
+            MarketCommand::ScheduleUpgrade(options) => self.change_schedule(Some(options)).await,
             MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
             MarketCommand::EndGrace => self.end_grace().await,
-            MarketCommand::CancelUpgrade => {
-                self.change_schedule(MarketOperation::CancelUpgrade).await
-            }
+            MarketCommand::CancelUpgrade => self.change_schedule(None).await,
         }
     }
 }
@@ -290,7 +286,7 @@ impl OperationOptions for AssignSlot {
         };
         let mut request_row = build_row(commitment_columns)?;
         // The row stays the same one when the network's scheme selects another of its commitments.
-        let latest_columns = list_commitment_columns(ProofScheme::Compact, LATEST_PROTOCOL_VERSION);
+        let latest_columns = list_commitment_columns(ProofScheme::Compact);
         request_row.digest =
             build_row(latest_columns).map_or(request_row.digest, |latest| latest.digest);
         request_row.slot_details = Some(Box::new(parse_slot_details(row, commitment_columns)?));

@@ -3,11 +3,14 @@
 use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_types::api::ProtocolStatus;
-use proofledger_types::{MarketOperation, Period, ProtocolVersion, ScheduledUpgrade};
+use proofledger_types::{
+    Committee, MarketOperation, Period, ProtocolVersion, ScheduledUpgrade, Stake, ValidatorIndex,
+};
 use serde_json::json;
 
 use super::MarketArguments;
 use super::session::MarketState;
+use crate::connection::Connection;
 
 #[derive(Args)]
 pub struct ScheduleUpgrade {
@@ -17,21 +20,54 @@ pub struct ScheduleUpgrade {
     /// The first period of that version. It is raised to at least two after the open period
     #[arg(long, value_name = "PERIOD")]
     first_period: Period,
+    /// Schedule it although the failure of one supporter would then halt the chain
+    #[arg(long)]
+    allow_bare_quorum: bool,
+}
+
+/// Returns whether the validators that leave with the old version cost no tolerance of a single failure:
+/// there are none, or the `supporters` are a quorum without any one of them.
+fn has_safe_support(committee: &Committee, supporters: &[ValidatorIndex]) -> bool {
+    let supporters = committee.iter_validators().filter(|index| supporters.contains(index));
+    let stakes = Vec::from_iter(supporters.map(|index| committee.get_stake(index)));
+    let (stake, max_stake) = (stakes.iter().copied().sum::<Stake>(), stakes.iter().copied().max());
+    stakes.len() == committee.size() || committee.is_quorum(stake - max_stake.unwrap_or_default())
 }
 
 impl ScheduleUpgrade {
-    pub fn to_operation(&self) -> MarketOperation {
-        let Self { protocol_version, first_period } = *self;
-        MarketOperation::ScheduleUpgrade { protocol_version, first_period }
+    /// Fails if the start of the version could halt the chain. No rule can prevent that later, because
+    /// a supporter can fail at any time after its last block.
+    async fn check_support(&self, connection: &Connection) -> Result<()> {
+        let Some(status) = connection.fetch_status().await?.protocol else { return Ok(()) };
+        let ProtocolStatus { version, supporting_stake, total_stake, .. } = status;
+        let committee = connection.client.chain().latest_epoch().committee();
+        // Another version is rejected later, or is that of a repeated command.
+        ensure_coded!(
+            self.protocol_version != version + 1
+                || has_safe_support(committee, &status.supporting_validators),
+            InvalidInput,
+            "nothing was applied: stake {supporting_stake} of {total_stake} supports version {}. The \
+             other validators stop when it starts, and one more failure would halt the chain. Upgrade \
+             them first, or pass --allow-bare-quorum",
+            self.protocol_version
+        );
+        Ok(())
     }
 }
 
 impl MarketArguments {
-    pub(super) async fn change_schedule(&self, operation: MarketOperation) -> Result<()> {
+    /// Cancels the schedule if `upgrade` is `None`.
+    pub(super) async fn change_schedule(&self, upgrade: Option<&ScheduleUpgrade>) -> Result<()> {
         let mut session = self.open_session().await?;
-        let requested_version = match operation {
-            MarketOperation::ScheduleUpgrade { protocol_version, .. } => Some(protocol_version),
-            _ => None,
+        if let Some(upgrade) = upgrade.filter(|upgrade| !upgrade.allow_bare_quorum) {
+            upgrade.check_support(&session.connection).await?;
+        }
+        let requested_version = upgrade.map(|upgrade| upgrade.protocol_version);
+        let operation = match upgrade {
+            Some(&ScheduleUpgrade { protocol_version, first_period, .. }) => {
+                MarketOperation::ScheduleUpgrade { protocol_version, first_period }
+            }
+            None => MarketOperation::CancelUpgrade,
         };
         session.apply_operation(operation).await?;
         let MarketState { scheduled_upgrade, version, .. } = session.fetch_state().await.context(
@@ -76,4 +112,25 @@ pub fn describe_protocol(status: &ProtocolStatus) -> String {
         "{active}; version {} {schedule}, and stake {supporting_stake} of {total_stake} supports it",
         version + 1
     )
+}
+
+#[test]
+fn support_is_safe_if_it_is_complete_or_survives_one_failure() {
+    for (stakes, supporter_count, expected) in [
+        (&[1, 1, 1, 1][..], 0, false),
+        (&[1, 1, 1, 1], 3, false),
+        (&[1, 1, 1, 1], 4, true),
+        (&[5, 1], 2, true),
+        (&[1; 7], 5, false),
+        (&[1; 7], 6, true),
+        (&[3, 1, 1, 1, 1, 1, 1], 6, false),
+    ] {
+        let committee = Committee::new(stakes.iter().copied().map(Stake).collect());
+        let supporters = Vec::from_iter((0..supporter_count).map(ValidatorIndex));
+        assert_eq!(
+            has_safe_support(&committee, &supporters),
+            expected,
+            "{supporter_count} of {stakes:?}"
+        );
+    }
 }
