@@ -131,8 +131,7 @@ impl GenesisArguments {
         let customers = read_records(&self.customers, Identifiers::Required, CsvRecord::parse_row)?;
         let mut unlabeled_count = 0;
         let slots = read_records(&self.slots, Identifiers::Optional, |row| {
-            let record =
-                parse_slot_row(row, list_commitment_columns(scheme, LATEST_PROTOCOL_VERSION))?;
+            let record = parse_slot_row(row, list_commitment_columns(scheme))?;
             let (provider, is_known) =
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");

@@ -22,8 +22,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Digest, LATEST_PROTOCOL_VERSION, MarketOperation,
-    ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent, SlotId, SlotRecord,
+    Amount, CustomerId, CustomerRecord, Digest, MarketOperation, ProofScheme, ProviderId,
+    ProviderRecord, PublicKey, SlotContent, SlotId, SlotRecord,
 };
 
 pub use self::assigned::{AssignedContents, find_first_compact_slot};

@@ -4,10 +4,9 @@ use std::collections::HashSet;
 use std::path::Path;
 
 use anyhow::{Result, ensure};
-use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::{
-    CustomerRecord, Digest, ProofScheme, ProtocolVersion, ProviderId, ProviderRecord, PublicKey,
-    SlotContent, SlotRecord,
+    CustomerRecord, Digest, ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent,
+    SlotRecord,
 };
 
 use crate::error::ErrorCode;
@@ -67,17 +66,8 @@ impl CsvRecord for SlotRecord {
 }
 
 /// Returns the columns that replace `commitment` for a new slot under `scheme`, the preferred one first.
-pub fn list_commitment_columns(
-    scheme: ProofScheme,
-    version: ProtocolVersion,
-) -> &'static [&'static str] {
-    match scheme {
-        ProofScheme::Compact if version >= KEYED_COMMITMENT_VERSION => {
-            &[KEYED_COLUMN, COMPACT_COLUMN]
-        }
-        ProofScheme::Compact => &[COMPACT_COLUMN, KEYED_COLUMN],
-        _ => &[],
-    }
+pub fn list_commitment_columns(scheme: ProofScheme) -> &'static [&'static str] {
+    if scheme == ProofScheme::Compact { &[KEYED_COLUMN, COMPACT_COLUMN] } else { &[] }
 }
 
 pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotRecord> {

@@ -35,7 +35,7 @@ impl MarketArguments {
     pub(super) async fn apply_input<T: OperationOptions>(&self, input: &Input<T>) -> Result<()> {
         let mut session = self.open_session().await?;
         let state = session.fetch_state().await?;
-        let columns = list_commitment_columns(state.proof_scheme, state.version);
+        let columns = list_commitment_columns(state.proof_scheme);
         let request = input.read_request(columns, self.idempotency_key.clone());
         let request = request.map_err(|error| ErrorCode::InvalidInput.attach_to(error));
         let request = request.context("nothing was applied")?;
@@ -113,11 +113,8 @@ async fn mark_offers(connection: &Connection, results: &mut [RowResult]) -> Resu
     else {
         return Ok(());
     };
-    // Verifying a certificate follows the handovers up to the active protocol version.
-    drop(connection.fetch_head().await);
-    let has_offers = connection.client.chain().latest_epoch().config().requires_acceptance;
     let mut offers = None;
-    if has_offers && matches!(first.operation, MarketOperation::MoveSlot { .. }) {
+    if matches!(first.operation, MarketOperation::MoveSlot { .. }) {
         let moves = results.iter().filter_map(|result| get_assigned_slot(&result.operation));
         let moves = HashSet::<_>::from_iter(moves);
         let providers = BTreeSet::from_iter(moves.iter().map(|&(_, provider)| provider));
@@ -135,7 +132,7 @@ async fn mark_offers(connection: &Connection, results: &mut [RowResult]) -> Resu
         let assignment = get_assigned_slot(&result.operation).expect("all rows have one kind");
         let is_offer = match &offers {
             Some(offers) => offers.contains(&assignment),
-            None => has_offers && result.outcome != Outcome::ExistingSlot,
+            None => result.outcome != Outcome::ExistingSlot,
         };
         result.needs_acceptance = Some(is_offer);
     }
@@ -154,17 +151,16 @@ impl Summary<'_> {
             .filter(|row| matches!(row.operation, MarketOperation::MoveSlot { .. }))
             .filter(|row| row.needs_acceptance == Some(false))
             .count();
-        let has_offers = connection.client.chain().latest_epoch().config().requires_acceptance;
         text += &if self.needs_acceptance {
             describe_pending_offers(connection, single_operation.and_then(get_assigned_slot)).await
-        } else if has_offers && unoffered_move_count == 1 {
+        } else if unoffered_move_count == 1 {
             ", which owes it already; any offer of it is withdrawn.".into()
-        } else if count_rows(Outcome::Applied) == 0 || has_offers && unoffered_move_count > 0 {
+        } else if count_rows(Outcome::Applied) == 0 || unoffered_move_count > 0 {
             ".".into()
         } else {
             ", with effect from the next period.".into()
         };
-        if has_offers && unoffered_move_count > 0 && single_operation.is_none() {
+        if unoffered_move_count > 0 && single_operation.is_none() {
             text += &format!(
                 " {unoffered_move_count} rows make no offer, because their provider owes the slot \
                  already."

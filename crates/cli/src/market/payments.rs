@@ -149,12 +149,6 @@ impl Session {
     ) -> Result<(Vec<PlannedOperation>, usize)> {
         // A deposit that is credited after this takes a sequence number of the plan, which then fails.
         let state = self.fetch_state().await?;
-        anyhow::ensure!(
-            state.version >= 5,
-            "the network runs protocol version {}, which can pay a deposit twice; see `proofledger \
-             migrate`",
-            state.version
-        );
         let mut states = fetch_states(&self.connection, deposits).await?;
         self.mark_earlier_credits(request, &mut states, state.status.market_sequence).await?;
         let (mut pending_indexes, mut references) = (Vec::new(), HashSet::new());

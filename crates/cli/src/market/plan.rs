@@ -3,7 +3,7 @@
 
 use anyhow::{Result, anyhow, ensure};
 use proofledger_client::MarketStatus;
-use proofledger_types::{Digest, Limits, MarketOperation, ProtocolConfig};
+use proofledger_types::{Digest, MarketOperation};
 
 use super::journal::PlannedOperation;
 use super::preconditions::{check_deposits, check_new_keys, check_offers};
@@ -22,13 +22,10 @@ pub async fn plan_operations(
 ) -> Result<Vec<PlannedOperation>> {
     let plan = build_checked_plan(connection, request, row_indexes, state).await;
     let mut plan = plan.map_err(|error| ErrorCode::InvalidInput.attach_to(error))?;
-    let parameters = connection.client.chain().genesis().parameters.clone();
-    if ProtocolConfig::new(state.version, parameters, Limits::default()).has_deposit_references {
-        for planned in &mut plan {
-            if let MarketOperation::AddCollateral { provider, amount } = planned.operation {
-                let reference = choose_reference(planned.row_index);
-                planned.operation = MarketOperation::Deposit { provider, amount, reference };
-            }
+    for planned in &mut plan {
+        if let MarketOperation::AddCollateral { provider, amount } = planned.operation {
+            let reference = choose_reference(planned.row_index);
+            planned.operation = MarketOperation::Deposit { provider, amount, reference };
         }
     }
     Ok(plan)
@@ -60,7 +57,7 @@ async fn build_checked_plan(
     }
     check_new_keys(connection, &plan).await?;
     check_deposits(connection, &plan).await?;
-    check_offers(connection, &plan, state).await?;
+    check_offers(connection, &plan).await?;
     Ok(plan)
 }
 

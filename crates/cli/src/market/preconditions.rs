@@ -11,7 +11,6 @@ use proofledger_types::{MarketOperation, ProviderId, PublicKey, SlotId};
 use super::apply::get_assigned_slot;
 use super::assigned::AssignedContents;
 use super::journal::PlannedOperation;
-use super::session::MarketState;
 use crate::connection::Connection;
 
 const CONCURRENT_QUERIES: usize = 32;
@@ -133,11 +132,7 @@ async fn count_redundant_moves(
 }
 
 /// Fails if the offers of `plan` exceed a provider's limit, and warns if they exceed its collateral.
-pub(super) async fn check_offers(
-    connection: &Connection,
-    plan: &[PlannedOperation],
-    state: &MarketState,
-) -> Result<()> {
+pub(super) async fn check_offers(connection: &Connection, plan: &[PlannedOperation]) -> Result<()> {
     let mut slots_by_provider = BTreeMap::<ProviderId, HashSet<SlotId>>::new();
     for (slot, provider) in plan.iter().filter_map(|planned| get_assigned_slot(&planned.operation))
     {
@@ -149,17 +144,6 @@ pub(super) async fn check_offers(
     // Verifying a certificate follows the handovers up to the active protocol version.
     connection.fetch_head().await?;
     let config = connection.client.chain().latest_epoch().config();
-    if !config.requires_acceptance {
-        if let Some(upgrade) = state.scheduled_upgrade {
-            print_diagnostic!(
-                "warning: protocol version {} is scheduled for period {}; an assignment or move in \
-                 the period before it starts becomes an offer, which the provider must accept",
-                upgrade.protocol_version,
-                upgrade.first_period
-            );
-        }
-        return Ok(());
-    }
     let get_offer_count = |account: &ProviderAccount| account.offer_count;
     for account in fetch_accounts(connection, slots_by_provider.keys(), get_offer_count).await? {
         let (provider, slots) = (account.provider, &slots_by_provider[&account.provider]);

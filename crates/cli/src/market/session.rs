@@ -118,7 +118,15 @@ impl Session {
                 compact_adoption: protocol.and_then(|protocol| protocol.compact_adoption),
             })
         };
-        self.connection.fetch_agreed(fetch).await.context("cannot read the market's state")
+        let state = self.connection.fetch_agreed(fetch).await;
+        let state = state.context("cannot read the market's state")?;
+        anyhow::ensure!(
+            state.version >= proofledger_types::MIN_LIVE_PROTOCOL_VERSION,
+            "the network runs protocol version {}, which this release does not support; see \
+             `proofledger migrate`",
+            state.version
+        );
+        Ok(state)
     }
 
     pub async fn apply_operation(&mut self, operation: MarketOperation) -> Result<()> {

@@ -15,7 +15,6 @@ use proofledger_provider::{
     DirectoryEntry, FileSource, IndexReport, index_directories, link_slot_trees,
 };
 use proofledger_types::api::NodeStatus;
-use proofledger_types::compact::KEYED_COMMITMENT_VERSION;
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 use serde_json::json;
@@ -230,12 +229,6 @@ impl IndexArguments {
                 let count = unmatched_counts.get_mut(content).filter(|count| **count > 0);
                 count.map(|count| *count -= 1).is_none()
             });
-            let version = status.protocol.as_ref().map_or(1, |status| status.version);
-            if version < KEYED_COMMITMENT_VERSION {
-                for (_, content) in files.iter_mut() {
-                    *content = find_unkeyed(*content).unwrap_or(*content);
-                }
-            }
             Ok(status)
         };
         let warn = |error: &anyhow::Error| {
