@@ -2,13 +2,15 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::Rejection;
 use proofledger_types::{CustomerId, Obligation, SlotId, files};
 
+use crate::error::ErrorCode;
 use crate::explain::report_verdict;
+use crate::network::NetworkOptions;
 use crate::output::format_duration;
 use crate::query::QueryOptions;
 
@@ -44,7 +46,10 @@ pub struct ChallengeArguments {
 impl ChallengeArguments {
     pub async fn run(self) -> Result<()> {
         let Self { slot, customer, .. } = self;
-        let client = self.options.network.create_checked_client().await?;
+        let (client, status) = self.options.network.create_client_with_status().await?;
+        if status.is_some_and(|status| status.ledger.grace_end_round.is_some()) {
+            check_grace(&self.options.network).await?;
+        }
         let key = files::read_key_file(&self.key)?.to_signing_key();
         let result = client.file_challenge(customer, &key, slot).await;
         if matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded))) {
@@ -70,6 +75,18 @@ impl ChallengeArguments {
         let connection = self.options.network.connect().await?;
         report_verdict(connection, info, Vec::new(), self.output, self.options.json).await
     }
+}
+
+/// Fails if more than 1/3 of stake reports a grace. A challenge would be retried until it expires.
+async fn check_grace(network: &NetworkOptions) -> Result<()> {
+    let fetch_round = async |client: Client| Ok(client.get_status().await?.ledger.grace_end_round);
+    let Ok(Some(round)) = network.connect().await?.fetch_agreed(fetch_round).await else {
+        return Ok(());
+    };
+    Err(ErrorCode::Rejected { reason: Rejection::InGrace }.attach_to(anyhow!(
+        "no challenge was filed: the network is in the grace after a restart, until round {round} or \
+         `proofledger market end-grace`"
+    )))
 }
 
 /// Fails if `customer` was registered in the open period, which validators report as an exhausted quota.

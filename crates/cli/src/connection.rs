@@ -56,6 +56,11 @@ impl NetworkOptions {
     /// For a command that retries while no validator is reachable. It fails only if the validators
     /// run another chain.
     pub async fn create_checked_client(&self) -> Result<Client> {
+        Ok(self.create_client_with_status().await?.0)
+    }
+
+    /// Like [`Self::create_checked_client`], with the status that the fastest validator claims.
+    pub async fn create_client_with_status(&self) -> Result<(Client, Option<NodeStatus>)> {
         let client = self.create_client()?;
         let committee = client.chain().latest_epoch().committee();
         let mut answers: FuturesUnordered<_> = (committee.iter_validators())
@@ -65,14 +70,17 @@ impl NetworkOptions {
         while !committee.exceeds_one_third(other_chain.stake())
             && let Some((validator, answer)) = answers.next().await
         {
-            let Err(error) = answer else { return Ok(client.clone()) };
+            let error = match answer {
+                Ok(status) => return Ok((client.clone(), Some(status))),
+                Err(error) => error,
+            };
             if !error.is::<ClientError>() {
                 other_chain.insert(committee, validator);
             }
             errors.push(error);
         }
         let error = select_error(errors.into_iter());
-        if error.is::<ClientError>() { Ok(client.clone()) } else { Err(error) }
+        if error.is::<ClientError>() { Ok((client.clone(), None)) } else { Err(error) }
     }
 }
 

@@ -315,22 +315,6 @@ impl Ledger {
         state.challenges.has_provider_capacity(config, indexes, filer, target, leader_round)
     }
 
-    /// Returns whether the active protocol version would file a challenge of `body` that a later one
-    /// rejects for its provider's limit on openings. Validators do not admit such a submission.
-    pub fn exceeds_unenforced_limit(&self, body: &SubmissionBody) -> bool {
-        let next_round = self.state.commit.leader_round + 1;
-        let is_excess = |request| {
-            let provider = self.check_request(request, next_round);
-            provider
-                .is_ok_and(|provider| !self.has_provider_capacity(request, provider, next_round))
-                && self.state.challenges.find_request(request).is_none()
-        };
-        let config = self.epoch.config();
-        config.uses_streams
-            && !config.limits_provider_openings
-            && (0..body.count_items()).map_while(|index| body.get_challenge(index)).any(is_excess)
-    }
-
     fn check_market_operation(
         &self,
         sequence: u64,

@@ -128,7 +128,7 @@ pub struct ProtocolConfig {
     pub opening_interval_rounds: u64,
     /// The most entries of `ProviderStatus::open_challenges`.
     pub max_status_openings: usize,
-    /// The ledger enforces [`Self::compute_opening_limit`]. Before, only admission does.
+    /// The ledger enforces [`Self::compute_opening_limit`].
     pub limits_provider_openings: bool,
 
     /// Checkpoints have a detail tree and a slash tree, and slashes have a time.

@@ -283,11 +283,7 @@ impl<'a> Inspection<'a> {
         Self {
             body,
             signature,
-            // One signature covers all challenges, so the others cannot be sent without the excess.
-            signer_key: match ledger.exceeds_unenforced_limit(body) {
-                true => Err(Rejection::Overloaded),
-                false => ledger.find_required_key(body, signature.is_some()),
-            },
+            signer_key: ledger.find_required_key(body, signature.is_some()),
             checks: Vec::new(),
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),

@@ -1,6 +1,5 @@
 //! The frozen overload rules of protocol versions 3 and 4, and the response backlog of a minority.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -299,11 +298,15 @@ fn backlog_whose_rate_doubles_extends_saturation_by_96_rounds() {
 }
 
 #[test]
-fn known_issue_low_rate_of_delayed_proofs_sustains_saturation_in_version_3() {
-    expect_failure("rounds are saturated", || {
-        let round_count = count_drain_rounds(3, |index| usize::from(index % 3 == 0));
-        assert!(round_count <= 10, "{round_count} rounds are saturated");
-    });
+fn migration_ends_the_saturation_that_a_trickle_sustains_in_version_3() {
+    assert_eq!(count_drain_rounds(3, |index| usize::from(index % 3 == 0)), 1 + 96);
+    let mut harness = start_period_with_parameters(3, 20_000, build_parameters());
+    harness.restart(RestartKind::Migration, 0);
+    harness.streams.is_delayed = true;
+    for slot in 0..50 {
+        harness.commit_bodies(Round(12 + 3 * u64::from(slot)), &[harness.build_proofs(&[slot])]);
+    }
+    assert_eq!(harness.get_status().saturated_rounds, 0);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::ItemCheck;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
@@ -115,27 +114,13 @@ fn colluding_customers_cannot_keep_another_from_challenging_a_provider() {
 }
 
 #[test]
-fn version_3_files_beyond_the_limit_what_admission_refuses() {
-    let mut harness = start_market(3, 1);
-    let filed = build_challenges(0, 0..1000, 50);
-    assert!(!harness.read_ledger().exceeds_unenforced_limit(&filed[0]));
-    assert_eq!(harness.file_challenges(Round(12), &filed), 1000);
-    harness.commit_each_round(Round(30));
-    let bodies = [
-        filed,
-        build_challenges(0, SLOT_COUNT..SLOT_COUNT + 10, 50),
-        build_challenges(0, SLOT_COUNT - 1..SLOT_COUNT + 10, 50),
-    ];
-    let refusals = bodies.map(|[body]| harness.read_ledger().exceeds_unenforced_limit(&body));
-    assert_eq!(refusals, [false, false, true]);
-}
-
-/// A Byzantine validator, or one of release 0.3.0, orders the challenges that admission would refuse.
-#[test]
-fn known_issue_version_3_files_more_openings_than_a_provider_can_answer() {
-    let mut harness = start_market(3, 1);
-    let filed_count = harness.file_challenges(Round(12), &build_challenges(0, 0..SLOT_COUNT, 12));
-    expect_failure("openings are owed", || {
-        assert!(filed_count <= LIMIT, "{filed_count} openings are owed");
-    });
+fn migration_limits_the_openings_that_version_3_files_without_a_limit() {
+    let count_filed = |is_migrated| {
+        let mut harness = start_market(3, 1);
+        if is_migrated {
+            harness.restart(RestartKind::Migration, 0);
+        }
+        harness.file_challenges(Round(12), &build_challenges(0, 0..SLOT_COUNT, 12))
+    };
+    assert_eq!([false, true].map(count_filed), [SLOT_COUNT.into(), LIMIT]);
 }

@@ -1,6 +1,5 @@
 //! From protocol version 3, nothing advances on a seed chain that has stopped.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_ledger::OrderedCommit;
 use proofledger_types::*;
 
@@ -109,20 +108,23 @@ fn challenge_joins_no_opening_whose_interval_a_reveal_has_followed() {
 }
 
 /// Returns how many of three periods get a seed that an opening has published.
-fn count_published_period_seeds(version: ProtocolVersion) -> usize {
+fn count_published_period_seeds(version: ProtocolVersion, migration_round: Option<Round>) -> usize {
     let mut registry = SEED.build_registry(1, 1, [ProviderId(0); 10]);
     registry.providers[0].collateral = Amount(1 << 40);
     registry.customers[0].challenge_quota = 10_000;
     let mut harness = Harness::start_version(version, build_parameters(), registry);
     harness.announce_first_period();
     let mut published_seeds = Vec::new();
-    for round in Round::iter(12..=300) {
+    for round in Round::iter(12..=400) {
         // Each round ends the interval of one slot, so each commit seeds an opening.
         let bodies = Vec::from_iter((0..10).map(|slot| build_challenge(slot, 0, round)));
         let certificate = harness.certify_checkpoint(harness.get_status().checkpoint_index);
         let output =
             harness.commit_payloads(round, &[harness.build_payload(Some(certificate), &bodies)]);
         published_seeds.extend(output.new_challenges.iter().map(|info| info.terms.seed));
+        if migration_round == Some(round) {
+            harness.restart(RestartKind::Migration, 0);
+        }
     }
     let seeds = (0..3).map(|period| harness.find_closing_record(period).checkpoint.period_seed);
     seeds.filter(|seed| published_seeds.contains(seed)).count()
@@ -130,12 +132,13 @@ fn count_published_period_seeds(version: ProtocolVersion) -> usize {
 
 #[test]
 fn no_opening_publishes_the_seed_of_a_period() {
-    assert_eq!(count_published_period_seeds(4), 0);
+    for version in [4, 5] {
+        assert_eq!(count_published_period_seeds(version, None), 0);
+    }
 }
 
 #[test]
-fn known_issue_openings_of_version_3_publish_the_next_period_seed() {
-    expect_failure("period seeds were published", || {
-        assert_eq!(count_published_period_seeds(3), 0, "period seeds were published");
-    });
+fn migration_ends_the_early_publication_of_period_seeds_in_version_3() {
+    assert_eq!(count_published_period_seeds(3, None), 3);
+    assert_eq!(count_published_period_seeds(3, Some(Round(99))), 0);
 }

@@ -67,6 +67,8 @@ impl StoredNetwork {
         assert_eq!(self.query_ledger(0, "period"), u64::from(period));
         assert_eq!(self.query_ledger(0, "closed_challenge_count"), closed_count);
         self.directory.assert_output("status", "after the grace");
+        let challenge = "challenge --customer 0 --key customer.key --slot 0";
+        self.directory.assert_error(challenge, "the network is in the grace after a restart");
     }
 
     /// Has provider 0 accept the offer that the earlier release stored.
@@ -91,7 +93,8 @@ impl StoredNetwork {
         assert_eq!(directory.query_json(&slot)["proof_scheme"], "compact");
     }
 
-    fn continue_under_load(&self) {
+    /// `migrated_period` was open at the migration.
+    fn continue_under_load(&self, migrated_period: Period) {
         let directory = &self.directory;
         let is_merkle = self.version < 3;
         let last_period = run_under_load(directory, &CHALLENGED_SLOTS, || {
@@ -112,7 +115,8 @@ impl StoredNetwork {
         self.assert_old_receipts_hold();
         self.assert_old_history_is_intact();
         // The new file has the manifest that joins it with the old one.
-        directory.run_command("explain --period 2 --slot 3 --output new.json");
+        directory
+            .run_command(&format!("explain --period {migrated_period} --slot 3 --output new.json"));
         directory.assert_output("verify --strict new.json", "the migration to generation 1");
         directory.run_command("verify evidence/slot-3.json evidence/certificate.json new.json");
         let expected = if is_merkle { "merkle" } else { "compact" };
@@ -150,7 +154,7 @@ fn migrate_stored_network(version: u32) {
     // Before period 3, this daemon would send the receipted proofs again.
     network.wait_for_ledger("period", 3);
     let _late_daemon = network.start_daemon(BINARY, 2);
-    network.continue_under_load();
+    network.continue_under_load(2);
     assert_eq!(network.directory.query_json("provider status --provider 3")["collateral"], 777);
 }
 
@@ -197,7 +201,7 @@ fn migrate_running_network(version: u32) {
     assert!(network.query_ledger(0, "proved_count") > 0, "the receipted proof must count");
     let _daemons = [0, 2].map(|provider| network.start_daemon(BINARY, provider));
     directory.run_command("market end-grace");
-    network.continue_under_load();
+    network.continue_under_load(3);
 }
 
 #[test]
