@@ -4,7 +4,6 @@
 //! every body frame leaves the HTTP library for reserved memory, or is dropped. What the library and
 //! the kernel still hold is then charged. So no buffer can grow while a handler waits.
 
-mod delivery_probe;
 mod frame_tracker;
 mod receive_buffer;
 mod request;
@@ -28,7 +27,6 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use self::delivery_probe::DeliveryProbe;
 pub use self::frame_tracker::TrackedStream;
 use self::frame_tracker::{FrameCounts, FrameTracker};
 use self::receive_buffer::ReceiveBuffer;
@@ -37,7 +35,7 @@ pub use self::request::accept_request;
 pub use self::response::{ResponseGuard, attach_guard};
 pub use self::socket::Socket;
 use self::socket::{KernelMemory, NEGLIGIBLE_KERNEL_BYTES};
-use crate::isolation::{Authenticator, Connection, Delivery};
+use crate::isolation::{Authenticator, Connection};
 
 /// Low, so that a handshake includes few requests after its first one.
 const HANDSHAKE_READ_BYTES_PER_POLL: u64 = 512;
@@ -142,7 +140,6 @@ impl ConnectionContext {
         let (mut handshake_bytes, mut unmeasured_bytes, mut charged_bytes) = (0, 0, 0);
         let (mut kernel, mut was_awaiting_input) = (KernelMemory::default(), true);
         let mut receive_buffer = ReceiveBuffer::new(socket);
-        let (mut probe, mut probe_timer) = (DeliveryProbe::default(), pin!(sleep(Duration::ZERO)));
         let poll_connection = |context: &mut Context| {
             let is_handshake = self.resources.get_handshake_client().is_some();
             let client = self.resources.get_client();
@@ -172,23 +169,6 @@ impl ConnectionContext {
                 receive_buffer.update_size(socket, &self.resources, input_bytes, body_bytes);
                 if is_due && activity.is_awaiting_input && body_bytes == 0 {
                     receive_buffer.release_if_idle(socket, &self.resources, now);
-                }
-            }
-            if let Some(is_late) = probe.take_sample(now, || socket.measure_send_progress()) {
-                self.resources.record_delivery(if is_late {
-                    Delivery::Late
-                } else {
-                    Delivery::Timely
-                });
-            }
-            let output_bytes = activity.byte_count - activity.input_byte_count;
-            probe.record_output(output_bytes, self.resources.is_provider(), now);
-            if let Some(deadline) = probe.get_deadline() {
-                if probe_timer.deadline() != deadline {
-                    probe_timer.as_mut().reset(deadline);
-                }
-                if probe_timer.as_mut().poll(context).is_ready() {
-                    context.waker().wake_by_ref();
                 }
             }
             unmeasured_bytes += activity.byte_count;

@@ -20,7 +20,6 @@ mod server;
 mod state;
 mod subscriptions;
 mod tls;
-mod validator_probe;
 
 use std::sync::Arc;
 
@@ -45,8 +44,6 @@ pub trait Sequencing: Send + Sync {
     fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool);
     /// Returns whether new challenges and acceptances are refused as overloaded.
     fn is_shedding_challenges(&self) -> bool;
-    /// While the API is saturated, the validator reports a saturated `queue_delay`.
-    fn set_api_saturated(&self, is_saturated: bool);
     fn get_consensus_status(&self) -> ConsensusStatus;
     fn get_peer_statuses(&self) -> Vec<PeerStatus>;
     /// Returns the first-ranked validator of each of the next rounds.

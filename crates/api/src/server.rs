@@ -17,11 +17,9 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use parking_lot::Mutex;
-use proofledger_types::QueueDelay;
-use proofledger_types::api::{NodePhase, PeerStatus};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use tokio_rustls::LazyConfigAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
@@ -35,7 +33,6 @@ use crate::connection::{
 use crate::emulated_outage::set_packet_dropping;
 use crate::isolation::{Connection, CpuScheduler, ResourceTable, queue_handshake};
 use crate::tls::{ServerCertificate, serve_reloads};
-use crate::validator_probe::{ProbeResult, ValidatorProbe};
 use crate::{Api, ApiConfig};
 
 /// Connections that wait to be accepted. Linux lowers it to `net.core.somaxconn`.
@@ -46,7 +43,6 @@ const MAX_TLS_BUFFER_BYTES: usize = 16 << 10;
 const RESERVED_FILE_COUNT: u64 = 640;
 /// After the shutdown signal, requests in progress get `submit_timeout_ms` and this time for their answers.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
-const SATURATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_HTTP1_HEADER_BYTES: usize = 32 << 10;
 /// Lower, because a connection can hold one incomplete block of headers, in four times this memory.
 const MAX_HTTP2_HEADER_BYTES: u32 = 16 << 10;
@@ -150,8 +146,6 @@ impl Server {
     ) -> io::Result<()> {
         let metrics = self.api.state.metrics.connections.clone();
         let table = ResourceTable::new(fit_to_file_limit(self.config.clone()), metrics);
-        tokio::spawn(self.clone().report_saturation(table.clone()));
-        tokio::spawn(self.clone().run_probes(table.clone()));
         let (outage, listener_copy) = (self.api.emulated_outage.clone(), listener.try_clone()?);
         tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(async move {
             outage.follow_changes(|is_active| set_packet_dropping(&listener_copy, is_active)).await
@@ -191,65 +185,6 @@ impl Server {
             tracing::debug!("client connections were still open at shutdown");
         }
         Ok(())
-    }
-
-    /// Tells the sequencer whether the API is saturated.
-    async fn report_saturation(self: Arc<Self>, table: Arc<ResourceTable>) {
-        let (context, mut was_saturated) = (&self.api.state.context, false);
-        loop {
-            sleep(SATURATION_CHECK_INTERVAL).await;
-            let (owed_count, now) = (context.ledger.read().get_status().owed_count, Instant::now());
-            let count_slots = |provider| {
-                context.ledger.read().get_provider(provider).map_or(0, |account| account.owed_count)
-            };
-            let round = context.sequencing.get_consensus_status().round;
-            table.delivery_meter.record_round(context.chain.latest_epoch().config(), round);
-            let is_saturated =
-                table.delivery_meter.update_saturation(owed_count, count_slots, now.into());
-            if std::mem::replace(&mut was_saturated, is_saturated) == is_saturated {
-                continue;
-            }
-            context.sequencing.set_api_saturated(is_saturated);
-            match is_saturated {
-                true => tracing::warn!(
-                    "the API is saturated: most providers get their answers late or are refused; \
-                     check the uplink and the totals in [api]"
-                ),
-                false => tracing::info!("the API is no longer saturated"),
-            }
-        }
-    }
-
-    /// Probes the other validators while the providers' samples are inconclusive or missing.
-    async fn run_probes(self: Arc<Self>, table: Arc<ResourceTable>) {
-        let (context, meter) = (&self.api.state.context, &table.delivery_meter);
-        let mut probe = ValidatorProbe::new();
-        let is_saturated = |peer: &PeerStatus| {
-            peer.is_connected
-                && peer.validator != context.validator
-                && peer.queue_delay >= Some(QueueDelay::SATURATED)
-        };
-        loop {
-            probe.update_addresses(&context.chain, context.validator);
-            sleep(SATURATION_CHECK_INTERVAL).await;
-            let peers = context.sequencing.get_peer_statuses();
-            let is_due = meter
-                .are_probes_due(peers.iter().any(is_saturated), Instant::now().into())
-                && context.sequencing.get_consensus_status().phase == NodePhase::Ready;
-            if !is_due && !meter.needs_probes() {
-                continue;
-            }
-            // Once a provider has had an answer, a dead name server is not taken for a full uplink.
-            let is_unresolved_late = !meter.has_timely_sample();
-            match probe
-                .probe_validators(&context.chain, context.validator, &peers, is_unresolved_late)
-                .await
-            {
-                ProbeResult::Late => meter.record_late_probes(Instant::now().into()),
-                ProbeResult::Timely => meter.record_timely_probes(Instant::now().into()),
-                ProbeResult::Inconclusive => {}
-            }
-        }
     }
 
     fn build_http(&self, executor: RequestExecutor) -> Builder<RequestExecutor> {

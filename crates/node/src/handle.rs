@@ -52,7 +52,6 @@ pub(crate) struct SequencerHandle {
     /// The sampled providers whose heartbeats the sequencer has not seen, each with `is_stopping`.
     pub provider_heartbeats: Mutex<BTreeMap<ProviderId, bool>>,
     pub is_shedding_challenges: AtomicBool,
-    pub is_api_saturated: AtomicBool,
     pub is_starved: AtomicBool,
     pub heartbeats: Heartbeats,
 }
@@ -73,7 +72,6 @@ impl SequencerHandle {
             status: RwLock::default(),
             provider_heartbeats: Mutex::default(),
             is_shedding_challenges: false.into(),
-            is_api_saturated: false.into(),
             is_starved: false.into(),
             heartbeats: Heartbeats::default(),
         };
@@ -111,10 +109,6 @@ impl Sequencing for SequencerHandle {
 
     fn is_shedding_challenges(&self) -> bool {
         self.is_shedding_challenges.load(Relaxed)
-    }
-
-    fn set_api_saturated(&self, is_saturated: bool) {
-        self.is_api_saturated.store(is_saturated, Relaxed);
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

@@ -56,7 +56,6 @@ impl<E: Extension> SequencerLoop<E> {
             self.sequencer.update_unsent_bytes(|peer| {
                 self.transport.count_unsent_bytes(peer) + self.serving_bytes[peer.to_usize()]
             });
-            self.sequencer.set_api_saturated(self.handle.is_api_saturated.load(Relaxed));
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.sequencer.record_advance_end(started_at.elapsed());

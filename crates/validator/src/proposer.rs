@@ -58,8 +58,6 @@ pub(crate) struct Proposer<Ticket> {
     lag: LagDetector,
     /// The validator lags so far that its blocks arrive below the floor.
     is_unordered: bool,
-    /// The API's answers do not reach the providers in time.
-    is_api_saturated: bool,
     outage_detector: OutageDetector,
     /// A commit or a check has changed what the open promises require.
     are_promises_due: bool,
@@ -92,7 +90,6 @@ impl<Ticket> Proposer<Ticket> {
             stop_detector: StopDetector::default(),
             lag: LagDetector::default(),
             is_unordered: false,
-            is_api_saturated: false,
             outage_detector: OutageDetector::default(),
             are_promises_due: true,
             config,
@@ -142,7 +139,6 @@ impl<Ticket> Proposer<Ticket> {
             stream_clock: self.stream_clock,
             lag: self.lag,
             is_unordered: self.is_unordered,
-            is_api_saturated: self.is_api_saturated,
             outage_detector: self.outage_detector,
             are_promises_due: self.are_promises_due,
             ..Self::new(self.config, follower, self.admission, self.mempool, self.outbox, now)
@@ -275,14 +271,9 @@ impl<Ticket> Proposer<Ticket> {
         self.recovery.wait()
     }
 
-    pub fn set_api_saturated(&mut self, is_saturated: bool) {
-        self.is_api_saturated = is_saturated;
-    }
-
     /// Returns the `queue_delay` for the next own block.
     pub fn get_queue_delay(&self) -> QueueDelay {
-        let api_delay = if self.is_api_saturated { QueueDelay::SATURATED } else { QueueDelay(0) };
-        self.mempool.queue_delay().max(api_delay)
+        self.mempool.queue_delay()
     }
 
     /// Returns the phase of a validator that has caught up and is connected to a quorum.

@@ -37,10 +37,6 @@ impl Sequencing for CensoringSequencer {
         self.inner.is_shedding_challenges()
     }
 
-    fn set_api_saturated(&self, is_saturated: bool) {
-        self.inner.set_api_saturated(is_saturated);
-    }
-
     fn get_consensus_status(&self) -> ConsensusStatus {
         self.inner.get_consensus_status()
     }

@@ -13,7 +13,6 @@ use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::body::{Bytes, Incoming};
 use parking_lot::Mutex;
-use proofledger_types::api::TIMED_OUT_HEADER;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -23,7 +22,7 @@ use super::{ConnectionContext, OpenRequest, ReceivedAt, RequestTable};
 use crate::Api;
 use crate::config::to_duration;
 use crate::error::{ApiResult, ErrorCode, check_size};
-use crate::isolation::{Delivery, Reservation, Resource};
+use crate::isolation::{Reservation, Resource};
 use crate::middleware::RouteLabel;
 use crate::routes::{get_max_body_bytes, has_body};
 
@@ -49,10 +48,6 @@ pub fn accept_request(
         resources.closed.cancel();
     }
     connection.authenticator.lock().read_credentials(&state.context, resources, &parts.headers);
-    // The kernel cannot see answers that wait behind a proxy, or for the server's threads.
-    if parts.headers.contains_key(TIMED_OUT_HEADER) {
-        resources.record_delivery(Delivery::Failed);
-    }
 
     let mut destination = None;
     let handler: ApiResult<BoxFuture<_>> = reserve_request(api, connection, &parts, start)

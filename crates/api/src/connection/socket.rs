@@ -4,7 +4,6 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rustix::io::Errno;
@@ -47,15 +46,6 @@ pub struct KernelMemory {
     pub unacknowledged_bytes: usize,
     /// The most `received_bytes` at the current size of the receive buffer.
     pub receive_buffer_bytes: usize,
-}
-
-/// The kernel's totals for the output of a socket.
-#[derive(Clone, Copy, Default)]
-pub struct SendProgress {
-    pub acknowledged_bytes: u64,
-    pub min_round_trip: Duration,
-    /// The time for which output has waited for the peer's receive window.
-    pub window_wait: Duration,
 }
 
 /// Clones share the stream.
@@ -106,36 +96,6 @@ impl Socket {
     pub fn measure_kernel_memory(&self) -> KernelMemory {
         self.lock_stream().as_deref().map(measure_kernel_memory).unwrap_or_default()
     }
-
-    pub fn measure_send_progress(&self) -> Option<SendProgress> {
-        measure_send_progress(&*self.lock_stream()?)
-    }
-}
-
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no library has a safe interface to TCP_INFO")]
-fn measure_send_progress(stream: &TcpStream) -> Option<SendProgress> {
-    use std::os::fd::AsRawFd;
-
-    let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
-    // SAFETY: `tcp_info` has only integers, `stream` is open, and the kernel writes at most `length`
-    // bytes to `info`.
-    let (result, info) = unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (descriptor, buffer) = (stream.as_raw_fd(), (&raw mut info).cast());
-        (libc::getsockopt(descriptor, libc::IPPROTO_TCP, libc::TCP_INFO, buffer, &mut length), info)
-    };
-    let has_fields = length as usize >= std::mem::offset_of!(libc::tcp_info, tcpi_sndbuf_limited);
-    (result == 0 && has_fields).then(|| SendProgress {
-        acknowledged_bytes: info.tcpi_bytes_acked,
-        min_round_trip: Duration::from_micros(info.tcpi_min_rtt.into()),
-        window_wait: Duration::from_micros(info.tcpi_rwnd_limited),
-    })
-}
-
-#[cfg(not(target_os = "linux"))]
-fn measure_send_progress(_: &TcpStream) -> Option<SendProgress> {
-    None
 }
 
 #[cfg(target_os = "linux")]

@@ -61,10 +61,6 @@ impl ClientId {
         Self::Handshakes(to_prefix(address))
     }
 
-    pub fn is_provider(self) -> bool {
-        matches!(self, Self::Account(Account::Provider(_)))
-    }
-
     pub fn is_handshake(self) -> bool {
         matches!(self, Self::Handshakes(_) | Self::AccountHandshakes { .. })
     }

@@ -19,7 +19,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::client::{Client, ClientId, POOL_COUNT};
 use super::credential_log::CredentialScope;
-use super::delivery_meter::{Delivery, DeliveryMeter};
 use super::handshakes::{HandshakeRefusal, HandshakeTable, StageId};
 use super::input_gate::InputPermit;
 use super::purge_policy::PurgePolicy;
@@ -157,7 +156,6 @@ pub struct ResourceTable {
     metrics: ConnectionMetrics,
     index: Mutex<UsageIndex>,
     purge_policy: Mutex<PurgePolicy>,
-    pub delivery_meter: DeliveryMeter,
 }
 
 impl ResourceTable {
@@ -174,8 +172,7 @@ impl ResourceTable {
         let handshakes =
             HandshakeTable::new(connection_limit, config.max_connections_per_client.get());
         let index = UsageIndex::new(handshakes).into();
-        let (purge_policy, delivery_meter) = Default::default();
-        Arc::new(Self { config, metrics, index, purge_policy, delivery_meter })
+        Arc::new(Self { config, metrics, index, purge_policy: Default::default() })
     }
 
     /// Registers a connection. It is never refused, because it may be about to show a credential:
@@ -264,13 +261,7 @@ impl ResourceTable {
         while index.get_total(resource) > total_limit
             && let Some(victim) = index.find_victim(client, resource, 0)
         {
-            match resource {
-                // The victim is the oldest connection, which usually awaits no answer.
-                Resource::Connections | Resource::ExtraConnections => {
-                    self.displace_connection(index, victim);
-                }
-                _ => self.displace_for_total_limit(index, victim),
-            }
+            self.displace_connection(index, victim);
         }
     }
 
@@ -282,15 +273,6 @@ impl ResourceTable {
         {
             self.enforce_limits(index, client, resource);
         }
-    }
-
-    fn displace_for_total_limit(&self, index: &mut UsageIndex, id: ConnectionId) {
-        self.delivery_meter.record_sample(
-            index.get_connection_client(id),
-            Delivery::Refused,
-            Instant::now(),
-        );
-        self.displace_connection(index, id);
     }
 
     fn displace_connection(&self, index: &mut UsageIndex, id: ConnectionId) {
@@ -348,14 +330,6 @@ impl Connection {
 
     pub fn is_authenticated(&self) -> bool {
         matches!(self.client.lock().id, ClientId::Account(_))
-    }
-
-    pub fn is_provider(&self) -> bool {
-        self.client.lock().id.is_provider()
-    }
-
-    pub fn record_delivery(&self, delivery: Delivery) {
-        self.table.delivery_meter.record_sample(&self.get_client(), delivery, Instant::now());
     }
 
     pub fn is_reading_client_hello(&self) -> bool {
@@ -607,7 +581,6 @@ impl Connection {
             )));
         }
         let report_overload = || -> ApiError {
-            table.delivery_meter.record_sample(&client, Delivery::Refused, Instant::now());
             ErrorCode::Overloaded.with_message(format_args!(
                 "this validator has reached {setting} = {total_limit}, and client {} has its share",
                 client.id
@@ -622,7 +595,7 @@ impl Connection {
         };
         while !self.closed.is_cancelled() && exceeds_total(&index) {
             let victim = index.find_victim(&client, total_resource, counted_amount);
-            table.displace_for_total_limit(&mut index, victim.ok_or_else(report_overload)?);
+            table.displace_connection(&mut index, victim.ok_or_else(report_overload)?);
         }
         index.update_usage(self.id, resource, |usage| usage + amount);
         table.update_purge_policy(&client);

@@ -153,12 +153,6 @@ impl UsageIndex {
         self.holders.get(&account).map(|&(holder, _)| holder)
     }
 
-    /// # Panics
-    /// If the connection is closed.
-    pub fn get_connection_client(&self, id: ConnectionId) -> &Arc<Client> {
-        &self.connections[&id].client
-    }
-
     /// `client_cell` holds the client of the connection's address, and follows each move.
     pub fn add_connection(
         &mut self,

@@ -8,7 +8,6 @@ mod limits;
 mod node;
 mod outdated_daemons;
 mod queries;
-mod saturation;
 mod staleness;
 mod streams;
 mod submissions;

@@ -54,11 +54,6 @@ impl Sequencing for TestSequencer {
         *self.is_shedding.lock()
     }
 
-    fn set_api_saturated(&self, is_saturated: bool) {
-        self.status.lock().queue_delay =
-            if is_saturated { QueueDelay::SATURATED } else { QueueDelay(0) };
-    }
-
     fn get_consensus_status(&self) -> ConsensusStatus {
         *self.status.lock()
     }
@@ -113,15 +108,9 @@ impl TestNode {
         Self::start_with_rules(settings, (LATEST_PROTOCOL_VERSION, 10)).await
     }
 
-    pub async fn start_with_rules(settings: &str, rules: (ProtocolVersion, u64)) -> Self {
-        Self::start_with_peer(settings, rules, None).await
-    }
-
-    /// With `peer_api_url`, the chain has a second validator, and so gets no certificate.
-    pub async fn start_with_peer(
+    pub async fn start_with_rules(
         settings: &str,
         (version, response_window_rounds): (ProtocolVersion, u64),
-        peer_api_url: Option<String>,
     ) -> Self {
         let parameters = Parameters {
             period_rounds: PERIOD_ROUNDS,
@@ -130,11 +119,7 @@ impl TestNode {
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
         let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
-        let stakes = vec![Stake(5); 1 + usize::from(peer_api_url.is_some())];
-        let mut genesis = Genesis { version, ..SEED.build_genesis(parameters, &stakes, &registry) };
-        if let Some(api_url) = peer_api_url {
-            genesis.validators[1].api_url = api_url;
-        }
+        let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(5)], &registry) };
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));
         let ledger = executor.ledger().clone();

@@ -1,6 +1,5 @@
 //! Challenges that share an opening.
 
-mod full_uplink;
 pub mod proxy;
 
 use futures::{StreamExt, stream};

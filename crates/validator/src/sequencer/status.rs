@@ -40,13 +40,6 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    /// Sets whether the API's answers fail to reach the providers in time.
-    pub fn set_api_saturated(&mut self, is_saturated: bool) {
-        if let Some(proposer) = &mut self.proposer {
-            proposer.set_api_saturated(is_saturated);
-        }
-    }
-
     /// Leaves the records of `ranges`, which must be disjoint, out of `backfill_checkpoint_count`.
     /// They are still fetched if a peer holds them.
     pub fn set_lost_history_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {

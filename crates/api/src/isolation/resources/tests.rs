@@ -296,25 +296,6 @@ fn receive_buffers_are_limited_per_client_and_for_all_addresses() {
 }
 
 #[test]
-fn providers_that_a_total_limit_refuses_or_displaces_saturate_the_api() {
-    for (settings, first_amount, expected) in [
-        ("max_streams = 2", 1, true),
-        ("max_streams = 0", 0, true),
-        ("max_streams_per_client = 0", 0, false),
-    ] {
-        let table = build_table(settings);
-        let connections = [0, 1, 2, 3].map(|provider| connect_provider(&table, provider, 1));
-        let _reservations = [(0, first_amount), (1, first_amount), (2, 1), (3, 1)]
-            .map(|(index, amount)| connections[index].reserve_resource(Resource::Streams, amount));
-        assert_eq!(
-            table.delivery_meter.update_saturation(4, |_| 1, Instant::now()),
-            expected,
-            "{settings}"
-        );
-    }
-}
-
-#[test]
 fn receive_buffers_of_many_providers_have_a_total_limit_beyond_their_minimum() {
     let table = build_table("");
     let connections = Vec::from_iter((0..5000).map(|id| connect_provider(&table, id, 1)));
