@@ -88,3 +88,28 @@ as marks instead of lowering its stored peak, because a spared provider could ot
 - Every request sheds challenges for 96 rounds. Version 4 stopped once no delayed evidence counted.
 - Providers with half of the slots can pause by a crash, instead of 2/3 of the connected ones by a loss of power.
 
+## Acceptance on real processes
+
+All runs had the probes and meters deleted, unless marked. They are single runs in the dev profile on a shared machine, with a load average above 150, so the latencies are no benchmark.
+Every run had exactly the expected slashes. Runs marked H sent 2 heartbeats per timeout instead of 4.
+
+| Run | Paused rounds | Slowest receipt, s | Release 0.4.0 |
+| --- | --- | --- | --- |
+| A tenth of the peak on 10 validators with 91 Mbit/s links. 30% of stake gets SIGSTOP for 15 s, 105 and 120 rounds before the deadline, with a window of 300 | 0; 0 | 1.5; 2.5 | 2.1 s at 120 rounds |
+| The same with 17% of stake starved of CPU time, 120, 200 and 400 rounds before the deadline | 0; 120; 172 | 3.5; 8.1; 11.9 | 9.3 s at 200 rounds, and 4,470 challenges refused instead of 6,068 |
+| `overload.toml` with four periods | 419 | 1.9 | Files 1.79 million challenges in a release build, against 1.23 million |
+| `proof-overload.toml` on 20 Mbit/s links, H | 429 | 57 | |
+| `partition-backlog.toml` on 40 Mbit/s links, H. The generator lagged by 28 s | 256 | 34 | |
+| `api-outage.toml` | 557 | 15 | |
+| 300 separate clients lose their API packets for 25 s, and two of four validators restart. Requests; answers; 80% of both; both, with two spared providers; both, with a reachable censor. H | 366; 366; 367; 391; 406 | 35 to 38 | |
+
+Not run here: the tenfold cases, and `possession.toml`.
+
+**A pause outlasts an outage by up to 20 s.** The first run of `api-outage.toml` failed the new check of `bench`, which allowed 120 rounds for clients to return. The restarted validators' old connections were dead,
+and a client notices that only by its keep-alive ping. The allowance is now that time, because it does not shrink with the round interval.
+
+**Heartbeats cost bandwidth on tiny links.** With 150 daemons and API uplinks of 300 kbit/s, release 0.4.0 used about 185 kbit/s, paused for 91 rounds after a partition and recovered. Now the links stay full, and
+about half of all rounds are paused. Nothing was slashed among 1,776 closed challenges (H). Halving the rate of heartbeats did not end that overload, so we kept four per timeout, which tolerates a stall of 3 s instead of 2.
+
+**Bursts get more time.** A provider that saturates the validators every 8 s moved 240 of 667 rounds in version 4. Each burst now starts a hold of 9.6 s, so such bursts keep deadlines paused up to
+`max_pause_rounds`. A hold that ends when no delayed evidence counts would be the drain rule again, and would not cover a stalled minority.
