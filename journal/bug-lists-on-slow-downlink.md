@@ -1,6 +1,6 @@
 # A command downloads a list from nearly every validator on a slow link
 
-**Fixed.** Found by a model that wrote none of the product.
+**Fixed in part.** Found by a model that wrote none of the product.
 
 **Symptom.** With 10 validators and a downlink of 1 Mbit/s, `market assign` for a provider with 10,000 slots takes 148 s and 18 MB, where 4 copies of the list have 8 MB.
 At 256 kbit/s and 3,000 slots it sometimes fails with "do not give the same answer", and applies nothing. Release 0.3.0 failed there in every run.
@@ -13,9 +13,20 @@ On one shared link with a queue of 200 ms it gained nothing: 145 s and 18.1 MB a
 A trace showed why. The HTTP library delivers whole frames of 16 KiB, so the client saw no byte for the first 1.5 s at 256 kbit/s, and had asked all 10 validators after 3.5 s.
 At 1 Mbit/s it stopped at 7. The change was not kept.
 
-**Fix.** The same rule, with bytes counted at the socket, which the SDK's own connections now allow. A complete answer counts too, until the first one's duration has passed again.
-Otherwise each copy that finishes would start another beside the remaining ones. The limits on a transfer's time also grow with the number of validators that are sending, because an agreement
-among 100 validators needs 34 copies, and 1 Mbit/s gives each less than the minimum of 4 KiB/s.
+**Second failed attempt.** The same rule with bytes counted at the socket passed the test too, and again gained nothing on a shared link: 148 s and 18.3 MB. TCP starves single
+connections for seconds, so the validators that were sending rarely had 1/3 of stake at one moment.
+
+**Fix.** Only the sum of the transfers is judged. While it advances, no further copy starts until the first answer. That answer shows the size and the link's rate, and the others get
+twice the time that follows from them. A transfer that times out on a busy link is repeated once, after the others. The SDK's limits on a transfer's time also grow with the number of
+validators that are sending, because an agreement among 100 validators needs 34 copies.
+
+| 10 validators on loopback, one `htb` class with a queue of 200 ms | Before | After |
+| --- | --- | --- |
+| 1 Mbit/s, 10,000 slots, BBR | 143 s, 17.7 MB | 94 s, 11.6 MB |
+| The same with Reno | 157 s, 19.5 MB | 110 s, 13.6 MB |
+| 256 kbit/s, 3,000 slots | Fails | Fails |
+
+**Still open.** At 256 kbit/s that queue holds four packets and drops about 80% of all, and single transfers stall for more than their timeout of 10 s. The command then applies nothing.
 
 **Untried.** Ask all but one validator for a digest of the list, which would remove the copies that agreement needs.
 

@@ -82,7 +82,7 @@ impl Connection {
     }
 
     /// Asks validators with just enough stake, and one more after each dissent, and after each
-    /// `HEDGE_DELAY` in which too few answers are arriving.
+    /// `HEDGE_DELAY` unless the answers are filling the link.
     async fn seek_agreement<T>(
         &self,
         retry_timeout: Duration,
@@ -101,14 +101,16 @@ impl Connection {
             };
             (validator, attempt.await)
         };
-        let (mut unasked, mut attempts) = (self.validators.iter(), FuturesUnordered::new());
+        let (mut unasked, mut attempts) =
+            (VecDeque::from_iter(self.validators.iter().copied()), FuturesUnordered::new());
         let mut answers = BTreeMap::<ValidatorIndex, VecDeque<T>>::new();
-        let (mut asked, mut refusers) = (BTreeSet::new(), BTreeSet::new());
+        let (mut asked, mut refusers, mut starved) =
+            (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
         let (mut needs_another, mut transfers) = (true, Transfers::new(&self.client));
         loop {
             while (needs_another || !committee.exceeds_one_third(sum_stake(asked.clone())))
-                && let Some(&validator) = unasked.next()
+                && let Some(validator) = unasked.pop_front()
             {
                 attempts.push(ask_validator(validator, Duration::ZERO));
                 asked.insert(validator);
@@ -118,9 +120,9 @@ impl Connection {
             let initial_count = *initial_count.get_or_insert(asked.len());
             let (validator, result) = match timeout(HEDGE_DELAY, attempts.next()).await {
                 Ok(Some(attempt)) => attempt,
-                Ok(None) if unasked.len() == 0 => break,
+                Ok(None) if unasked.is_empty() => break,
                 result => {
-                    needs_another = result.is_ok() || !transfers.is_enough_arriving();
+                    needs_another = result.is_ok() || !transfers.is_link_busy();
                     continue;
                 }
             };
@@ -141,6 +143,11 @@ impl Connection {
                     retained.truncate(RETAINED_ANSWER_COUNT);
                 }
                 Err(error) => {
+                    // A transfer that the others have starved is repeated once, after them.
+                    if started_at.elapsed() >= AGREEMENT_TIMEOUT && transfers.is_link_busy() {
+                        needs_another = false;
+                        unasked.extend(starved.insert(validator).then_some(validator));
+                    }
                     if matches!(
                         error.downcast_ref(),
                         Some(ClientError::Api { status: 400..429, .. })
