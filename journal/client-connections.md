@@ -10,6 +10,7 @@ Reading the SDK and the daemon for every loop over the committee found eight, of
 | Path | Before | Now |
 | --- | --- | --- |
 | Pings | All validators at the start, and every 2 minutes | One sample per wave, until each has answered once |
+| Idle connections | Open for good, because validators judged their uplink by them | Closed after 20 s, since heartbeats tell that |
 | Synchronization of the clock | All, every 2 s until the first success and every 7.5 s in a halt | One sample per round |
 | An overdue status | More than 1/3 of stake every 7.5 s | One sample at a time |
 | Probes | A success refunded its token, so the end of an outage connected to all | No refund, and the connection closes after 2 s |

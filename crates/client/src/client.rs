@@ -46,8 +46,7 @@ pub struct ClientConfig {
     pub source_address: Option<IpAddr>,
     /// Resolves the validators' host names.
     pub name_service: NameService,
-    /// A connection is closed after this long without an open request. With `Duration::MAX`, a client
-    /// with a session stays connected to every validator.
+    /// A connection is closed after this long without an open request.
     pub idle_timeout: Duration,
     /// The limit for one request to one validator, which each 4 KiB of its answer extend by a second.
     /// The evidence of sessions gets six times as long.
@@ -72,7 +71,7 @@ impl Default for ClientConfig {
             root_certificate_pem: None,
             source_address: None,
             name_service: NameService::default(),
-            idle_timeout: Duration::MAX,
+            idle_timeout: Duration::from_secs(20),
             request_timeout: Duration::from_secs(10),
             retry_timeout: Duration::from_secs(30),
             batch_interval: Duration::from_millis(10),

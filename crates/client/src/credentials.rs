@@ -2,7 +2,7 @@
 //!
 //! Every request names one account. A gateway adds the credentials of its other accounts in turn,
 //! and a validator gives it the sum of their shares. Each costs a signature check, so they come
-//! slowly until a validator refuses a request. The client's pings show those that a connection lacks.
+//! slowly until a validator refuses a request. A heartbeat shows those that its validator asks for.
 //!
 //! A validator honors a credential only on the connection that shows it first, so each connection
 //! gets later ones.
@@ -52,8 +52,6 @@ struct ValidatorState {
     request_count: usize,
     /// The index of the next one among the further accounts.
     further_index: usize,
-    /// The first further accounts that the current connection has shown.
-    shown_count: usize,
     /// The further credentials to show at the highest rate.
     urgent_count: usize,
     /// The indexes of the further accounts whose credentials the validator has asked for.
@@ -125,24 +123,11 @@ impl Credentials {
         state.requested_indexes.truncate(MAX_CREDENTIALS_PER_REQUEST - 1);
     }
 
-    /// Makes the next request to `validator` show credentials that its connection lacks. Returns
-    /// whether there are any.
-    pub fn request_missing_credentials(&self, validator: ValidatorIndex) -> bool {
-        let State { keys, validators } = &mut *self.state.lock();
-        let state = validators.entry(validator).or_default();
-        let missing_count = keys.len().saturating_sub(1 + state.shown_count);
-        if missing_count > 0 && state.urgent_count == 0 {
-            state.further_index = state.shown_count;
-            state.urgent_count = missing_count.min(MAX_CREDENTIALS_PER_REQUEST - 1);
-        }
-        missing_count > 0
-    }
-
     /// Records a new connection to `validator`, and returns its handshake credential.
     pub fn start_connection(&self, validator: ValidatorIndex) -> Option<Vec<u8>> {
         let State { keys, validators } = &mut *self.state.lock();
         let ((&account, key), state) = (keys.first()?, validators.entry(validator).or_default());
-        (state.first_header, state.further_index, state.shown_count) = (None, 0, 0);
+        (state.first_header, state.further_index) = (None, 0);
         let now = state.handshake_time.advance(self.network_time.get_credential_time());
         let id = self.chain.latest_epoch().get_member(validator).id;
         Some(Credential::sign_for_handshake(&self.chain, id, account, key, now).to_protocol_name())
@@ -176,7 +161,6 @@ impl Credentials {
         for _ in 0..urgent_count.max(is_due.into()).min(further_key_count) {
             state.further_index = state.further_index % further_key_count + 1;
             headers.push(sign_header(state.further_index, now));
-            state.shown_count = state.shown_count.max(state.further_index);
         }
         headers
     }
@@ -239,28 +223,5 @@ mod tests {
         credentials.record_refusal(validator);
         assert_eq!(list_further_accounts(2), [&providers[3..], &providers[1..3]].concat());
         assert_eq!(list_further_accounts(29), []);
-    }
-
-    #[test]
-    fn pings_show_each_provider_once_per_connection() {
-        let (credentials, key, validator) = create_credentials();
-        let assert_pings_show = |expected: std::ops::Range<u32>| {
-            let mut actual = Vec::new();
-            while credentials.request_missing_credentials(validator) {
-                let headers = credentials.build_headers(validator).into_iter().skip(1);
-                actual.extend(
-                    headers
-                        .map(|header| Credential::from_header(header.as_bytes()).unwrap().account),
-                );
-            }
-            assert_eq!(actual, Vec::from_iter(expected.map(ProviderId).map(Account::Provider)));
-        };
-        for (added, expected) in [(0..1, 0..0), (1..40, 1..40), (40..42, 40..42)] {
-            added.for_each(|id| credentials.add_account(Account::Provider(ProviderId(id)), &key));
-            assert_pings_show(expected);
-            (0..64).for_each(|_| drop(credentials.build_headers(validator)));
-        }
-        credentials.start_connection(validator);
-        assert_pings_show(1..42);
     }
 }

@@ -3,7 +3,6 @@
 use std::error::Error;
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -14,7 +13,7 @@ use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
 use proofledger_types::api::{
     BINARY_CONTENT_TYPE, CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus,
-    PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions, TIMED_OUT_HEADER,
+    PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions,
 };
 use proofledger_types::{DecodeError, LATEST_PROTOCOL_VERSION, MAX_VALIDATORS, ValidatorIndex};
 use serde::de::DeserializeOwned;
@@ -44,8 +43,6 @@ pub(crate) struct Endpoint {
     /// How long the connection stays open after a request of this endpoint.
     idle_timeout: Duration,
     pub downloads: Arc<Downloads>,
-    /// A request has timed out, and no answer has begun since.
-    has_timed_out: Arc<AtomicBool>,
     pub pool: Arc<ConnectionPool>,
 }
 
@@ -61,7 +58,6 @@ impl Endpoint {
             refuses_stale_answers: false,
             idle_timeout: config.idle_timeout,
             downloads,
-            has_timed_out: Arc::default(),
             pool,
         }
     }
@@ -69,9 +65,6 @@ impl Endpoint {
     /// Returns an endpoint for requests that no others follow, such as pings. A connection that only
     /// they have used is closed soon.
     pub fn with_short_idle_timeout(&self) -> Self {
-        if self.idle_timeout == Duration::MAX {
-            return self.clone();
-        }
         Self { idle_timeout: self.idle_timeout.min(SHORT_IDLE_TIMEOUT), ..self.clone() }
     }
 
@@ -89,9 +82,6 @@ impl Endpoint {
     ) -> Result<ResponseBody, ClientError> {
         let mut builder = (Request::builder().uri(path).header(ACCEPT, accept))
             .header(PROTOCOL_VERSION_HEADER, LATEST_PROTOCOL_VERSION);
-        if self.has_timed_out.load(Relaxed) {
-            builder = builder.header(TIMED_OUT_HEADER, "true");
-        }
         if body.is_some() {
             builder = builder.method(Method::POST).header(CONTENT_TYPE, BINARY_CONTENT_TYPE);
         }
@@ -99,7 +89,6 @@ impl Endpoint {
         let request = request.map_err(|error| self.to_transport_error(&error))?;
         let response = self.pool.send_request(request, self.idle_timeout).await;
         let (head, body) = response.map_err(|error| self.to_transport_error(&*error))?.into_parts();
-        self.has_timed_out.store(false, Relaxed);
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {
             let message = escape_foreign_text(reason.to_str().unwrap_or("stale"));
@@ -176,10 +165,7 @@ impl Endpoint {
         &self,
         future: impl Future<Output = Result<T, ClientError>>,
     ) -> Result<T, ClientError> {
-        await_answer(self.request_timeout, future).await.ok_or_else(|| {
-            self.has_timed_out.store(true, Relaxed);
-            self.to_timeout_error()
-        })?
+        await_answer(self.request_timeout, future).await.ok_or_else(|| self.to_timeout_error())?
     }
 
     /// Sends a GET request.

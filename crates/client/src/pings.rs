@@ -14,18 +14,12 @@ use tokio::time::{sleep, timeout};
 
 use crate::ClientError;
 use crate::client::Shared;
-use crate::policy::{Backoff, add_jitter};
+use crate::policy::Backoff;
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
 const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 1500];
 /// The longest pause between two waves, in poll intervals.
 const MAX_WAVE_POLLS: u32 = 32;
-/// The pause between later pings. A validator judges its uplink by the providers that are connected to
-/// it, so these pings reopen a connection that has ended.
-const PING_INTERVAL: Duration = Duration::from_secs(120);
-const CREDENTIAL_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-/// The pause between pings while a gateway has credentials that the connection has not shown.
-const CREDENTIAL_PING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct PingQueue {
     validators: Mutex<VecDeque<ValidatorIndex>>,
@@ -61,11 +55,6 @@ impl Shared {
             self.spawn_task(self.clone().watch_rounds());
             self.spawn_task(self.clone().run_time_queries());
             self.spawn_task(self.clone().run_waves());
-            if self.config.idle_timeout == Duration::MAX {
-                for validator in self.ping_queue.take_validators(usize::MAX) {
-                    self.spawn_task(self.clone().stay_connected(validator));
-                }
-            }
         });
     }
 
@@ -97,33 +86,6 @@ impl Shared {
                 _ => self.record_ping(validator, sent_at),
             }
         }
-    }
-
-    async fn stay_connected(self: Arc<Self>, validator: ValidatorIndex) {
-        self.clone().ping_validator(validator).await;
-        loop {
-            let next_ping_at = self.get_time() + add_jitter(PING_INTERVAL);
-            while self.get_time() < next_ping_at {
-                sleep(add_jitter(CREDENTIAL_CHECK_INTERVAL)).await;
-                if self.show_credentials(validator).await.is_err() {
-                    sleep(next_ping_at.saturating_sub(self.get_time())).await;
-                }
-            }
-            if !self.view.load().is_failing(validator) {
-                _ = self.get_link(validator).endpoint.fetch_load_table().await;
-            }
-        }
-    }
-
-    /// Pings until the connection has shown all of a gateway's credentials.
-    async fn show_credentials(&self, validator: ValidatorIndex) -> Result<(), ClientError> {
-        while !self.view.load().is_failing(validator)
-            && self.credentials.request_missing_credentials(validator)
-        {
-            self.get_link(validator).endpoint.fetch_load_table().await?;
-            sleep(CREDENTIAL_PING_INTERVAL).await;
-        }
-        Ok(())
     }
 
     pub fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {

@@ -80,11 +80,7 @@ fn create_separate_client(
     });
     let address = Ipv4Addr::from_bits(FIRST_PROVIDER_ADDRESS.to_bits() + provider.0);
     let source_address = is_loopback.then_some(address.into());
-    Ok(shared.create_sibling(ClientConfig {
-        source_address,
-        idle_timeout: std::time::Duration::from_secs(20),
-        ..scenario.build_client_config()
-    })?)
+    Ok(shared.create_sibling(ClientConfig { source_address, ..scenario.build_client_config() })?)
 }
 
 impl Worker {

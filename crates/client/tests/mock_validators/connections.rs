@@ -102,8 +102,7 @@ async fn session_dials_few_validators_per_poll_interval_while_all_refuse_handsha
             *listener_count.lock() += 1;
         }
     });
-    let config = ClientConfig { idle_timeout: Duration::from_secs(20), ..Default::default() };
-    let client = Client::new(Chain::new(genesis).unwrap().into(), config).unwrap();
+    let client = Client::new(Chain::new(genesis).unwrap().into(), ClientConfig::default()).unwrap();
     let _session = start_idle_session(&client, 0);
     // One sweep comes first.
     wait_until(async || client.list_failures().len() == 100).await;
@@ -266,4 +265,19 @@ async fn validator_that_resets_handshakes_is_not_probed_while_another_works() {
     let first_count = *dial_count.lock();
     tokio::time::sleep(Duration::from_secs(1)).await;
     assert_eq!(*dial_count.lock(), first_count);
+}
+
+#[tokio::test]
+async fn connection_is_reused_and_closed_when_idle_by_default() {
+    let network = Network::start_with_tls(None, |request| request.answer_status(0)).await;
+    let client = network.create_client(ClientConfig::default()).with_validator(FIRST);
+    for _ in 0..2 {
+        client.get_status().await.unwrap();
+    }
+    assert_eq!(network.connections.lock().len(), 1);
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(21)).await;
+    tokio::time::resume();
+    wait_until(async || network.count_open_connections() == 0).await;
+    client.get_status().await.unwrap();
 }
