@@ -156,12 +156,7 @@ impl Shared {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let fetch_round = async |validator| {
             let endpoint = self.get_link(validator).endpoint.with_short_idle_timeout();
-            // A load table is smaller, but validators of earlier releases have none.
-            let round = match self.chain.latest_epoch().config().uses_streams {
-                true => endpoint.fetch_load_table().await.ok()?.round,
-                false => endpoint.fetch_consensus_status().await.ok()?.round,
-            };
-            Some((round, validator))
+            Some((endpoint.fetch_load_table().await.ok()?.round, validator))
         };
         let mut requests: FuturesUnordered<_> =
             committee.iter_validators().map(fetch_round).collect();

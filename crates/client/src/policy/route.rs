@@ -13,8 +13,6 @@ use super::{Context, NetworkView};
 const NEARBY_MARGIN: Duration = Duration::from_millis(8);
 /// Suspects are cleared this many poll intervals after the last one was added.
 const SUSPICION_POLLS: u32 = 32;
-/// While certificates are stalled, a session streams from this many validators per response window.
-const SOURCES_PER_WINDOW: u32 = 32;
 /// Leaves each source the time to open its stream and send the open challenges.
 const MIN_SOURCE_INTERVAL: Duration = Duration::from_millis(750);
 
@@ -92,8 +90,7 @@ impl Route {
     }
 
     /// Returns the validator that streams the challenges, and when to call again. No status exposes
-    /// a hidden challenge while certificates are stalled, so the source then rotates. It does so quickly
-    /// only in version 1, in which a response window can run meanwhile.
+    /// a hidden challenge while certificates are stalled, so the source then rotates.
     pub fn select_stream_source(
         &self,
         Context { now, view }: Context,
@@ -103,11 +100,7 @@ impl Route {
         let Some(elapsed) = view.get_input_time(now).checked_sub(stall_at) else {
             return (self.get_preferred(view), stall_at);
         };
-        let interval = match view.config().version {
-            1 => window / SOURCES_PER_WINDOW,
-            _ => view.timing.poll_interval,
-        };
-        let interval = interval.max(MIN_SOURCE_INTERVAL);
+        let interval = view.timing.poll_interval.max(MIN_SOURCE_INTERVAL);
         let step_count = (elapsed.as_nanos() / interval.as_nanos()) as u32 + 1;
         let working: Vec<_> =
             self.iter_candidates(view).filter(|&validator| !view.is_failing(validator)).collect();

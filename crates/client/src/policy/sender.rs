@@ -86,8 +86,8 @@ struct Transfer {
     validator: ValidatorIndex,
     /// The time of the last plain receipt that no status has contradicted.
     receipted_at: Option<Duration>,
-    /// The time of the last fallback.
-    fallback_at: Option<Duration>,
+    /// Its fallback has started.
+    is_overdue: bool,
     timeout_count: u32,
     /// The load tables requested since the last send.
     check_count: u32,
@@ -166,7 +166,7 @@ impl Sender {
             answers: Vec::new(),
             validator: ValidatorIndex(0),
             receipted_at: None,
-            fallback_at: None,
+            is_overdue: false,
             timeout_count: 0,
             check_count: 0,
             is_in_flight: false,
@@ -281,8 +281,8 @@ impl Sender {
             };
             let Some(targets) = targets else {
                 // A false table can exclude every validator that has room.
-                self.needs_wide_query |= context.view.config().uses_streams
-                    && context.now >= self.get_urgent_time(context, &self.transfers[&id]);
+                self.needs_wide_query |=
+                    context.now >= self.get_urgent_time(context, &self.transfers[&id]);
                 break;
             };
             self.uplink.defer_probe(context.now);
@@ -291,7 +291,7 @@ impl Sender {
                 sender.send_batch(context, id, transfer, &targets);
             });
         }
-        if context.view.config().uses_streams && self.load.take_refresh_request(context.now) {
+        if self.load.take_refresh_request(context.now) {
             // Drawn by stake, so that the preferred validator cannot keep the others looking busy.
             let source = self.draw_table_source(context);
             self.actions.push(Action::QueryLoad(source));
@@ -400,10 +400,6 @@ impl Sender {
         source: ValidatorIndex,
         table: Arc<LoadTable>,
     ) {
-        // Before version 3 the query is only a ping, and no later table would replace a false one.
-        if !context.view.config().uses_streams {
-            return;
-        }
         self.handle_report(context, source, Report::from(&*table));
         self.load.record_table(context.now, source, table);
         let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));

@@ -227,10 +227,8 @@ impl Session {
     fn get_deadline(&self, Context { view, .. }: Context, pending: &Pending) -> Deadline {
         let (config, rounds) = (view.config(), view.clock.refine_estimate(self.sender.rounds));
         let margin_rounds = config.min_author_promise_rounds + ESTIMATE_MARGIN_ROUNDS;
-        let certifiable_until = match config.uses_streams {
-            true => rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds),
-            false => Duration::ZERO,
-        };
+        let certifiable_until =
+            rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds);
         // Whatever is certified while a stream's claim can be open goes before that claim.
         let window_rounds = config.parameters.response_window_rounds;
         let demoted_round = pending.streamed_round.map(|round| round.saturating_add(window_rounds));
@@ -296,8 +294,7 @@ impl Session {
             is_used = self.start_response(context, terms, Some(round)).has_permit;
         }
         self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
-        // In version 1 a response window can run without a status.
-        if self.unused_event_count > MAX_UNUSED_EVENTS && context.view.config().version > 1 {
+        if self.unused_event_count > MAX_UNUSED_EVENTS {
             // A closed stream is not blamed for hidden challenges, so junk must not close it for free.
             if let Some((source, _)) = self.subscription.take()
                 && self.ignored_event_count > MAX_UNUSED_EVENTS / 2

@@ -22,7 +22,6 @@ use self::simulation::Simulation;
 use super::SessionEvent;
 
 const SHORT_WINDOW: Scenario = Scenario {
-    versions: &[2, 3],
     response_window_rounds: 40,
     checkpoint_interval_rounds: 5,
     postponed_rounds: 0,
@@ -199,39 +198,22 @@ fn byzantine_third_causes_no_miss_in_an_overloaded_network() {
 /// A saturated ledger moves the deadline by at least its initial balance of 96 rounds.
 #[test]
 fn byzantine_third_causes_no_miss_of_late_proofs_in_an_overloaded_network() {
-    let scenario = Scenario {
-        versions: &[3, 4],
-        overload_rounds: 96,
-        proof_margins: 20..=300,
-        ..OVERLOAD_WITH_BYZANTINE_THIRD
-    };
-    assert_eq!(run_seeds(&scenario).first_missed, None);
-}
-
-/// The queue takes up to 24 rounds, so a proof that starts 20 rounds before the deadline can be late
-/// even if every validator gets it at once. This is the known issue of overload in versions 1 and 2.
-#[test]
-fn known_issue_late_proofs_are_missed_in_version_2_because_overload_moves_no_deadline() {
     let scenario =
-        Scenario { versions: &[2], proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };
-    let missed_count = run_listed_seeds(&scenario, 0..40).missed_count;
-    proofledger_expected_failure::expect_failure("obligations are missed", || {
-        assert!(missed_count == 0, "{missed_count} obligations are missed");
-    });
+        Scenario { overload_rounds: 96, proof_margins: 20..=300, ..OVERLOAD_WITH_BYZANTINE_THIRD };
+    assert_eq!(run_seeds(&scenario).first_missed, None);
 }
 
 #[test]
 fn overload_causes_no_copies() {
     let queue_delay = Duration::from_millis(1200);
-    let summary =
-        run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, queue_delay, ..LONG_WINDOW });
+    let summary = run_seeds(&Scenario { faulty_thirds: 0, queue_delay, ..LONG_WINDOW });
     assert_eq!(summary.first_missed, None);
     assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
 }
 
 #[test]
 fn client_without_enough_cpu_sends_no_copies_and_no_more_queries() {
-    let healthy = Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW };
+    let healthy = Scenario { faulty_thirds: 0, ..LONG_WINDOW };
     let summary = run_seeds(&Scenario { local_delay: Duration::from_secs(4), ..healthy.clone() });
     assert_eq!(summary.first_missed, None);
     assert!(summary.send_count * 100 <= summary.obligation_count * 101, "{summary:?}");
@@ -246,14 +228,14 @@ fn byzantine_third_causes_no_miss_for_a_client_without_enough_cpu() {
 
 #[test]
 fn certified_receipts_confirm_without_a_status() {
-    let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
+    let summary = run_seeds(&Scenario { faulty_thirds: 0, ..LONG_WINDOW });
     assert!(summary.confirmation_p90 <= Duration::from_millis(400), "{summary:?}");
 }
 
 /// The bound is half of the poll interval.
 #[test]
 fn final_confirmation_of_a_response_does_not_wait_for_the_regular_status() {
-    let summary = run_seeds(&Scenario { versions: &[3], faulty_thirds: 0, ..LONG_WINDOW });
+    let summary = run_seeds(&Scenario { faulty_thirds: 0, ..LONG_WINDOW });
     let expected = Duration::from_millis(1)..=Duration::from_millis(3750);
     assert!(expected.contains(&summary.max_provisional_duration), "{summary:?}");
 }

@@ -1,4 +1,4 @@
-use proofledger_client::{ClientConfig, ClientError};
+use proofledger_client::ClientError;
 use proofledger_types::api::*;
 use proofledger_types::*;
 

@@ -20,8 +20,6 @@ const AGE_ROUNDS: u32 = 40;
 const MARGIN_ROUNDS: u64 = 56;
 /// The time between two polls of one validator.
 const POLL_ROUNDS: u32 = 8;
-/// Before version 3, the rounds before the deadline from which every validator gets a copy.
-const LAST_MARGIN_ROUNDS: u64 = 32;
 
 /// The time of one validator's last poll, and its last report.
 #[derive(Clone, Copy, Debug, Default)]
@@ -109,14 +107,11 @@ impl Sender {
     }
 
     pub(super) fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
-        let round_duration = context.view.clock.round_duration;
-        let (earliest, margin_rounds) = match transfer.fallback_at {
-            _ if transfer.delivery.count_validators() == 0 => return Duration::MAX,
-            None => (transfer.ready_at + round_duration * AGE_ROUNDS, MARGIN_ROUNDS),
-            Some(_) if context.view.config().uses_streams => return Duration::MAX,
-            Some(time) => (time + round_duration * POLL_ROUNDS, LAST_MARGIN_ROUNDS),
-        };
-        let time = self.get_time_before(context, transfer, margin_rounds).max(earliest);
+        if transfer.is_overdue || transfer.delivery.count_validators() == 0 {
+            return Duration::MAX;
+        }
+        let earliest = transfer.ready_at + context.view.clock.round_duration * AGE_ROUNDS;
+        let time = self.get_time_before(context, transfer, MARGIN_ROUNDS).max(earliest);
         self.defer_fallback(context, transfer, time)
     }
 
@@ -126,41 +121,13 @@ impl Sender {
         id: BatchId,
         transfer: &mut Transfer,
     ) {
-        let is_first = transfer.fallback_at.replace(context.now).is_none();
-        if !context.view.config().uses_streams {
-            return self.send_unconditionally(context, id, transfer, is_first);
-        }
+        transfer.is_overdue = true;
         self.fallback.insert_batch(id, transfer);
         let near = self.fallback.validators.iter().filter(|(_, progress)| {
             progress.report.is_some_and(|report| is_copy_due(report, Overdue::from(&*transfer)))
         });
         let near = Targets::from_iter(near.map(|(&validator, _)| validator));
         self.send_copies(context, id, transfer, near);
-    }
-
-    /// Versions 1 and 2 postpone nothing for an overload, and their validators report nothing.
-    fn send_unconditionally(
-        &mut self,
-        context: Context,
-        id: BatchId,
-        transfer: &mut Transfer,
-        is_first: bool,
-    ) {
-        if is_first {
-            return self.send_wide(context, id, transfer);
-        }
-        // A failing validator gets a ping instead of another copy, until it works again. So does one
-        // with an open request, whose connection breaks at the ping if it has restarted.
-        let (view, delivery) = (context.view, &transfer.delivery);
-        let (targets, failing): (Targets, Targets) = delivery
-            .iter_targets(view, view.committee().iter_validators())
-            .partition(|&validator| delivery.is_untried(validator) || !view.is_failing(validator));
-        for validator in delivery.iter_in_flight().chain(failing) {
-            if self.load.get_window(validator).try_start_ping(context.now) {
-                self.actions.push(Action::QueryLoad(validator));
-            }
-        }
-        self.send_batch(context, id, transfer, &targets);
     }
 
     fn send_copies(

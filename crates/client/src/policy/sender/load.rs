@@ -16,7 +16,6 @@ const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// A session that cannot use its preferred validator reads a load table this often.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-const PING_INTERVAL: Duration = Duration::from_millis(200);
 /// A session with more than this in flight draws a validator for every so many bytes of proofs.
 const BYTES_PER_DRAW: usize = 8 << 10;
 
@@ -29,7 +28,6 @@ pub(super) struct Window {
     reported_at: Duration,
     /// It has answered nothing since a request for its load table timed out.
     pub is_silent: bool,
-    next_ping_at: Duration,
 }
 
 impl Default for Window {
@@ -40,7 +38,6 @@ impl Default for Window {
             queue_delay: QueueDelay(0),
             reported_at: Duration::ZERO,
             is_silent: false,
-            next_ping_at: Duration::ZERO,
         }
     }
 }
@@ -65,15 +62,6 @@ impl Window {
     pub fn record_refusal(&mut self, now: Duration) {
         self.limit_bytes = 0;
         self.record_report(now, 0, QueueDelay::SATURATED);
-    }
-
-    /// Returns whether to ping the validator, which all batches together do once per interval.
-    pub fn try_start_ping(&mut self, now: Duration) -> bool {
-        let is_due = now >= self.next_ping_at;
-        if is_due {
-            self.next_ping_at = now + PING_INTERVAL;
-        }
-        is_due
     }
 
     /// An empty window has room for any one submission.

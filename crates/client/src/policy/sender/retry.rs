@@ -167,9 +167,7 @@ impl Sender {
             return retry_at.min(transfer.step_end.max(urgent_at));
         }
         // The last table can be false.
-        if context.view.config().uses_streams {
-            self.start_urgent_check(id);
-        }
+        self.start_urgent_check(id);
         retry_at
     }
 
@@ -262,9 +260,6 @@ impl Sender {
     fn check_load(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         let Context { now, view } = context;
         transfer.check_count += 1;
-        if !view.config().uses_streams {
-            return self.decide_retry(context, id, transfer);
-        }
         let is_drawn = transfer.check_count > 1 && transfer.check_count.is_power_of_two()
             || self.is_unresponsive(context, transfer.validator);
         let source = if is_drawn { self.draw_table_source(context) } else { transfer.validator };
@@ -362,7 +357,7 @@ impl Sender {
     }
 
     /// Sends to more than 1/3 of stake.
-    pub(super) fn send_wide(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
+    fn send_wide(&mut self, context: Context, id: BatchId, transfer: &mut Transfer) {
         self.send_by_stake(context, id, transfer, usize::MAX, ItemResult::Receipted);
     }
 

@@ -66,7 +66,7 @@ pub(super) struct Pending {
     pub stream_source: Option<ValidatorIndex>,
     /// It counts toward the limit on active challenges that no certificate shows.
     pub has_permit: bool,
-    /// A leader of at most this round created and seeded it. Unknown before protocol version 3.
+    /// A leader of at most this round created and seeded it.
     pub seeded_round: Option<Round>,
     /// A lower bound on the deadline.
     pub deadline_round: Round,

@@ -52,7 +52,7 @@ impl Adversary {
     }
 
     pub fn choose_delay(&self, view: &NetworkView) -> Duration {
-        view.get_timeout(view.config().uses_streams).mul_f64(self.delay_factor).min(REQUEST_TIMEOUT)
+        view.get_timeout(true).mul_f64(self.delay_factor).min(REQUEST_TIMEOUT)
     }
 
     fn get_attack_round(&self, model: &ChainModel, round: Round) -> Round {

@@ -42,7 +42,7 @@ fn is_invented(attempt: &Attempt) -> bool {
 
 #[test]
 fn invented_challenges_cause_few_builds_and_wait_for_a_certified_one() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     stream_invented_challenges(&mut script, 2000);
     assert_eq!(script.build_count, 256);
     let in_flight = script.take_attempts();
@@ -59,7 +59,7 @@ fn invented_challenges_cause_few_builds_and_wait_for_a_certified_one() {
 
 #[test]
 fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_its_work() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     stream_invented_challenges(&mut script, 2000);
     script.advance_time(Duration::from_secs(2));
     assert!(!script.status_sources.is_empty(), "the backlog causes no early status query");
@@ -74,7 +74,7 @@ fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_i
 #[test]
 fn stream_of_junk_loses_its_turn_and_a_burst_of_challenges_does_not() {
     for (slot, expected_count) in [(1, 2), (0, 1)] {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         let challenges = Vec::from_iter((0..600).map(|challenge| build_terms(challenge, slot)));
         for terms in &challenges {
             script.update_session(|session, context| {
@@ -92,7 +92,7 @@ fn stream_of_junk_loses_its_turn_and_a_burst_of_challenges_does_not() {
 #[test]
 fn certified_response_goes_before_proofs_whose_deadline_keeps_moving() {
     for (postponed_rounds, is_response_first) in [(0, false), (50, true)] {
-        let mut script = Script::new(3, 0, 100);
+        let mut script = Script::new(0, 100);
         script.now += ROUND_INTERVAL * 790;
         script.serve_status(&build_checkpoint(script.get_round()));
         script.batch_bytes = 600 << 10;
@@ -114,7 +114,7 @@ fn certified_response_goes_before_proofs_whose_deadline_keeps_moving() {
 
 #[test]
 fn large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_delays_no_query() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     while script.status_sources.is_empty() {
         script.advance_time(ROUND_INTERVAL);
     }
@@ -141,7 +141,7 @@ fn large_status_that_is_arriving_cancels_large_copies_for_a_bounded_time_and_del
 
 #[test]
 fn session_without_a_status_keeps_asking_validators_that_refuse() {
-    let (view, route) = (Script::new(3, 0, 1).view, &mut Route::new(None, 0));
+    let (view, route) = (Script::new(0, 1).view, &mut Route::new(None, 0));
     let (mut poller, mut now) = (StatusPoller::default(), START_TIME);
     while now < START_TIME + 8 * view.timing.poll_interval {
         let context = Context { now, view: &view };
@@ -156,7 +156,7 @@ fn session_without_a_status_keeps_asking_validators_that_refuse() {
 
 #[test]
 fn challenges_wait_for_the_owed_slots_instead_of_one_query_each() {
-    let mut script = Script::with_session(3, Session::new(Route::new(None, 0), false), 200);
+    let mut script = Script::with_session(Session::new(Route::new(None, 0), false), 200);
     script.withholds_owed_slots = true;
     script.status.owed_digest = Digest([7; 32]);
     script.now += Duration::from_secs(1);
@@ -179,7 +179,7 @@ fn challenges_wait_for_the_owed_slots_instead_of_one_query_each() {
 /// Every validator answers at once with the last certificate, and no synchronization completes.
 #[test]
 fn status_queries_back_off_during_a_halt() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let (checkpoint, status) = (build_checkpoint(FIRST_ROUND), script.status.clone());
     let mut query_counts = [0; 2];
     for query_count in &mut query_counts {
@@ -200,7 +200,7 @@ fn status_queries_back_off_during_a_halt() {
 
 #[test]
 fn proofs_for_a_later_period_are_refused_past_64_mib() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let slots = vec![SlotId(0); 16 << 20];
     for slots in [&slots[..], &slots[..3]] {
         script.update_session(|session, context| session.handle_proof_request(context, 1, slots));
@@ -213,7 +213,7 @@ fn proofs_for_a_later_period_are_refused_past_64_mib() {
 
 #[test]
 fn burst_closes_the_stream_until_the_next_status() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let source = script.stream_sources[0];
     stream_invented_challenges(&mut script, 512);
     assert!(script.session.is_subscribed(source));
@@ -227,7 +227,7 @@ fn burst_closes_the_stream_until_the_next_status() {
 /// Every validator sends a large status that never completes.
 #[test]
 fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     while script.status_sources.is_empty() {
         script.advance_time(ROUND_INTERVAL);
     }
@@ -255,7 +255,7 @@ fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
 
 #[test]
 fn stream_yields_the_link_to_a_late_status() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     while script.status_sources.len() < 2 {
         script.advance_time(ROUND_INTERVAL);
     }

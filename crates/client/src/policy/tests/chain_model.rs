@@ -21,7 +21,6 @@ const OWED_SLOT_COUNT: u32 = 6;
 
 pub struct ChainModel {
     pub parameters: Parameters,
-    pub uses_streams: bool,
     /// The postponement of the first deadline, and so of all.
     pub postponed_rounds: u64,
     /// How far saturation moves each period's deadline beyond that.
@@ -112,9 +111,7 @@ impl ChainModel {
             seed,
             earliest_deadline_round,
             opening: None,
-            timing: self
-                .uses_streams
-                .then_some(ChallengeTiming { seeded_round: Some(round), announcement: None }),
+            timing: Some(ChallengeTiming { seeded_round: Some(round), announcement: None }),
         };
         Some(OpenChallenge { opening: Some(terms.get_opening()), ..terms })
     }
@@ -157,7 +154,7 @@ impl ChainModel {
             }
         };
         let is_new = !self.counted_rounds.contains_key(&obligation);
-        (self.uses_streams && is_new && deadline >= round + 48).then(|| deadline.min(round + 64))
+        (is_new && deadline >= round + 48).then(|| deadline.min(round + 64))
     }
 
     fn is_counted(&self, obligation: Obligation, round: Round) -> bool {
@@ -220,7 +217,7 @@ impl ChainModel {
                 self.iter_challenges().take_while(is_closed).count() as u64
             ),
             extension: Some(CheckpointExtension {
-                timing: self.uses_streams.then(|| CheckpointTiming {
+                timing: Some(CheckpointTiming {
                     closed_round: Round(round),
                     period_opened_round: self.get_opening_round(self.get_period(Round(round))),
                     ..CheckpointTiming::default()

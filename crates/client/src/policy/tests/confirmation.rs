@@ -37,7 +37,7 @@ fn certified_receipt_confirms_only_what_it_covers() {
         (Round(11), Round(0), true, 0),
         (Round(11), DEADLINE_ROUND, false, 0),
     ] {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         script.builds_invalid_evidence = !is_valid;
         let attempt = script.request_proofs(0..1).remove(0);
         script.answer(&attempt, Some((round, due_round)), 0);
@@ -49,7 +49,7 @@ fn certified_receipt_confirms_only_what_it_covers() {
 
 #[test]
 fn certified_receipt_of_an_earlier_epoch_confirms_nothing() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let mut checkpoint = build_checkpoint(FIRST_ROUND + 10);
     checkpoint.extension.as_mut().unwrap().epoch = EpochIndex(1);
     script.serve_status(&checkpoint);
@@ -67,7 +67,7 @@ fn status_corrects_a_response_that_was_covered_under_false_terms() {
         (OpenChallenge { earliest_deadline_round: FIRST_ROUND + 60, ..build_terms(1) }, 1),
         (OpenChallenge { timing: Some(late_seed), ..build_terms(1) }, 1),
     ] {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         stream_challenge(&mut script, build_terms(1));
         let attempt = script.take_attempts().remove(0);
         script.certify_attempt(&attempt, 0);
@@ -87,7 +87,7 @@ fn status_corrects_a_response_that_was_covered_under_false_terms() {
 /// A checkpoint takes 1 s, and the poll interval is 7.5 s.
 #[test]
 fn provisional_confirmation_causes_one_status_query_at_the_first_checkpoint_with_its_terms() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     script.advance_time(ROUND_INTERVAL);
     script.status_sources.clear();
     stream_challenge(&mut script, build_terms(1));
@@ -105,11 +105,14 @@ fn provisional_confirmation_causes_one_status_query_at_the_first_checkpoint_with
 
 #[test]
 fn plain_receipt_that_a_later_status_contradicts_goes_to_a_third_of_stake() {
-    let mut script = Script::new(2, 0, 1);
+    // So close to the deadline, an honest validator gives only a plain receipt.
+    let (mut script, start_round) = (Script::new(0, 1), DEADLINE_ROUND - 50);
+    script.now += ROUND_INTERVAL * (start_round - FIRST_ROUND) as u32;
+    script.serve_status(&build_checkpoint(start_round));
     let attempt = script.request_proofs(0..1).remove(0);
     script.answer(&attempt, None, 0);
     script.advance_time(Duration::from_millis(500));
-    script.serve_status(&build_checkpoint(FIRST_ROUND + 10));
+    script.serve_status(&build_checkpoint(start_round + 10));
     assert_eq!(script.attempts.len(), 0, "the status may predate the commit");
     script.advance_time(Duration::from_millis(1500));
     script.serve_status(&build_checkpoint(script.get_round()));
@@ -122,11 +125,12 @@ fn plain_receipt_that_a_later_status_contradicts_goes_to_a_third_of_stake() {
 #[test]
 fn late_certificates_do_not_postpone_the_fallback() {
     let find_fallback_round = |commit_time_step_ms: Option<u64>| {
-        let mut script = Script::new(2, 0, 1);
+        let mut script = Script::new(0, 1);
         let attempt = script.request_proofs(0..1).remove(0);
         script.answer(&attempt, None, 0);
         let mut late = build_checkpoint(FIRST_ROUND);
-        while script.attempts.is_empty() {
+        // The fallback begins with a poll of every validator.
+        while std::mem::take(&mut script.load_sources).len() < VALIDATOR_COUNT {
             script.advance_time(ROUND_INTERVAL);
             if let Some(step_ms) = commit_time_step_ms.filter(|_| script.get_round() % 150 == 0) {
                 let commit_time_ms = late.commit_time_ms + step_ms;
@@ -141,19 +145,10 @@ fn late_certificates_do_not_postpone_the_fallback() {
 }
 
 #[test]
-fn streams_and_responses_reach_an_honest_validator_without_certificates() {
-    let mut script = Script::new(1, 0, 1);
-    stream_challenge(&mut script, build_terms(1));
-    let mut recipients = BTreeSet::new();
-    while script.get_round() < FIRST_ROUND + 300 {
-        for attempt in script.take_attempts() {
-            script.answer(&attempt, None, 0);
-            recipients.insert(attempt.validator);
-        }
-        script.advance_time(ROUND_INTERVAL);
-    }
-    let sources = BTreeSet::from_iter(script.stream_sources);
-    assert_eq!([sources, recipients].map(|set| script.view.exceeds_one_third(set)), [true; 2]);
+fn stream_reaches_an_honest_validator_without_certificates() {
+    let mut script = Script::new(0, 1);
+    script.advance_time(6 * script.view.timing.poll_interval);
+    assert!(script.view.exceeds_one_third(BTreeSet::from_iter(script.stream_sources)));
 }
 
 /// Slot 0 has counted, slot 1 has a certified receipt, and slot 2 has no answer. Then the chain
@@ -168,7 +163,7 @@ fn session_proves_again_whatever_a_recovery_has_lost() {
         Checkpoint { period_seed: Digest([9; 32]), ..lost.clone() },
     ] {
         let session = Session::new(Route::new(None, 0), true);
-        let mut script = Script::with_session(LATEST_PROTOCOL_VERSION, session, 3);
+        let mut script = Script::with_session(session, 3);
         script.take_attempts();
         script.serve_status(&lost);
         let attempts = script.take_attempts();
@@ -221,7 +216,7 @@ fn session_proves_again_whatever_a_recovery_has_lost() {
 fn verdict_decides_a_response_that_validators_call_too_late() {
     let obligation = Obligation::Response { challenge: ChallengeId(0) };
     for (verdict, expected_counts) in [(Verdict::Answered, (1, 0)), (Verdict::Missing, (0, 1))] {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         stream_challenge(&mut script, build_terms(1));
         reject_attempts_as_too_late(&mut script);
         script.update_session(|session, context| {

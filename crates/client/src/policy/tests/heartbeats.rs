@@ -11,7 +11,7 @@ use crate::policy::*;
 const TIMEOUT: Duration = Duration::from_secs(4);
 
 fn start_sampled_session() -> Script {
-    let mut script = Script::new(LATEST_PROTOCOL_VERSION, 0, 3);
+    let mut script = Script::new(0, 3);
     assert!(!needs_heartbeat(&script));
     script.status.is_heartbeat_required = true;
     advance_with_statuses(&mut script, Duration::from_secs(1));

@@ -47,12 +47,10 @@ pub const BYZANTINE_FAULTS: &[Fault] = &[
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
-    /// The protocol versions, which alternate between seeds.
-    pub versions: &'static [ProtocolVersion],
     pub response_window_rounds: u64,
     pub checkpoint_interval_rounds: u64,
     pub postponed_rounds: u64,
-    /// How far saturation moves each period's deadline, from protocol version 3 on.
+    /// How far saturation moves each period's deadline.
     pub overload_rounds: u64,
     /// How many rounds before the deadline each proof starts, not counting `overload_rounds`.
     pub proof_margins: RangeInclusive<i64>,
@@ -91,7 +89,7 @@ pub struct ValidatorModel {
 }
 
 impl Scenario {
-    pub fn build_chain(&self, version: ProtocolVersion, rng: &mut ChaCha8Rng) -> Arc<Chain> {
+    pub fn build_chain(&self, rng: &mut ChaCha8Rng) -> Arc<Chain> {
         let parameters = Parameters {
             signatures: SignatureMode::Simulated,
             min_round_interval_ms: ROUND_INTERVAL_MS,
@@ -105,7 +103,7 @@ impl Scenario {
             .map(|_| Stake(1 << rng.random_range(0..=max_exponent)))
             .collect();
         let genesis = TestnetSeed(0).build_genesis(parameters, &stakes, &Registry::default());
-        Arc::new(Chain::new(Genesis { version, ..genesis }).unwrap())
+        Arc::new(Chain::new(genesis).unwrap())
     }
 
     /// The adversary knows `order`, in which the provider tries the validators, and takes the first.
@@ -142,7 +140,7 @@ impl Scenario {
     pub fn build_model(&self, config: &ProtocolConfig, rng: &mut ChaCha8Rng) -> ChainModel {
         let parameters = &config.parameters;
         let postponed_rounds = self.postponed_rounds;
-        let overload_rounds = if config.uses_streams { self.overload_rounds } else { 0 };
+        let overload_rounds = self.overload_rounds;
         let last_round = parameters.get_deadline_round(PERIOD_COUNT - 1)
             + postponed_rounds
             + overload_rounds * u64::from(PERIOD_COUNT);
@@ -170,7 +168,6 @@ impl Scenario {
         challenge_rounds.sort_unstable();
         let (parameters, counted_rounds) = (parameters.clone(), Default::default());
         ChainModel {
-            uses_streams: config.uses_streams,
             parameters,
             postponed_rounds,
             overload_rounds,

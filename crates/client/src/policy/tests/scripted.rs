@@ -64,11 +64,11 @@ pub fn build_identity(generation: u32) -> EpochIdentity {
 
 impl Script {
     /// Returns a session that knows period 0 at `FIRST_ROUND`, and proves only on request.
-    pub fn new(version: ProtocolVersion, salt: u32, slot_count: u32) -> Self {
-        Self::with_session(version, Session::new(Route::new(None, salt), false), slot_count)
+    pub fn new(salt: u32, slot_count: u32) -> Self {
+        Self::with_session(Session::new(Route::new(None, salt), false), slot_count)
     }
 
-    pub fn with_session(version: ProtocolVersion, session: Session, slot_count: u32) -> Self {
+    pub fn with_session(session: Session, slot_count: u32) -> Self {
         let (seed, stakes) = (TestnetSeed(0), [Stake(1); VALIDATOR_COUNT]);
         let parameters = Parameters {
             signatures: SignatureMode::Simulated,
@@ -77,7 +77,7 @@ impl Script {
             ..Parameters::default().with_scheme(ProofScheme::Token)
         };
         let genesis = seed.build_genesis(parameters, &stakes, &Registry::default());
-        let chain = Chain::new(Genesis { version, ..genesis }).unwrap();
+        let chain = Chain::new(genesis).unwrap();
         let mut view = NetworkView::new(chain.into(), &mut ChaCha8Rng::seed_from_u64(0));
         for validator in view.committee().iter_validators() {
             view.record_ping(validator, Duration::from_millis(4) * validator.0.into());

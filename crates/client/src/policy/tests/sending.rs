@@ -19,7 +19,7 @@ const NEARBY: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), Valid
 #[test]
 fn small_sessions_spread_over_the_nearby_validators_and_each_keeps_its_choice() {
     let choose_validator = |salt| {
-        let mut script = Script::new(3, salt, 10);
+        let mut script = Script::new(salt, 10);
         let attempts = (0..10).map(|slot| {
             let attempt = script.request_proofs(slot..slot + 1).remove(0);
             script.certify_attempt(&attempt, 0);
@@ -35,7 +35,7 @@ fn small_sessions_spread_over_the_nearby_validators_and_each_keeps_its_choice() 
 
 #[test]
 fn burst_fills_the_nearby_windows_then_the_others_and_then_waits() {
-    let mut script = Script::new(3, 0, 200);
+    let mut script = Script::new(0, 200);
     assert_eq!(collect_validators(&script.request_proofs(0..20)), NEARBY.into());
     let attempts = script.request_proofs(20..200);
     // Eight submissions of 4,000 bytes fit in each window.
@@ -49,7 +49,7 @@ fn burst_fills_the_nearby_windows_then_the_others_and_then_waits() {
 
 #[test]
 fn saturated_validators_shrink_their_windows_to_one_submission() {
-    let mut script = Script::new(3, 0, 1000);
+    let mut script = Script::new(0, 1000);
     let mut attempts = script.request_proofs(0..1000);
     for _ in 0..10 {
         script.serve_load_tables(|_| 1000);
@@ -61,7 +61,7 @@ fn saturated_validators_shrink_their_windows_to_one_submission() {
 
 #[test]
 fn session_leaves_a_validator_with_a_queue_and_returns_later() {
-    let mut script = Script::new(3, 0, 3);
+    let mut script = Script::new(0, 3);
     let first = script.request_proofs(0..1).remove(0);
     script.certify_attempt(&first, 60);
     let second = script.request_proofs(1..2).remove(0);
@@ -74,7 +74,7 @@ fn session_leaves_a_validator_with_a_queue_and_returns_later() {
 #[test]
 fn slow_link_limits_the_bytes_in_flight_and_causes_no_copies() {
     // Each 20,000 bytes take 200 ms, and the link serves the requests in order.
-    let mut script = Script::new(3, 0, 200);
+    let mut script = Script::new(0, 200);
     script.batch_bytes = 20_000;
     let mut in_flight = script.request_proofs(0..200);
     let (mut send_count, mut last_length) = (0, 0);
@@ -95,7 +95,7 @@ fn load_table_decides_the_copies_after_a_timeout() {
     for (own_delay_ms, other_delay_ms, expected_count) in
         [(0, 0, 3), (500, 0, 1), (0, 500, 1), (500, 500, 0)]
     {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         let own = script.request_proofs(0..1)[0].validator;
         script.advance_time(TIMEOUT);
         assert_eq!((&script.load_sources[..], script.attempts.len()), (&[own][..], 0));
@@ -111,7 +111,7 @@ fn backlog_in_the_host_decides_the_copies_like_a_reported_queue() {
     for (has_own_backlog, has_other_backlog, expected_count) in
         [(false, false, 3), (true, false, 1), (true, true, 0)]
     {
-        let mut script = Script::new(3, 0, 1);
+        let mut script = Script::new(0, 1);
         let attempt = script.request_proofs(0..1).remove(0);
         for validator in script.view.committee().iter_validators() {
             let is_own = validator == attempt.validator;
@@ -126,7 +126,7 @@ fn backlog_in_the_host_decides_the_copies_like_a_reported_queue() {
 
 #[tokio::test]
 async fn client_publishes_a_backlog_until_its_queue_is_empty() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let attempt = script.request_proofs(0..1).remove(0);
     let (validator, now) = (attempt.validator, attempt.sent_at + TIMEOUT);
     let client = Client::new(script.view.chain.clone(), ClientConfig::default()).unwrap();
@@ -142,7 +142,7 @@ async fn client_publishes_a_backlog_until_its_queue_is_empty() {
 #[test]
 fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_copy() {
     for salt in 0..10 {
-        let mut script = Script::new(3, salt, 2);
+        let mut script = Script::new(salt, 2);
         let original = script.request_proofs(0..1).remove(0);
         script.advance_time(TIMEOUT);
         script.serve_load_tables(|other| if other == original.validator { 500 } else { 0 });
@@ -155,7 +155,7 @@ fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_co
 
 #[test]
 fn second_load_table_exposes_a_false_overload() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let own = script.request_proofs(0..1)[0].validator;
     script.advance_time(TIMEOUT);
     script.serve_load_tables(|_| 500);
@@ -167,7 +167,7 @@ fn second_load_table_exposes_a_false_overload() {
 
 #[test]
 fn silent_validator_is_avoided_only_once_another_answers() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let own = script.request_proofs(0..1)[0].validator;
     script.advance_time(TIMEOUT);
     script.load_sources.clear();
@@ -182,7 +182,7 @@ fn silent_validator_is_avoided_only_once_another_answers() {
 
 #[test]
 fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let mut attempts = script.request_proofs(0..1);
     let first_validator = attempts[0].validator;
     // Three validators report no postponement. All report an overload, so no timeout causes a copy.
@@ -205,7 +205,7 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
 #[test]
 fn urgent_evidence_goes_wide_only_after_a_table_from_an_idle_source() {
     for (source_delay_ms, expected_counts) in [(500, 1..=4 * 3), (0, 20 * 3..=usize::MAX)] {
-        let mut script = Script::new(3, 0, 20);
+        let mut script = Script::new(0, 20);
         script.batch_bytes = 100;
         while script.get_round() < Round(PERIOD_ROUNDS - 16) {
             script.advance_time(ROUND_INTERVAL);
@@ -223,7 +223,7 @@ fn urgent_evidence_goes_wide_only_after_a_table_from_an_idle_source() {
 
 #[test]
 fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
-    let mut script = Script::new(3, 0, 40);
+    let mut script = Script::new(0, 40);
     script.batch_bytes = 100;
     script.request_proofs(0..40);
     let mut serve_until = |round, delay_ms| {
@@ -242,7 +242,7 @@ fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
 
 #[test]
 fn counted_evidence_that_lacks_a_receipt_is_sent_last() {
-    let mut script = Script::new(3, 0, 40);
+    let mut script = Script::new(0, 40);
     let mut attempts = script.request_proofs(0..40);
     let get_slot = |attempt: &Attempt| attempt.batch.jobs[0].slot;
     // Failing validators get one submission at a time, so most retries stay queued.
@@ -267,7 +267,7 @@ fn counted_evidence_that_lacks_a_receipt_is_sent_last() {
 
 #[test]
 fn attempt_that_waits_in_the_host_becomes_delayed() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     let attempt = script.request_proofs(0..1).remove(0);
     let is_delayed = |ms| attempt.is_delayed_at(script.now + Duration::from_millis(ms));
     assert_eq!([299, 300].map(is_delayed), [false, true]);
@@ -276,7 +276,7 @@ fn attempt_that_waits_in_the_host_becomes_delayed() {
 #[test]
 fn copies_follow_only_as_fast_as_they_win() {
     for (is_censored, expected_count) in [(true, 8), (false, 0)] {
-        let mut script = Script::new(3, 0, 40);
+        let mut script = Script::new(0, 40);
         script.batch_bytes = 100;
         let originals = script.request_proofs(0..40);
         script.advance_time(TIMEOUT);
@@ -293,7 +293,7 @@ fn copies_follow_only_as_fast_as_they_win() {
 
 #[test]
 fn refusals_of_the_whole_network_leave_one_batch_in_flight() {
-    let mut script = Script::new(3, 0, 50);
+    let mut script = Script::new(0, 50);
     let mut attempts = script.request_proofs(0..50);
     let mut late_send_count = 0;
     for step in 0..600 {
@@ -316,7 +316,7 @@ fn refusals_of_the_whole_network_leave_one_batch_in_flight() {
 fn check_time_of_wide_send(rejection: Option<Rejection>, false_delay_ms: u64) {
     const STEP: Duration = Duration::from_millis(10);
     for lead_time in (1..200).map(|step_count| STEP * step_count) {
-        let mut script = Script::new(4, 0, 1);
+        let mut script = Script::new(0, 1);
         script.now += ROUND_INTERVAL * 860;
         script.serve_status(&build_checkpoint(script.get_round()));
         // The session's estimate is 4 rounds ahead of the checkpoint.
@@ -363,7 +363,7 @@ fn false_table_and_silence_delay_the_wide_send_by_at_most_one_timeout() {
 
 #[test]
 fn no_fallback_starts_while_a_quorum_reports_that_rounds_stand_still() {
-    let mut script = Script::new(3, 0, 1);
+    let mut script = Script::new(0, 1);
     script.request_proofs(0..1);
     for _ in 0..200 {
         script.view.clock.record_quorum_round(script.now, FIRST_ROUND);

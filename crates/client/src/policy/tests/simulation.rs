@@ -54,8 +54,7 @@ pub struct Simulation {
 impl Simulation {
     pub fn run_scenario(scenario: &Scenario, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let version = scenario.versions[seed as usize % scenario.versions.len()];
-        let view = NetworkView::new(scenario.build_chain(version, &mut rng), &mut rng);
+        let view = NetworkView::new(scenario.build_chain(&mut rng), &mut rng);
         let route = Route::new(None, rng.random());
         let order = &Vec::from_iter(route.iter_candidates(&view));
         let model = scenario.build_model(view.config(), &mut rng);
@@ -373,7 +372,7 @@ impl Simulation {
             Fault::Mislead => {
                 let late_round = self.model.get_final_deadline(job.statement.obligation) + 1;
                 let choices = [(Round(0), round), (round + 1, Round(0)), (round + 1, late_round)];
-                let rounds = choices.choose(&mut self.rng).filter(|_| self.model.uses_streams);
+                let rounds = choices.choose(&mut self.rng);
                 let answer = build_receipt_answer(&attempt.batch, rounds.copied());
                 Answer { queue_delay: QueueDelay(u8::MAX), ..answer }
             }

@@ -15,7 +15,7 @@ const OPENED_ROUND: Round = Round(PERIOD_ROUNDS + 10);
 fn start_session(provider: ProviderId) -> (Script, Vec<Attempt>) {
     let mut session = Session::new(Route::new(None, 0), true);
     session.set_spreading(true);
-    let mut script = Script::with_session(LATEST_PROTOCOL_VERSION, session, 3);
+    let mut script = Script::with_session(session, 3);
     script.status.provider = provider;
     let attempts = script.take_attempts();
     assert_eq!(attempts.len(), 3, "the first period starts at once");
