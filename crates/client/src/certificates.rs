@@ -155,7 +155,7 @@ impl Shared {
     async fn bound_round(&self) {
         let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
         let fetch_round = async |validator| {
-            let endpoint = self.get_link(validator).endpoint.with_short_idle_timeout();
+            let endpoint = self.get_link(validator).endpoint.for_background();
             Some((endpoint.fetch_load_table().await.ok()?.round, validator))
         };
         let mut requests: FuturesUnordered<_> =
@@ -173,7 +173,7 @@ impl Shared {
         self: &Arc<Self>,
         validator: ValidatorIndex,
     ) -> Result<(), ClientError> {
-        let endpoint = &self.get_link(validator).endpoint.with_short_idle_timeout();
+        let endpoint = &self.get_link(validator).endpoint.for_background();
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
         self.accept_newest_checkpoint(endpoint, &certified).await
     }

@@ -40,6 +40,15 @@ fn create_error(message: impl Into<String>) -> ConnectionError {
     Box::<dyn Error + Send + Sync>::from(message.into()).into()
 }
 
+/// What a request means for the connection that it uses.
+#[derive(Clone, Copy)]
+pub(crate) struct ConnectionUse {
+    /// The connection stays open for this long after the response body is dropped.
+    pub idle_timeout: Duration,
+    /// No evidence waits for the request, so it yields if the validator refuses handshakes.
+    pub is_background: bool,
+}
+
 struct DialFailure {
     error: ConnectionError,
     retry_at: Instant,
@@ -124,16 +133,15 @@ impl ConnectionPool {
         self.state.lock().connections.iter().for_each(|connection| connection.report_error());
     }
 
-    /// Adds the validator's URL and the credentials to `request`, whose URI is a path. The connection
-    /// stays open for `idle_timeout` after the response body is dropped.
+    /// Adds the validator's URL and the credentials to `request`, whose URI is a path.
     pub async fn send_request(
         self: &Arc<Self>,
         request: Request<Full<Bytes>>,
-        idle_timeout: Duration,
+        usage: ConnectionUse,
     ) -> Result<Response<ResponseBody>, ConnectionError> {
         let mut attempt_count = 0;
         loop {
-            let (lease, mut request) = (self.acquire_lease(idle_timeout).await?, request.clone());
+            let (lease, mut request) = (self.acquire_lease(usage).await?, request.clone());
             let credentials = self.credentials.build_headers(self.validator);
             // Several HTTP/1.1 connections share the credentials.
             if !credentials.is_empty() && lease.connection.is_multiplexed() {
@@ -154,12 +162,12 @@ impl ConnectionPool {
 
     async fn acquire_lease(
         self: &Arc<Self>,
-        idle_timeout: Duration,
+        usage: ConnectionUse,
     ) -> Result<Lease, ConnectionError> {
         let first_dial_count = self.state.lock().dial_count;
         loop {
             let changed = self.signals.changed.notified();
-            if let Some(result) = self.try_acquire_lease(first_dial_count, idle_timeout) {
+            if let Some(result) = self.try_acquire_lease(first_dial_count, usage) {
                 return result;
             }
             changed.await;
@@ -170,11 +178,13 @@ impl ConnectionPool {
     fn try_acquire_lease(
         self: &Arc<Self>,
         first_dial_count: u64,
-        idle_timeout: Duration,
+        usage: ConnectionUse,
     ) -> Option<Result<Lease, ConnectionError>> {
         let mut state = self.state.lock();
         state.connections.retain(|connection| connection.is_usable());
-        if let Some(lease) = state.connections.iter().find_map(|it| it.try_lease(idle_timeout)) {
+        if let Some(lease) =
+            state.connections.iter().find_map(|it| it.try_lease(usage.idle_timeout))
+        {
             return Some(Ok(lease));
         }
         // The parts of a session retry independently, so only this backoff bounds their sum. A call
@@ -191,6 +201,13 @@ impl ConnectionPool {
             return Some(Err(create_error("the server closes each connection at once")));
         }
         if !state.is_dialing && state.connections.len() < MAX_HTTP1_CONNECTIONS {
+            if let Some(DialFailure { error, .. }) = &state.failure
+                && usage.is_background
+                && self.is_busy()
+                && !self.settings.admit_busy_dial()
+            {
+                return Some(Err(error.clone()));
+            }
             state.is_dialing = true;
             // It is a task, so that a cancelled request does not waste the validator's key exchange.
             tokio::spawn(self.clone().run_dial(state.target.clone()));

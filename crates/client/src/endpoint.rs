@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::byte_budget::ByteBudget;
-use crate::connection::{ConnectionPool, ResponseBody};
+use crate::connection::{ConnectionPool, ConnectionUse, ResponseBody};
 use crate::downloads::Downloads;
 use crate::local_delay::await_answer;
 use crate::response_limits::{compute_transfer_time, get_max_response_bytes};
@@ -40,8 +40,7 @@ pub(crate) struct Endpoint {
     pub validator: ValidatorIndex,
     request_timeout: Duration,
     refuses_stale_answers: bool,
-    /// How long the connection stays open after a request of this endpoint.
-    idle_timeout: Duration,
+    usage: ConnectionUse,
     pub downloads: Arc<Downloads>,
     pub pool: Arc<ConnectionPool>,
 }
@@ -56,7 +55,7 @@ impl Endpoint {
             validator: pool.validator,
             request_timeout: config.request_timeout,
             refuses_stale_answers: false,
-            idle_timeout: config.idle_timeout,
+            usage: ConnectionUse { idle_timeout: config.idle_timeout, is_background: false },
             downloads,
             pool,
         }
@@ -64,8 +63,9 @@ impl Endpoint {
 
     /// Returns an endpoint for requests that no others follow, such as pings. A connection that only
     /// they have used is closed soon.
-    pub fn with_short_idle_timeout(&self) -> Self {
-        Self { idle_timeout: self.idle_timeout.min(SHORT_IDLE_TIMEOUT), ..self.clone() }
+    pub fn for_background(&self) -> Self {
+        let idle_timeout = self.usage.idle_timeout.min(SHORT_IDLE_TIMEOUT);
+        Self { usage: ConnectionUse { idle_timeout, is_background: true }, ..self.clone() }
     }
 
     /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.
@@ -87,7 +87,7 @@ impl Endpoint {
         }
         let request = builder.body(Full::new(body.unwrap_or_default()));
         let request = request.map_err(|error| self.to_transport_error(&error))?;
-        let response = self.pool.send_request(request, self.idle_timeout).await;
+        let response = self.pool.send_request(request, self.usage).await;
         let (head, body) = response.map_err(|error| self.to_transport_error(&*error))?.into_parts();
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {

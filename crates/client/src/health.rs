@@ -152,7 +152,7 @@ impl Shared {
 
     async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, first_delay: Duration) {
         let link = self.get_link(validator);
-        let endpoint = link.endpoint.with_short_idle_timeout();
+        let endpoint = link.endpoint.for_background();
         self.wake_subscribers(validator);
         let max_delay = (self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         let (mut delay, mut backoff) =

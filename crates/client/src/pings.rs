@@ -75,7 +75,7 @@ impl Shared {
     }
 
     async fn ping_validator(self: Arc<Self>, validator: ValidatorIndex) {
-        let endpoint = self.get_link(validator).endpoint.with_short_idle_timeout();
+        let endpoint = self.get_link(validator).endpoint.for_background();
         for delay_ms in PING_DELAYS_MS {
             sleep(Duration::from_millis(delay_ms)).await;
             let sent_at = self.get_time();

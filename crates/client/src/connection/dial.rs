@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
 use tokio::net::{TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_util::either::Either;
 use tokio_util::io::InspectReader;
@@ -21,7 +22,7 @@ use super::target::{Server, Target};
 use super::{ConnectionError, PoolSignals, create_error};
 use crate::local_delay::await_answer;
 use crate::network_time::NetworkTime;
-use crate::policy::{Backoff, Timing};
+use crate::policy::{Backoff, Timing, add_jitter};
 use crate::resolver::Resolver;
 use crate::tls::{ValidityCheck, build_tls_config};
 use crate::{ClientConfig, ClientError};
@@ -31,6 +32,8 @@ const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 /// Leaves evidence in its fallback, which begins 56 rounds before a deadline, three dials.
 const MAX_DIAL_DELAY_ROUNDS: u64 = 16;
+/// Background requests dial the validators that refuse handshakes this often per poll interval, in all.
+const BUSY_DIALS_PER_POLL: u32 = 4;
 /// An open connection compares its address with its name once per this many poll intervals.
 const ADDRESS_CHECK_POLLS: u32 = 2;
 
@@ -41,6 +44,8 @@ pub(crate) struct ConnectionSettings {
     pub(super) dial_backoff: Backoff,
     pub(super) request_timeout: Duration,
     pub(super) address_check_interval: Duration,
+    busy_dial_interval: Duration,
+    next_busy_dial_at: Arc<Mutex<Instant>>,
     source_address: Option<IpAddr>,
     tls: Arc<rustls::ClientConfig>,
 }
@@ -57,6 +62,8 @@ impl ConnectionSettings {
             dial_backoff: Backoff::new(MIN_DIAL_DELAY, max_dial_delay),
             request_timeout: config.request_timeout,
             address_check_interval: timing.poll_interval * ADDRESS_CHECK_POLLS,
+            busy_dial_interval: timing.poll_interval / BUSY_DIALS_PER_POLL,
+            next_busy_dial_at: Mutex::new(Instant::now()).into(),
             source_address: config.source_address,
             tls: build_tls(config, ValidityCheck::LocalOrNetworkTime(network_time))?,
         })
@@ -64,6 +71,17 @@ impl ConnectionSettings {
 
     pub fn ignore_validity_periods(&self, config: &ClientConfig) -> Result<Self, ClientError> {
         Ok(Self { tls: build_tls(config, ValidityCheck::Skipped)?, ..self.clone() })
+    }
+
+    /// Returns whether a background request may dial a validator that has refused its last handshake.
+    /// Other validators are exempt, so faulty ones cannot keep the client from them.
+    pub(super) fn admit_busy_dial(&self) -> bool {
+        let (mut next_dial_at, now) = (self.next_busy_dial_at.lock(), Instant::now());
+        let is_due = now >= *next_dial_at;
+        if is_due {
+            *next_dial_at = now + add_jitter(self.busy_dial_interval);
+        }
+        is_due
     }
 
     /// `get_credential` is called once the server has accepted.

@@ -45,6 +45,20 @@ fn list_contacted(network: &Network) -> BTreeSet<ValidatorIndex> {
     network.connections.lock().iter().map(|connection| connection.0).collect()
 }
 
+/// Returns the address of a server that closes each connection at its first bytes, and their number.
+async fn start_refusing_server() -> (SocketAddr, Arc<Mutex<u32>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (address, dial_count) = (listener.local_addr().unwrap(), Arc::new(Mutex::new(0)));
+    let listener_count = dial_count.clone();
+    tokio::spawn(async move {
+        while let Ok((socket, _)) = listener.accept().await {
+            *listener_count.lock() += 1;
+            socket.readable().await.unwrap();
+        }
+    });
+    (address, dial_count)
+}
+
 /// The rounds are so long that no second wave of pings is due.
 #[tokio::test]
 async fn session_contacts_a_sample_and_keeps_one_connection() {
@@ -89,19 +103,11 @@ async fn session_reaches_the_only_validator_with_a_current_status() {
 /// The bound grows with the elapsed time, so a slow machine cannot break it.
 #[tokio::test]
 async fn session_dials_few_validators_per_poll_interval_while_all_refuse_handshakes() {
-    let (dial_count, poll_interval) = (Arc::new(Mutex::new(0)), Duration::from_millis(1500));
+    let ((address, dial_count), poll_interval) =
+        (start_refusing_server().await, Duration::from_millis(1500));
     let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
     let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 100], &Registry::default());
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    for entry in &mut genesis.validators {
-        entry.api_url = format!("https://{}", listener.local_addr().unwrap());
-    }
-    let listener_count = dial_count.clone();
-    tokio::spawn(async move {
-        while listener.accept().await.is_ok() {
-            *listener_count.lock() += 1;
-        }
-    });
+    genesis.validators.iter_mut().for_each(|entry| entry.api_url = format!("https://{address}"));
     let client = Client::new(Chain::new(genesis).unwrap().into(), ClientConfig::default()).unwrap();
     let _session = start_idle_session(&client, 0);
     // One sweep comes first.
@@ -248,17 +254,8 @@ async fn answers_of_many_validators_at_once_get_more_time_than_one() {
 async fn validator_that_resets_handshakes_is_not_probed_while_another_works() {
     let (network, _) =
         start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
-    let (listener, dial_count) =
-        (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Mutex::new(0)));
-    let chain = replace_first_url(&network, format!("https://{}", listener.local_addr().unwrap()));
-    let listener_count = dial_count.clone();
-    tokio::spawn(async move {
-        while let Ok((socket, _)) = listener.accept().await {
-            *listener_count.lock() += 1;
-            // Closing a socket with unread bytes resets it.
-            socket.readable().await.unwrap();
-        }
-    });
+    let (address, dial_count) = start_refusing_server().await;
+    let chain = replace_first_url(&network, format!("https://{address}"));
     let client = Client::new(chain.into(), ClientConfig::default()).unwrap();
     client.with_validator(FIRST).get_status().await.unwrap_err();
     assert_eq!(client.list_failures().len(), 1);
@@ -280,4 +277,20 @@ async fn connection_is_reused_and_closed_when_idle_by_default() {
     tokio::time::resume();
     wait_until(async || network.count_open_connections() == 0).await;
     client.get_status().await.unwrap();
+}
+
+/// The bound grows with the elapsed time, so a slow machine cannot break it.
+#[tokio::test]
+async fn session_without_a_validator_dials_busy_ones_four_times_per_poll_interval() {
+    let (address, dial_count) = start_refusing_server().await;
+    let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
+    let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 8], &Registry::default());
+    genesis.validators.iter_mut().for_each(|entry| entry.api_url = format!("https://{address}"));
+    let client = Client::new(Chain::new(genesis).unwrap().into(), ClientConfig::default()).unwrap();
+    let (_session, poll_interval) = (start_idle_session(&client, 0), Duration::from_millis(1500));
+    wait_until(async || client.list_failures().len() == 8).await;
+    let (started_at, first_count) = (Instant::now(), *dial_count.lock());
+    wait_until(async || *dial_count.lock() >= first_count + 12).await;
+    // Jitter shortens each pause by up to a quarter, and the first dial needs none.
+    assert!(started_at.elapsed() >= 10 * poll_interval / 4 * 3 / 4, "{:?}", started_at.elapsed());
 }
