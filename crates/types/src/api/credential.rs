@@ -13,8 +13,6 @@ pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
 /// With [`CONNECTION_SCOPE`], the request's credentials count for no other connection.
 pub const CREDENTIAL_SCOPE_HEADER: &str = "proofledger-credential-scope";
 pub const CONNECTION_SCOPE: &str = "connection";
-/// Says that the client's last request to this validator has timed out. It counts only with a credential.
-pub const TIMED_OUT_HEADER: &str = "proofledger-timed-out";
 /// The latest protocol version that the client can decode. Releases before version 5 do not send it.
 pub const PROTOCOL_VERSION_HEADER: &str = "proofledger-protocol-version";
 const PROTOCOL_NAME_PREFIX: &[u8] = b"proofledger-credential/";
