@@ -27,7 +27,7 @@ use self::continuity::{find_missing_manifests, find_unlinked_checkpoints};
 use self::document::Document;
 pub use self::document::Verifier;
 pub use self::finding::Finding;
-use self::fork::find_fork;
+use self::fork::{find_fork, truncate_successors};
 pub use self::receipts::find_broken_receipts;
 pub use self::slash::check_slash;
 use crate::network::GenesisOption;
@@ -117,7 +117,7 @@ impl VerifyArguments {
                 let mut causes = find_missing_manifests(segments);
                 causes.extend(findings.is_empty().then(|| "the files contain no signature".into()));
                 if self.strict {
-                    causes.extend(find_unlinked_checkpoints(segments));
+                    causes.extend(find_unlinked_checkpoints(&truncate_successors(segments)));
                     causes.extend(is_simulated.then(|| simulation_warning.into()));
                 }
                 let unproved = causes.into_iter().map(|cause| Finding::Unproved { cause });

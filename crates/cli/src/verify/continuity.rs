@@ -39,7 +39,7 @@ struct LinkedRange<'a> {
 pub fn find_unlinked_checkpoints(segments: &[CertifiedSegment]) -> Vec<String> {
     let has_identity = |checkpoint: &Checkpoint| checkpoint.get_stated_identity().is_some();
     let mut ranges = Vec::from_iter(segments.iter().map(|segment| {
-        let (first, last) = (segment.checkpoints.first(), segment.certificate.index);
+        let (first, last) = (segment.checkpoints.first(), segment.last_index);
         LinkedRange {
             first: first.map_or(last, |first| first.index.saturating_sub(1)),
             last,

@@ -287,7 +287,7 @@ impl<'a> Verifier<'a> {
     fn verify_certificate(&mut self, certificate: &Certificate) -> Result<()> {
         certificate.verify(self.chain).with_context(|| self.describe_mismatch("certificate"))?;
         let identity = self.chain.find_certifying_epoch(certificate.index).epoch_identity();
-        self.record_certificate(&identity, certificate.clone(), Vec::new())
+        self.record_certificate(&identity, certificate, Vec::new())
     }
 
     fn verify_certified_submission(&mut self, certified: &CertifiedSubmission) -> Result<()> {
@@ -359,7 +359,7 @@ impl<'a> Verifier<'a> {
         let identity = self.chain.genesis_epoch().identify_checkpoint(&checkpoint);
         self.record_certificate(
             &identity,
-            certificate,
+            &certificate,
             [checkpoint].into_iter().chain(successors).collect(),
         )
     }
@@ -367,7 +367,7 @@ impl<'a> Verifier<'a> {
     fn record_certificate(
         &mut self,
         identity: &EpochIdentity,
-        certificate: Certificate,
+        certificate: &Certificate,
         checkpoints: Vec<Checkpoint>,
     ) -> Result<()> {
         let epoch = self.chain.find_signing_epoch(identity)?;
@@ -377,10 +377,15 @@ impl<'a> Verifier<'a> {
             .map(|index| epoch.get_member(ValidatorIndex(index as u16)));
         let (signers, stakes): (Vec<_>, Vec<_>) =
             members.map(|member| (member.id, member.entry.stake)).unzip();
-        let segment =
-            CertifiedSegment { file: self.file.clone(), certificate, signers, checkpoints };
+        let segment = CertifiedSegment {
+            file: self.file.clone(),
+            last_index: certificate.index,
+            last_digest: certificate.digest,
+            signers,
+            checkpoints,
+        };
         self.findings.push(Finding::Certificate {
-            checkpoint: segment.certificate.index,
+            checkpoint: segment.last_index,
             signer_count: stakes.len(),
             signed_stake: stakes.iter().sum(),
             validator_count: epoch.committee().size(),

@@ -1,15 +1,18 @@
 //! Finds certified checkpoints that cannot be part of one history.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use proofledger_types::{Certificate, Checkpoint, Incarnation, ValidatorId};
+use proofledger_types::{Checkpoint, CheckpointIndex, Digest, Incarnation, Restart, ValidatorId};
 
 use super::Finding;
 
 /// A verified certificate, and the checkpoints of its hash chain that the same file holds.
+#[derive(Clone)]
 pub struct CertifiedSegment {
     pub file: String,
-    pub certificate: Certificate,
+    /// The newest checkpoint that the segment authenticates.
+    pub last_index: CheckpointIndex,
+    pub last_digest: Digest,
     pub signers: Vec<ValidatorId>,
     pub checkpoints: Vec<Checkpoint>,
 }
@@ -29,8 +32,72 @@ fn iter_checkpoints(
         .flat_map(|segment| segment.checkpoints.iter().map(move |checkpoint| (checkpoint, segment)))
 }
 
-/// Returns one conflict among `segments`, if they have any.
+/// The closing checkpoint of a restart.
+struct Manifest<'a> {
+    restart: Restart,
+    index: CheckpointIndex,
+    closed_generation: u32,
+    segment: &'a CertifiedSegment,
+}
+
+impl Manifest<'_> {
+    /// Returns whether `checkpoint` follows the base, or is of a generation that the restart skips.
+    fn abandons_checkpoint(&self, checkpoint: &Checkpoint) -> bool {
+        let generation = checkpoint.get_incarnation().generation;
+        generation < self.restart.incarnation.generation
+            && (generation, checkpoint.index) >= (self.closed_generation, self.index)
+    }
+}
+
+/// Returns each manifest in `segments` once, in the order of their generations.
+fn list_manifests(segments: &[CertifiedSegment]) -> Vec<Manifest<'_>> {
+    let manifests = iter_checkpoints(segments).filter_map(|(closing, segment)| {
+        let restart = closing.get_restart()?;
+        let closed_generation = closing.get_stated_identity()?.generation;
+        let manifest = Manifest { restart, index: closing.index, closed_generation, segment };
+        Some((restart.incarnation, manifest))
+    });
+    BTreeMap::from_iter(manifests).into_values().collect()
+}
+
+/// Returns `segments` without the successors that a restart has abandoned, or may have.
+///
+/// A file is about its first checkpoint. The others only link that with a certificate, which stays
+/// authentic when a restart replaces them.
+pub fn truncate_successors(segments: &[CertifiedSegment]) -> Vec<CertifiedSegment> {
+    let manifests = list_manifests(segments);
+    let latest_generation = segments.iter().filter_map(CertifiedSegment::get_generation).max();
+    let is_kept = |checkpoint: &&Checkpoint| {
+        let generation = checkpoint.get_incarnation().generation;
+        let is_decided = Some(generation) == latest_generation
+            || checkpoint.get_restart().is_some()
+            || manifests.iter().any(|manifest| manifest.closed_generation == generation);
+        is_decided && !manifests.iter().any(|manifest| manifest.abandons_checkpoint(checkpoint))
+    };
+    let mut segments = segments.to_vec();
+    for segment in &mut segments {
+        let kept_count = 1 + segment.checkpoints.iter().skip(1).take_while(is_kept).count();
+        if let Some(next) = segment.checkpoints.get(kept_count) {
+            (segment.last_index, segment.last_digest) = (next.index - 1, next.previous_digest);
+            segment.checkpoints.truncate(kept_count);
+        }
+    }
+    segments
+}
+
+/// Returns one conflict among `segments`, if they have any. A successor that [`truncate_successors`]
+/// removes is compared only with the segments of its own generation.
 pub fn find_fork(segments: &[CertifiedSegment]) -> Option<Finding> {
+    let generations = BTreeSet::from_iter(segments.iter().map(CertifiedSegment::get_generation));
+    find_conflict(&truncate_successors(segments)).or_else(|| {
+        generations.into_iter().find_map(|generation| {
+            let own = segments.iter().filter(|segment| segment.get_generation() == generation);
+            find_conflict(&Vec::from_iter(own.cloned()))
+        })
+    })
+}
+
+fn find_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
     find_incarnation_conflict(segments)
         .or_else(|| find_restart_conflict(segments))
         .or_else(|| find_digest_conflict(segments))
@@ -56,27 +123,20 @@ fn find_incarnation_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
     })
 }
 
-/// Finds a checkpoint that follows the base of a restart, or whose generation a restart has skipped.
+/// Finds a checkpoint that a restart has abandoned. The latest restart is asked first, because it can
+/// continue from what an earlier one has abandoned.
 fn find_restart_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
-    let restarts = iter_checkpoints(segments).filter_map(|(closing, segment)| {
-        let restart = closing.get_restart()?;
-        Some((
-            restart.incarnation,
-            (restart, closing.index, closing.get_stated_identity()?, segment),
-        ))
-    });
-    BTreeMap::from_iter(restarts).into_values().find_map(|(restart, index, closed, second)| {
-        let generation = restart.incarnation.generation;
-        let (abandoned, first) = iter_checkpoints(segments).find(|(checkpoint, _)| {
-            let own_generation = checkpoint.get_incarnation().generation;
-            own_generation < generation && (own_generation, checkpoint.index) >= (closed.generation, index)
-        })?;
+    list_manifests(segments).into_iter().rev().find_map(|manifest| {
+        let (abandoned, first) = iter_checkpoints(segments)
+            .find(|(checkpoint, _)| manifest.abandons_checkpoint(checkpoint))?;
+        let Manifest { restart, index, closed_generation, segment } = manifest;
         let cause = format!(
-            "the {} to generation {generation} replaced checkpoint {index} of generation {} and all \
-             later ones, which include checkpoint {}",
-            restart.kind, closed.generation, abandoned.index
+            "the {} to generation {} replaced checkpoint {index} of generation {closed_generation} \
+             and all later ones, which include checkpoint {}",
+            restart.kind, restart.incarnation.generation, abandoned.index
         );
-        Some(Finding::Abandoned { files: [first, second].map(|segment| segment.file.clone()), cause })
+        let files = [first, segment].map(|segment| segment.file.clone());
+        Some(Finding::Abandoned { files, cause })
     })
 }
 
@@ -111,7 +171,7 @@ fn find_digest_conflict(segments: &[CertifiedSegment]) -> Option<Finding> {
             .checkpoints
             .iter()
             .map(|next| (next.index.saturating_sub(1), next.previous_digest));
-        let mut digests = links.chain([(segment.certificate.index, segment.certificate.digest)]);
+        let mut digests = links.chain([(segment.last_index, segment.last_digest)]);
         digests.find_map(|(index, digest)| {
             let (known_digest, other) = *known.entry(index).or_insert((digest, segment));
             let describe_cause =

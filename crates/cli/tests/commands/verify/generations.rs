@@ -92,6 +92,83 @@ fn abandoned_checkpoint_and_second_incarnation_are_refused() {
     }
 }
 
+/// Returns `checkpoint` with successors through `last_index`, of which the last is signed and has
+/// `last_round`.
+fn certify_with_successors(
+    epoch: &Epoch,
+    checkpoint: Checkpoint,
+    last_index: u64,
+    last_round: u64,
+) -> CertifiedCheckpoint {
+    let (mut successors, mut previous_digest) = (Vec::new(), checkpoint.compute_digest());
+    for index in checkpoint.index.0 + 1..=last_index {
+        let round = Round(if index == last_index { last_round } else { 0 });
+        let successor = Checkpoint { previous_digest, round, ..build_checkpoint(epoch, index) };
+        previous_digest = successor.compute_digest();
+        successors.push(successor);
+    }
+    let certificate = certify_in_epoch(epoch, successors.last().unwrap().clone()).certificate;
+    CertifiedCheckpoint { checkpoint, successors, certificate }
+}
+
+#[test]
+fn verdict_before_the_base_holds_although_its_certificate_signs_an_abandoned_successor() {
+    for version in [4, 5] {
+        let chain = build_chain(version);
+        let first = chain.genesis_epoch();
+        let prove_verdict = |index, last_round| {
+            build_missing_proof(build_checkpoint(first, index), 1, |checkpoint| {
+                certify_with_successors(first, checkpoint, 12, last_round)
+            })
+        };
+        let verdict = prove_verdict(8, 0);
+        let (unlinked, restarted) = restart_epoch(first, 10, 1);
+        let previous_digest = verdict.certified.successors[0].compute_digest();
+        let closing = Checkpoint { previous_digest, ..unlinked.certified.checkpoint.clone() };
+        let manifest = Handover { certified: certify_in_epoch(first, closing), ..unlinked.clone() };
+        let directory = create_directory(
+            &chain,
+            &[
+                ("verdict", json!(verdict)),
+                ("rival", json!(prove_verdict(8, 1))),
+                ("void", json!(prove_verdict(10, 0))),
+                ("manifest", json!(manifest)),
+                ("unlinked", json!(unlinked)),
+                ("restarted", json!(certify_index(&restarted, 12))),
+            ],
+        );
+        for (files, exit_code, expected) in [
+            ("verdict manifest --strict", 0, "is MISSING"),
+            ("restarted manifest verdict --strict", 0, "is MISSING"),
+            (
+                "verdict restarted",
+                3,
+                "NOT PROVED: the files have checkpoints of generations 0 and 1",
+            ),
+            ("void manifest", 1, "ABANDONED: void is of a history"),
+            ("verdict unlinked", 1, "checkpoint 9 has the digests"),
+            ("verdict rival manifest", 1, "FORK: verdict and rival"),
+        ] {
+            assert_verification(&directory, files, exit_code, expected);
+        }
+    }
+}
+
+#[test]
+fn latest_restart_decides_which_file_is_abandoned() {
+    let chain = build_chain(5);
+    let first = chain.genesis_epoch();
+    let directory = create_directory(
+        &chain,
+        &[
+            ("restored", json!(certify_index(first, 12))),
+            ("skipped", json!(restart_epoch(first, 10, 1).0)),
+            ("manifest", json!(restart_epoch(first, 15, 2).0)),
+        ],
+    );
+    assert_verification(&directory, "restored skipped manifest", 1, "ABANDONED: skipped is of");
+}
+
 #[test]
 fn receipt_accuses_its_signer_only_beside_a_miss_of_its_incarnation() {
     for version in [4, 5] {
