@@ -111,5 +111,5 @@ and a client notices that only by its keep-alive ping. The allowance is now that
 **Heartbeats cost bandwidth on tiny links.** With 150 daemons and API uplinks of 300 kbit/s, release 0.4.0 used about 185 kbit/s, paused for 91 rounds after a partition and recovered. Now the links stay full, and
 about half of all rounds are paused. Nothing was slashed among 1,776 closed challenges (H). Halving the rate of heartbeats did not end that overload, so we kept four per timeout, which tolerates a stall of 3 s instead of 2.
 
-**Bursts get more time.** A provider that saturates the validators every 8 s moved 240 of 667 rounds in version 4. Each burst now starts a hold of 9.6 s, so such bursts keep deadlines paused up to
-`max_pause_rounds`. A hold that ends when no delayed evidence counts would be the drain rule again, and would not cover a stalled minority.
+**Bursts get more time.** A provider that saturates the validators every 8 s moved 240 of 667 rounds in version 4. Each burst now starts a hold of 9.6 s, so the same bursts paused 639 of 672 rounds,
+and their sender could answer a challenge after three windows. The bound is `max_pause_rounds`. A hold that ends when no delayed evidence counts would be the drain rule again, and would not cover a stalled minority.

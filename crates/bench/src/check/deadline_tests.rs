@@ -224,9 +224,10 @@ fn pause_postpones_by_its_rounds_and_the_drain_within_its_limit() {
         run.with_saturation(500, 700)
     };
     build_run(400, "").assert_max_postponement(200);
-    build_run(704, "").assert_max_postponement(200 + 200);
+    build_run(704, "").assert_max_postponement(100 + 600 / 4);
+    build_run(904, "").assert_max_postponement(304 + 96);
     build_run(704, "protocol.max_pause_rounds = 150").assert_max_postponement(150);
-    build_run(400, "").with_saturation(0, 10_000).assert_max_postponement(32 * 300);
+    build_run(400, "").with_saturation(0, 20_000).assert_max_postponement(32 * 300);
 }
 
 #[test]

@@ -24,8 +24,6 @@ const HOLDING_ROUNDS: u64 = 12;
 const HOLD_ROUNDS: u64 = 96;
 /// After a fault, a client's keep-alive ping may take this long to find that its connection is dead.
 const RECONNECTION_MS: u64 = 20_000;
-/// Before protocol version 5, saturation postpones a period by at most this many periods and the hold.
-const MAX_SATURATED_PERIODS: u64 = 32;
 /// Deadlines wait at most this long for a validator that has restarted.
 const RESTART_ROUNDS: u64 = 40;
 /// After a stall or saturation, a restart and the expiry of a fragment can precede the close.
@@ -263,39 +261,26 @@ fn compute_latest_deadline(
     let counts = causes.proof_counts.get(&period).map_or(&[][..], Vec::as_slice);
     let complete = counts.iter().find(|count| count.unproved_count == closing.missing_proof_count);
     let last_proof_round = complete.map_or(closing.commit_round, |count| count.commit_round);
-    let find_delay_after = |round: Round| {
-        let span = RoundSpan { first: round + 1, last: last_proof_round };
-        (round < last_proof_round && causes.explains_delay(span, DELAY_MS)).then_some(span.last)
-    };
-    let max_rounds = match config.parameters.max_pause_rounds {
-        _ if config.version < 5 => u64::MAX,
-        max_rounds => max_rounds.unwrap_or(32 * config.parameters.response_window_rounds),
-    };
-    let (last_cause_round, credit_rounds) = match saturated
-        .iter()
-        .rfind(|&&span| open.overlaps_any(&[span]))
-    {
+    let (drain_end_round, max_rounds) =
+        (last_proof_round + HOLD_ROUNDS, config.parameters.max_pause_rounds);
+    let limit = announced + max_rounds.unwrap_or(32 * config.parameters.response_window_rounds);
+    if let Some(pause) = saturated.iter().rfind(|&&span| open.overlaps_any(&[span])) {
         // Once a pause has moved the deadline, every proof can extend it.
-        Some(_) if config.version >= 5 => {
-            let drained = (last_proof_round + HOLD_ROUNDS)
-                .min(announced + period_rounds + HOLD_ROUNDS + paused_rounds);
-            return (announced.max(drained) + paused_rounds)
-                .min(announced.saturating_add(max_rounds));
-        }
-        Some(span) => {
-            (find_delay_after(span.last).or(Some(span.last)), MAX_SATURATED_PERIODS * period_rounds)
-        }
-        None => {
-            // The share of the proofs that count from here on pays for that share of a period.
-            let near_round = (open.first + period_rounds).saturating_sub(DELAY_MARGIN_ROUNDS);
-            let earlier = counts.iter().rfind(|count| count.commit_round <= near_round);
-            let credit_rounds = earlier.map_or(period_rounds, |count| {
-                let late_count = count.unproved_count.saturating_sub(closing.missing_proof_count);
-                period_rounds * u64::from(late_count) / u64::from(count.owed_count.max(1))
-            });
-            (find_delay_after(near_round), credit_rounds)
-        }
-    };
-    let limit = announced.saturating_add(max_rounds.min(credit_rounds + HOLD_ROUNDS));
-    last_cause_round.map_or(announced, |round| (round + HOLD_ROUNDS).clamp(announced, limit))
+        let drained = drain_end_round
+            .clamp(announced, announced + period_rounds + HOLD_ROUNDS + paused_rounds);
+        let last_cause_round = drain_end_round.max(pause.last + period_rounds.div_ceil(4));
+        return (drained + paused_rounds).min(last_cause_round).clamp(announced, limit);
+    }
+    let near_round = (open.first + period_rounds).saturating_sub(DELAY_MARGIN_ROUNDS);
+    let late_span = RoundSpan { first: near_round + 1, last: last_proof_round };
+    if last_proof_round <= near_round || !causes.explains_delay(late_span, DELAY_MS) {
+        return announced;
+    }
+    // The share of the proofs that count from here on pays for that share of a period.
+    let earlier = counts.iter().rfind(|count| count.commit_round <= near_round);
+    let credit_rounds = earlier.map_or(period_rounds, |count| {
+        let late_count = count.unproved_count.saturating_sub(closing.missing_proof_count);
+        period_rounds * u64::from(late_count) / u64::from(count.owed_count.max(1))
+    });
+    drain_end_round.clamp(announced, limit.min(announced + credit_rounds + HOLD_ROUNDS))
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 use procfs::FromRead;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{CommitIndex, Round, ValidatorId};
-use proofledger_validator::{ArchiveCommand, Store};
+use proofledger_validator::{ArchiveCommand, LogCommand, Store};
 use rustix::fs::{Advice, fadvise};
 
 use super::fixtures::*;
@@ -176,4 +176,20 @@ fn used_bytes_include_the_data_of_an_abandoned_history() {
     assert!(storage.measure_used_bytes().unwrap() > 8 << 20);
     fs::remove_dir_all(directory.path().join("abandoned-1")).unwrap();
     assert!(storage.measure_used_bytes().unwrap() < 8 << 20);
+}
+
+#[test]
+fn heartbeat_weight_survives_a_restart_and_its_damage_prevents_no_start() {
+    let directory = DataDirectory::new();
+    let read_weight = || directory.open_storage().unwrap().0.read_heartbeat_weight().unwrap();
+    assert_eq!(read_weight(), 0);
+    for weight in [128, 7] {
+        let command = LogCommand::SaveHeartbeatWeight(weight);
+        directory.open_storage().unwrap().1.execute([command, LogCommand::Sync]).unwrap();
+        assert_eq!(read_weight(), weight);
+    }
+    for contents in [&[][..], &[7; 40]] {
+        fs::write(directory.path().join("heartbeat-weight"), contents).unwrap();
+        assert_eq!(read_weight(), u32::MAX);
+    }
 }

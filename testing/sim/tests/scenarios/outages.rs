@@ -2,7 +2,7 @@
 //! providers no miss.
 
 use proofledger_sim::*;
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, Stake, ValidatorIndex};
 
 use crate::*;
 
@@ -92,6 +92,24 @@ fn restart_of_all_validators_near_deadline_causes_no_slash() {
         ];
     }) {
         assert!(count_paused_rounds(&report) > HOLD_ROUNDS);
+    }
+}
+
+/// Every session prefers a validator that is stopped, until after the original deadline. The links of
+/// the others carry the stampede in about 6 s.
+#[test]
+fn paused_third_at_peak_causes_no_slash() {
+    for lead_rounds in [105, 200] {
+        let mut schedule = Schedule::new(lead_rounds, 4);
+        start_market(&mut schedule, 9);
+        (schedule.stakes, schedule.max_heap_bytes) = ([32, 23, 23, 22].map(Stake).into(), 64 << 20);
+        schedule.parameters.response_window_rounds = 300;
+        schedule.capacity.link_bytes_per_second = Some(100_000);
+        schedule.load.slot_count = 10_000;
+        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorIndex(0));
+        let fault = Fault::new(FaultKind::Pause, [0], Round(PERIOD_ROUNDS - lead_rounds));
+        schedule.faults = vec![fault.with_duration_ms(30_000)];
+        assert_ne!(run_checked(&schedule).counters.get(Counter::Slashes), 0, "the cheater escaped");
     }
 }
 
