@@ -138,6 +138,8 @@ pub struct Evaluator {
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
     sequence: SequenceState,
     unsettled: VecDeque<Unsettled>,
+    /// The manifest whose state it has, until the next epoch starts.
+    manifest: Option<Checkpoint>,
     /// The last own checkpoint that a certificate covers.
     certified_index: CheckpointIndex,
     /// The statuses at the opening of the period, until a certificate covers it. That certificate
@@ -156,6 +158,7 @@ impl Evaluator {
             certifier: Certifier::new(epoch.clone()),
             sequence: SequenceState::new(&epoch, CommitState::new(&epoch)),
             unsettled: VecDeque::new(),
+            manifest: None,
             certified_index: CheckpointIndex(0),
             opening_view: None,
             effects: Vec::new(),
@@ -191,9 +194,10 @@ impl Evaluator {
             .map(|oldest| oldest.round)
     }
 
-    /// Returns the last own checkpoint, unless its certificate has been ordered.
-    pub(crate) fn get_last_checkpoint(&self) -> Option<&Checkpoint> {
-        self.unsettled.back().map(|entry| &entry.checkpoint)
+    /// Returns the last checkpoint if it is a manifest. Its snapshot can become durable before its
+    /// handover does, and the node must then still know that its data belongs to that manifest.
+    pub(crate) fn get_manifest(&self) -> Option<&Checkpoint> {
+        self.manifest.as_ref()
     }
 
     /// Returns whether the last commit closed the epoch.
@@ -340,6 +344,7 @@ impl Evaluator {
         }
         self.attach_certificate(certificate, None);
         self.unsettled.clear();
+        self.manifest = None;
         self.set_epoch(handover.next_epoch.index)?;
         self.certifier.discard_through(index);
         self.sequence =
@@ -360,6 +365,7 @@ impl Evaluator {
             self.executor.install_snapshot(self.epoch.clone(), checkpoint, bytes)?;
         self.sequence = SequenceState::decode(&self.epoch, &consensus_state)?;
         self.unsettled.clear();
+        self.manifest = checkpoint.get_restart().map(|_| checkpoint.clone());
         Ok(statuses)
     }
 

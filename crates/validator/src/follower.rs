@@ -101,7 +101,7 @@ impl Follower {
         let mut core = EpochCore::new(&config, epoch.clone(), state, blocks, now)?;
         core.order = evaluator.payload_order().clone();
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
-        core.restart_votes = RestartVotes::new(evaluator.get_last_checkpoint());
+        core.restart_votes = RestartVotes::new(evaluator.get_manifest());
         if let Some(checkpoint) = &replay.start_checkpoint {
             for gap in store.read_history_gaps()? {
                 core.catch_up.add_history_gap(gap, checkpoint);
