@@ -1,6 +1,6 @@
 # Two schedules with small limits miss their time limits
 
-**Open.** Found by the simulator. No fix was tried.
+Found by the simulator. The second is [fixed](bug-few-fragment-requests-in-flight.md).
 
 | Seed | How it shows | Cause | Expected failure |
 | --- | --- | --- | --- |

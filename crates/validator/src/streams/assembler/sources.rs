@@ -7,8 +7,8 @@ use std::time::Duration;
 use proofledger_types::{CommitIndex, Epoch, FragmentRef, StakeTally, ValidatorIndex, encode};
 
 use super::{BASE_TIMEOUT, FetchGroup};
-use crate::FragmentRequest;
 use crate::catch_up::draw_by_stake;
+use crate::{FragmentRequest, PeerEnvelope};
 
 /// A peer that lacked a requested fragment gets no request for this long.
 const RETRY_DELAY: Duration = Duration::from_millis(300);
@@ -17,6 +17,8 @@ const MAX_OVERDUE_TIME: Duration = Duration::from_secs(60);
 /// This many largest answers may be in flight before any has arrived.
 const INITIAL_WINDOW_ANSWERS: usize = 2;
 const ANSWER_SAMPLE_COUNT: usize = 8;
+/// The encoding of a request without fragments, rounded up.
+const REQUEST_HEADER_BYTES: usize = 32;
 
 pub(super) struct OpenRequest {
     pub id: u64,
@@ -32,9 +34,16 @@ pub(super) struct OpenRequest {
 struct Peer {
     is_connected: bool,
     requests: Vec<OpenRequest>,
+    /// What `requests` can take of the peer's request queue, as of the current planning.
+    queued_bytes: usize,
     retry_at: Duration,
     /// Until then, it is asked only if no other peer can be.
     avoided_until: Duration,
+}
+
+/// Returns an upper bound on what a request for `fragment_count` fragments takes of a request queue.
+fn count_queued_bytes(fragment_count: usize) -> usize {
+    size_of::<PeerEnvelope>() + REQUEST_HEADER_BYTES + fragment_count * size_of::<FragmentRef>()
 }
 
 pub(super) struct Sources {
@@ -64,7 +73,7 @@ impl Sources {
     /// Returns the requests that were open.
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) -> Vec<OpenRequest> {
         let peer = &mut self.peers[peer.to_usize()];
-        peer.is_connected = is_connected;
+        (peer.is_connected, peer.queued_bytes) = (is_connected, 0);
         std::mem::take(&mut peer.requests)
     }
 
@@ -89,8 +98,9 @@ impl Sources {
         let delivered_bytes: usize = self.deliveries.iter().map(|(_, byte_count)| byte_count).sum();
         let initial_bytes = INITIAL_WINDOW_ANSWERS * self.epoch.limits().get_max_fragment_bytes();
         let mut flight_bytes = 0;
-        for Peer { requests, .. } in &mut self.peers {
+        for Peer { requests, queued_bytes, .. } in &mut self.peers {
             requests.retain(|request| now < request.due_at + MAX_OVERDUE_TIME);
+            *queued_bytes = requests.iter().map(|it| count_queued_bytes(it.indexes.len())).sum();
             let timely = requests.iter().filter(|request| now < request.due_at);
             flight_bytes += timely.map(|request| request.byte_count).sum::<usize>();
         }
@@ -161,12 +171,12 @@ impl Sources {
         is_candidate: &dyn Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
         // Half of the peer's request queue is left for other kinds of requests.
-        let request_bytes = FragmentRequest::MAX_FRAGMENTS * size_of::<FragmentRef>();
-        let max_requests = self.epoch.limits().peer_request_bytes / 2 / request_bytes;
+        let max_bytes = self.epoch.limits().peer_request_bytes / 2
+            - count_queued_bytes(FragmentRequest::MAX_FRAGMENTS);
         let seed = encode(&(now.as_nanos(), self.own_index, self.next_id, draw_index));
         draw_by_stake(self.epoch.committee(), &seed, |index| {
             let peer = &self.peers[index.to_usize()];
-            let has_room = peer.requests.len() < max_requests;
+            let has_room = peer.queued_bytes <= max_bytes;
             peer.is_connected && peer.retry_at <= now && has_room && is_candidate(index)
         })
     }
@@ -183,7 +193,9 @@ impl Sources {
         self.next_id += 1;
         let (id, indexes, due_at) = (self.next_id, group.indexes.clone(), group.due_at);
         let request = OpenRequest { id, commit, indexes, byte_count, sent_at: now, due_at };
-        self.peers[peer.to_usize()].requests.push(request);
+        let peer = &mut self.peers[peer.to_usize()];
+        peer.queued_bytes += count_queued_bytes(request.indexes.len());
+        peer.requests.push(request);
         id
     }
 

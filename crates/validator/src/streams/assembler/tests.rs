@@ -2,9 +2,12 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use proofledger_types::encode;
+
 use super::*;
 use crate::streams::fixtures::*;
 use crate::streams::order::OrderedList;
+use crate::{CatchUpRequest, EpochTag, PeerMessage};
 
 const LARGE_BYTES: usize = 500 << 10;
 
@@ -200,6 +203,22 @@ fn fetched_bytes_are_limited_while_the_oldest_commit_is_incomplete() {
         }
     }
     assert!(fetched_bytes.abs_diff(harness.epoch.limits().catch_up_backlog_bytes) <= LARGE_BYTES);
+}
+
+/// Each commit needs a request of its own, so their number in flight limits the commits per round trip.
+#[test]
+fn small_requests_fill_half_of_each_request_queue() {
+    let mut harness = Harness::new();
+    (0..10_000).for_each(|_| drop(harness.push_fragment(5)));
+    let mut queued_bytes = HashMap::<_, usize>::new();
+    for (peer, request) in harness.plan_requests() {
+        let message = PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request));
+        let envelope = message.into_envelope(EpochTag::default());
+        *queued_bytes.entry(peer).or_default() += encode(&envelope).len() + size_of_val(&envelope);
+    }
+    let limit = harness.epoch.limits().peer_request_bytes / 2;
+    let is_filled = |byte_count: &usize| (limit * 3 / 4..=limit).contains(byte_count);
+    assert!(queued_bytes.len() == 6 && queued_bytes.values().all(is_filled), "{queued_bytes:?}");
 }
 
 #[test]
