@@ -134,7 +134,7 @@ The missed proof had been sent to all three running validators by about round 76
 A period was still open 60 s after it was due. Validators that the quorum needed had restarted seven times, at most 16 rounds apart, and each start holds deadlines back for 20 blocks, as documented.
 The check is meant to restart its clock at every temporary fault. But it sampled them every 200 ms, and all seven fell between two samples. It now also notices a fault that has ended since the last sample. Its timeout is unchanged.
 
-## Seed 8101208: memory during a long catch-up (open)
+## Seed 8101208: memory during a long catch-up
 
 A validator that lost its disk held 5.0 MB, where the schedule allows 2.9 MB. It was catching up on about 1,030 commits of nine validators, with snapshots disabled and the default limits. The failure is the same at cf09d10.
 It crashed in the middle of that catch-up, which is when the heap is measured. Dropping its parts one by one under the counting allocator gave these sizes.
@@ -147,5 +147,6 @@ It crashed in the middle of that catch-up, which is when the heap is measured. D
 | The rest | 292,048 | |
 
 So nothing leaks, and the first guess, the evaluator's backlog, explains only a quarter. The allowance of 256 KiB per validator omits both buffers, which few schedules fill and then crash.
-Raising it by their limits of 64 MiB would hide real leaks, and smaller buffers in the product would slow every catch-up. So both are unchanged.
-`known_issue_long_catch_up_exceeds_the_memory_allowance` is the expected failure. It also shows that the same schedule keeps the same allowance with smaller buffers.
+Raising it by their limits of 64 MiB would hide real leaks, and smaller buffers in the product would slow every catch-up.
+The check was wrong, because it forbade what the product's limits allow. The allowance of a validator that is catching up now grows by 1.5 times the encoded size of the commits that it has not evaluated, up to those limits. The factor is for decoding, which the table puts at 1.38. For all others it is unchanged.
+`long_catch_up_holds_no_more_than_the_commits_that_it_lacks` also shows that the same schedule keeps the old allowance with smaller buffers.

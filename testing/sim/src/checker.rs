@@ -9,8 +9,10 @@ mod lag;
 mod order;
 mod penalties;
 mod reference;
+mod restart;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Commit};
@@ -28,11 +30,22 @@ pub use lag::Health;
 use lag::LagChecker;
 pub use order::{ReferenceOrder, ReferencePayload};
 use penalties::PenaltyChecker;
-pub use reference::ReferenceLedger;
+pub use reference::{ReferenceLedger, RestartInputs};
+use restart::Savepoint;
 
+/// Checks the history of one incarnation, from genesis.
+#[derive(Clone)]
 pub struct Checker<'a> {
     schedule: &'a Schedule,
-    chain: Arc<Chain>,
+    pub chain: Arc<Chain>,
+    pub incarnation: Incarnation,
+    /// The state at genesis and after each record.
+    savepoints: Vec<Rc<Savepoint>>,
+    /// The last checkpoint with a certificate.
+    pub certified_index: CheckpointIndex,
+    /// The base of the migration that has ended this history.
+    last_certifiable_index: Option<CheckpointIndex>,
+    commits: BTreeMap<CommitIndex, Arc<Commit>>,
     commit_digests: BTreeMap<CommitIndex, Digest>,
     /// The author of each block, and then of each fragment, of each commit.
     commit_authors: BTreeMap<CommitIndex, Vec<ValidatorIndex>>,
@@ -43,8 +56,8 @@ pub struct Checker<'a> {
     /// The encodings of the certificates that have passed verification.
     valid_certificates: BTreeSet<Vec<u8>>,
     penalties: PenaltyChecker,
-    /// The items that an honest validator has rejected for a final reason.
-    rejected_items: BTreeMap<ItemKey, Rejection>,
+    /// The items that an honest validator has rejected for a final reason, with the last commit by then.
+    rejected_items: BTreeMap<ItemKey, (Rejection, CommitIndex)>,
     /// The round of the last leader that any validator has committed.
     pub leader_round: Round,
     pub order: ReferenceOrder,
@@ -59,8 +72,13 @@ impl<'a> Checker<'a> {
     pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
         let validators = chain.genesis_epoch().committee().iter_validators();
         let byzantine = validators.filter(|&validator| !schedule.is_honest(validator));
-        Self {
+        let mut checker = Self {
             schedule,
+            incarnation: Incarnation::from_chain_id(chain.id()),
+            savepoints: Vec::new(),
+            certified_index: CheckpointIndex(0),
+            last_certifiable_index: None,
+            commits: BTreeMap::new(),
             order: ReferenceOrder::new(byzantine.collect()),
             evidence: EvidenceChecker::new(schedule, chain.clone()),
             payloads: BTreeMap::new(),
@@ -78,7 +96,9 @@ impl<'a> Checker<'a> {
             lag: LagChecker::default(),
             report: Report::default(),
             chain,
-        }
+        };
+        checker.save_state();
+        checker
     }
 
     /// Byzantine validators falsify only what they send, so their commits are checked too.
@@ -88,12 +108,8 @@ impl<'a> Checker<'a> {
         commit: &Arc<Commit>,
         epoch: EpochIndex,
     ) -> Checked {
-        self.check_commit_epoch(commit, epoch)?;
         let (index, digest) = (commit.index, commit.compute_digest());
-        if !self.commit_digests.contains_key(&index) {
-            self.add_commit(commit, epoch)?;
-        }
-        let expected = *self.commit_digests.entry(index).or_insert(digest);
+        let expected = self.record_commit(commit, epoch)?;
         ensure!(
             Agreement,
             digest == expected,
@@ -108,6 +124,15 @@ impl<'a> Checker<'a> {
             );
         }
         Ok(())
+    }
+
+    /// Returns the digest of the first commit with the same index.
+    fn record_commit(&mut self, commit: &Arc<Commit>, epoch: EpochIndex) -> Checked<Digest> {
+        self.check_commit_epoch(commit, epoch)?;
+        if !self.commit_digests.contains_key(&commit.index) {
+            self.add_commit(commit, epoch)?;
+        }
+        Ok(*self.commit_digests.entry(commit.index).or_insert_with(|| commit.compute_digest()))
     }
 
     fn add_commit(&mut self, commit: &Arc<Commit>, epoch: EpochIndex) -> Checked {
@@ -128,6 +153,7 @@ impl<'a> Checker<'a> {
         self.ledger.unapplied_commits.push_back((commit.clone(), payload.clone()));
         self.evidence.record_commit(epoch.index(), commit.index, &payload);
         self.payloads.insert(commit.index, payload);
+        self.commits.insert(commit.index, commit.clone());
         Ok(())
     }
 
@@ -191,7 +217,10 @@ impl<'a> Checker<'a> {
             ArchiveCommand::AddRecord(record) => ArchiveWrite::Record(self.check_record(*record)?),
             ArchiveCommand::AddCertificate { certificate, timing } => {
                 self.check_certificate(&certificate)?;
-                if let Some(timing) = timing {
+                // The votes for a manifest are in no block.
+                let record = self.report.records.get(certificate.index.0 as usize - 1);
+                let is_manifest = record.is_some_and(|it| it.checkpoint.get_restart().is_some());
+                if let Some(timing) = timing.filter(|_| !is_manifest) {
                     let epoch = self.chain.find_certifying_epoch(certificate.index).index();
                     self.lag.record_certificate(certificate.index, (epoch, timing.certified_round));
                 }
@@ -260,6 +289,7 @@ impl<'a> Checker<'a> {
         self.report.counters.add(Counter::Slashes, record.slashes.len() as u64);
         let record = Arc::new(record);
         self.report.records.push(record.clone());
+        self.save_state();
         Ok(record)
     }
 
@@ -281,6 +311,13 @@ impl<'a> Checker<'a> {
                 result.is_ok(),
                 "a validator accepted {certificate:?}: {result:?}"
             );
+            let (index, base) = (certificate.index, self.last_certifiable_index);
+            ensure!(
+                OneHistoryPerIncarnation,
+                base.is_none_or(|base| index <= base),
+                "checkpoint {index} is certified, but a migration continues from {base:?}"
+            );
+            self.certified_index = index.max(self.certified_index);
         }
         Ok(())
     }
@@ -313,13 +350,33 @@ impl<'a> Checker<'a> {
         self.penalties.check_receipt(receipt)
     }
 
-    pub fn check_heap(&mut self, validator: ValidatorIndex, heap_bytes: u64) -> Checked {
+    /// Returns the encoded size of the commits after `evaluated_index` with their fragments, up to
+    /// what the limits of catch-up let a validator hold.
+    pub fn count_fetchable_bytes(&self, evaluated_index: CommitIndex) -> u64 {
+        let byte_counts = self.commits.range(evaluated_index + 1..).map(|(index, commit)| {
+            let fragments = self.payloads[index].fragments.iter();
+            encode(commit).len() + fragments.map(|fragment| fragment.count_bytes()).sum::<usize>()
+        });
+        let limits = &self.schedule.limits;
+        let max_bytes =
+            limits.catch_up_ranges * limits.blob_chunk_bytes + limits.catch_up_backlog_bytes;
+        byte_counts.sum::<usize>().min(max_bytes) as u64
+    }
+
+    /// `fetched_bytes` is the encoded size of what a catch-up may hold in addition. Decoded commits
+    /// take about 1.4 times that.
+    pub fn check_heap(
+        &mut self,
+        validator: ValidatorIndex,
+        heap_bytes: u64,
+        fetched_bytes: u64,
+    ) -> Checked {
         if self.schedule.is_honest(validator) {
-            let limit = self.schedule.max_heap_bytes;
+            let limit = self.schedule.max_heap_bytes + fetched_bytes * 3 / 2;
             ensure!(
                 Memory,
                 heap_bytes <= limit,
-                "validator {validator} holds {heap_bytes} bytes, but max_heap_bytes is {limit}"
+                "validator {validator} holds {heap_bytes} bytes, but max_heap_bytes and its catch-up allow {limit}"
             );
             self.report.max_heap_bytes = self.report.max_heap_bytes.max(heap_bytes);
         }

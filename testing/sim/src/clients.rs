@@ -89,6 +89,22 @@ impl Clients {
         }
     }
 
+    /// Drops the tasks that `manifest` may have abandoned, and plans the open period again.
+    pub fn follow_restart(&mut self, ledger: &ReferenceLedger, manifest: &Checkpoint) {
+        let is_kept = |task: &Task| match task.submission.body {
+            SubmissionBody::Response { challenge, .. } => {
+                ledger.is_seeded(Obligation::Response { challenge })
+            }
+            _ => false,
+        };
+        self.tasks.values_mut().for_each(|tasks| tasks.retain(is_kept));
+        self.cheated_obligations.retain(|&obligation| ledger.is_seeded(obligation));
+        let extension = manifest.extension.as_ref().expect("a manifest has an extension");
+        (self.round, self.next_opening) = (manifest.round, extension.opening_count);
+        self.load.period_count = self.load.period_count.max(ledger.period + 1);
+        self.plan_proofs(ledger);
+    }
+
     fn plan_proof_batch(
         &mut self,
         ledger: &ReferenceLedger,

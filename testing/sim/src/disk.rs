@@ -1,7 +1,10 @@
 //! An in-memory [`Store`] that loses as much in a power cut as its contract allows.
 
+mod restart;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::rc::Rc;
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
@@ -11,13 +14,14 @@ use proofledger_types::{
     decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, LoggedFragment, Snapshot, SnapshotPins, Store,
-    StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart, Snapshot, SnapshotPins,
+    Store, StoreResult,
 };
 use rand::RngExt;
 
 use crate::Random;
 use crate::violation::Checked;
+pub use restart::CheckpointRanges;
 
 /// One deep copy of each logged block and fragment, shared by all disks. A disk that held a validator's own
 /// allocation would hide it from the heap measurement.
@@ -95,6 +99,9 @@ pub struct Disk {
     signing_floor: Option<Round>,
     log_epoch: EpochIndex,
     handovers: Vec<Arc<Handover>>,
+    pending_restart: Option<Arc<PendingRestart>>,
+    /// The files from before `pending_restart`.
+    kept: Option<Rc<Disk>>,
     heartbeat_weight: u32,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
@@ -177,9 +184,8 @@ impl Disk {
 
     fn append_commit(&mut self, commit: Arc<Commit>) -> Checked {
         let (index, last_index) = (commit.index, self.last_commit_index);
-        let snapshot_index = self
-            .get_snapshot_checkpoint()
-            .map_or(CommitIndex(0), |checkpoint| checkpoint.commit_index);
+        let snapshot_index =
+            self.get_base_checkpoint().map_or(CommitIndex(0), |checkpoint| checkpoint.commit_index);
         ensure!(
             Crash,
             last_index < index && index <= last_index.max(snapshot_index) + 1,
@@ -235,6 +241,12 @@ impl Disk {
 
     fn get_snapshot_checkpoint(&self) -> Option<&Checkpoint> {
         self.snapshot.as_ref().map(|snapshot| &snapshot.certified.checkpoint)
+    }
+
+    /// Returns the checkpoint from which a replay starts.
+    fn get_base_checkpoint(&self) -> Option<&Checkpoint> {
+        let applied = self.pending_restart.as_ref().map(|restart| &restart.record.checkpoint);
+        self.get_snapshot_checkpoint().or(applied)
     }
 
     fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
@@ -318,10 +330,14 @@ impl Disk {
         self.log.range(start.unwrap_or(0)..)
     }
 
-    /// Returns whether every record up to a certificate at or after `index` is stored.
-    pub fn has_certified_history(&self, index: CheckpointIndex) -> bool {
+    /// Returns whether every record up to a certificate at or after `index` is stored or lost.
+    pub fn has_certified_history(
+        &self,
+        index: CheckpointIndex,
+        lost_ranges: &CheckpointRanges,
+    ) -> bool {
         let certified = self.certificates.range(index..).next();
-        certified.is_some_and(|(&end, _)| self.records.range(..=end).count() as u64 == end.0)
+        certified.is_some_and(|(&end, _)| !self.lacks_record(end, lost_ranges))
     }
 }
 
@@ -332,6 +348,10 @@ impl Store for Disk {
 
     fn read_heartbeat_weight(&self) -> StoreResult<u32> {
         Ok(self.heartbeat_weight)
+    }
+
+    fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {
+        Ok(self.pending_restart.as_deref().cloned())
     }
 
     fn read_handovers(&self) -> StoreResult<Vec<Handover>> {
@@ -447,7 +467,7 @@ impl Store for Disk {
     }
 
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>> {
-        let Some(snapshot) = self.get_snapshot_checkpoint() else { return Ok(Vec::new()) };
+        let Some(snapshot) = self.get_base_checkpoint() else { return Ok(Vec::new()) };
         let stored = self.records.range(..=snapshot.index);
         let successors = stored
             .map(|(&index, record)| (index, record.checkpoint.previous_digest))

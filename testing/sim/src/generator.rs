@@ -2,6 +2,7 @@
 
 mod coalition;
 mod limits;
+mod restarts;
 mod streams;
 mod upgrades;
 
@@ -27,6 +28,8 @@ const LONG_ABSENCE_ROUNDS: u32 = 130;
 
 /// Selects a second random stream for a seed, whose draws leave all others as they are.
 const VARIANT_STREAM: u64 = 1 << 63;
+/// Selects a third one, for the restarts.
+const RESTART_STREAM: u64 = 1 << 62;
 
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
@@ -86,6 +89,10 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         sdk.first_choice = censor.filter(|_| generator.0.random_bool(0.7));
     }
     Generator(Random::seed_from_u64(seed ^ VARIANT_STREAM)).add_stream_variants(&mut schedule);
+    let mut generator = Generator(Random::seed_from_u64(seed ^ RESTART_STREAM));
+    if generator.0.random_bool(0.3) {
+        generator.add_restarts(&mut schedule);
+    }
     schedule
 }
 
@@ -380,6 +387,7 @@ impl Generator {
             kind,
             validators,
             anchor: None,
+            follows_restart: false,
             round: parameters.get_deadline_round(period) + 1 - lead_rounds,
             trigger: self.choose_value([
                 RoundStart,

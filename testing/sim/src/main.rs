@@ -54,6 +54,9 @@ struct RunArguments {
     /// Keep the faults and parameters of this seed or JSON file, and vary only the timing and the keys.
     #[arg(long, value_parser = load_schedule)]
     schedule: Option<Box<Schedule>>,
+    /// Skip the schedules without a migration or a recovery.
+    #[arg(long)]
+    restarts_only: bool,
     /// Count only violations of this property as failures, to test its checker.
     #[arg(long)]
     only: Option<Property>,
@@ -108,9 +111,12 @@ fn run_seeds(arguments: &RunArguments) -> bool {
         while start_times.len() < thread_count.map_or(1, NonZeroUsize::get)
             && let Some(seed) = seeds.next()
         {
+            let schedule = build_schedule(seed, arguments.schedule.as_deref());
+            if arguments.restarts_only && !schedule.has_restart() {
+                continue;
+            }
             start_times.insert(seed, Instant::now());
             let sender = sender.clone();
-            let schedule = build_schedule(seed, arguments.schedule.as_deref());
             // The thread is detached, so that a schedule that hangs does not block the exit.
             std::thread::spawn(move || _ = sender.send((seed, run_schedule(&schedule))));
         }

@@ -53,6 +53,28 @@ pub enum Counter {
     /// Those among them that a later epoch than the validator's had certified.
     LaterEpochSnapshots,
     Handovers,
+    /// Certified manifests.
+    Migrations,
+    Recoveries,
+    /// Migrations that had to wait for a handover, or for a quorum with intact disks.
+    CancelledMigrations,
+    /// Bundles that less than a quorum applied.
+    FailedBundles,
+    /// One for each bundle and each validator that refused it.
+    RefusedBundles,
+    ForgedExports,
+    /// Choices of the market between unordered operations with one sequence number.
+    SelectedOperations,
+    /// Commits that only the exports decided.
+    OfflineCommits,
+    /// Receipted obligations that had not counted by the last checkpoint before a migration.
+    MigratedReceipts,
+    /// Certified checkpoints beyond the base of a recovery.
+    AbandonedCheckpoints,
+    /// Exits of validators whose data a manifest had abandoned.
+    MissedRestarts,
+    /// Messages from before a restart that a validator got after it.
+    ReplayedMessages,
     /// Exits and failed starts of validators that lacked the active version.
     OutdatedStops,
     /// Checkpoints that had to be certified within 10 rounds of their own round.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
-    ProviderId, Registry, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
+    ProviderId, Registry, RestartKind, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +26,7 @@ pub struct Schedule {
     pub snapshot_threshold_commits: u64,
     /// The rounds that a pruned log keeps in addition to those that a restart reads.
     pub retained_rounds: u64,
-    /// The limit on the heap of one honest validator.
+    /// The limit on the heap of one honest validator, apart from the commits that it is catching up on.
     pub max_heap_bytes: u64,
     pub delays: Delays,
     pub capacity: Capacity,
@@ -97,8 +97,8 @@ pub struct Load {
     /// The market sends one request with this many deposits, once.
     pub deposit_count: u64,
     pub sdk: Option<SdkLoad>,
-    /// The market schedules one protocol version after another until this epoch starts. Those
-    /// versions exist only in tests.
+    /// The market schedules one protocol version after another until this epoch starts, not counting
+    /// the epochs that restarts add. Those versions exist only in tests.
     pub last_epoch: EpochIndex,
     /// The market cancels an upgrade once, this many rounds before it is due, and schedules it again.
     pub cancellation_lead_rounds: Option<u64>,
@@ -130,6 +130,10 @@ pub struct Fault {
     pub round: Round,
     /// Replaces `round`.
     pub anchor: Option<Anchor>,
+    /// Replaces `round` with the time at which a quorum starts to apply the bundle of a restart. That
+    /// restart precedes this fault in the list, with only such faults between them.
+    #[serde(default)]
+    pub follows_restart: bool,
     pub trigger: Trigger,
     pub delay: Duration,
     /// `None` lasts until the end of the run.
@@ -152,6 +156,54 @@ pub const HANDOVER_STEPS: [Trigger; 6] = [
     Trigger::EpochStart,
     Trigger::FirstBlock,
 ];
+
+/// The triggers that a validator passes after it has applied a manifest, in order.
+pub const RESTART_STEPS: [Trigger; 6] = [
+    Trigger::ClosingVote,
+    Trigger::Handover,
+    Trigger::EpochStart,
+    Trigger::Proposal,
+    Trigger::FirstBlock,
+    Trigger::Commit,
+];
+
+/// What the operators do in a `migrate` or `recover`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestartPlan {
+    pub kind: RestartKind,
+    /// The validators whose disks are wiped at the stop, whatever their stake.
+    pub lost_disks: Vec<ValidatorIndex>,
+    /// The validators that get a backup from `backup_age_rounds` before the stop.
+    pub restored_backups: Vec<ValidatorIndex>,
+    pub backup_age_rounds: u64,
+    /// Those whose exports the first bundle has. If it fails, the next one has all.
+    pub exporters: Vec<ValidatorIndex>,
+    /// They miss the manifest, as long as the other correct validators are a quorum.
+    pub absent: Vec<ValidatorIndex>,
+    /// Less than a quorum applies the first bundle, even if more accept it.
+    pub has_split_votes: bool,
+    /// `apply` can record the manifest beside the key.
+    pub has_key_records: bool,
+    /// `None` selects the default.
+    pub grace_rounds: Option<u64>,
+}
+
+impl RestartPlan {
+    /// Returns a restart without a loss, in which all validators apply the bundle.
+    pub fn new(kind: RestartKind, exporters: impl IntoIterator<Item = u16>) -> Self {
+        Self {
+            kind,
+            lost_disks: Vec::new(),
+            restored_backups: Vec::new(),
+            backup_age_rounds: 0,
+            exporters: exporters.into_iter().map(ValidatorIndex).collect(),
+            absent: Vec::new(),
+            has_split_votes: false,
+            has_key_records: true,
+            grace_rounds: None,
+        }
+    }
+}
 
 /// An action of one of the fault's validators. A fault whose trigger does not occur starts a few
 /// rounds late.
@@ -219,6 +271,9 @@ pub enum FaultKind {
         loss_percent: u32,
     },
     Byzantine(Attack),
+    /// Cuts the power of all validators, which `Fault::validators` must list, and restarts the chain
+    /// from a manifest. Each step of the operators takes up to `Fault::duration`.
+    Restart(RestartPlan),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -391,6 +446,10 @@ impl Schedule {
         LATEST_PROTOCOL_VERSION + self.load.last_epoch.0
     }
 
+    pub fn has_restart(&self) -> bool {
+        self.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Restart(_)))
+    }
+
     /// Returns whether no Byzantine fault names `validator` at any time.
     pub(crate) fn is_honest(&self, validator: ValidatorIndex) -> bool {
         !self.iter_fault_kinds(validator).any(|kind| matches!(kind, FaultKind::Byzantine(_)))
@@ -429,7 +488,16 @@ impl Fault {
     pub fn new(kind: FaultKind, validators: impl IntoIterator<Item = u16>, round: Round) -> Self {
         let validators = validators.into_iter().map(ValidatorIndex).collect();
         let (trigger, delay, duration) = (Trigger::RoundStart, Duration::ZERO, None);
-        Self { kind, validators, round, anchor: None, trigger, delay, duration }
+        Self {
+            kind,
+            validators,
+            round,
+            anchor: None,
+            follows_restart: false,
+            trigger,
+            delay,
+            duration,
+        }
     }
 
     pub fn before_close(self, epoch: u32, lead_rounds: u64) -> Self {

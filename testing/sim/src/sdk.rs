@@ -160,6 +160,11 @@ impl SdkClient {
         }
     }
 
+    pub fn replace_planned_proofs(&mut self, ledger: &ReferenceLedger) {
+        self.planned_proofs.clear();
+        self.plan_proofs(ledger);
+    }
+
     pub fn start_due_proofs(&mut self, round: Round) {
         while self.planned_proofs.first().is_some_and(|planned| planned.0 <= round)
             && let Some((_, provider, period, slots)) = self.planned_proofs.pop_first()

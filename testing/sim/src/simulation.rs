@@ -5,10 +5,12 @@ mod boundary;
 mod coalition;
 mod faults;
 mod host;
+mod incarnations;
 mod links;
 mod process;
 mod progress;
 mod requests;
+mod restart;
 mod routing;
 
 use std::collections::BTreeMap;
@@ -18,7 +20,7 @@ use std::time::Duration;
 
 use proofledger_types::api::SubmitRequest;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Registry, Round, ValidatorIndex};
+use proofledger_types::{Chain, Handover, Incarnation, Registry, Round, ValidatorIndex};
 use rand::SeedableRng;
 use tracing::info_span;
 
@@ -33,7 +35,9 @@ use crate::{Counter, Occasion, Random, Report, Schedule, Violation};
 use api::{Api, ApiEvent};
 use faults::FaultState;
 use host::Host;
+use incarnations::Incarnations;
 use progress::Progress;
+use restart::{RestartEvent, Restarts};
 
 /// Executes `schedule`, and returns the first violation if there is one.
 pub fn run_schedule(schedule: &Schedule) -> Result<Report, Violation> {
@@ -68,12 +72,15 @@ enum Event {
     StartRound(Round),
     StartFault(usize),
     EndFault(usize),
+    Restart(RestartEvent),
+    /// The host has exited because a manifest, which the handovers lead to, has abandoned its data.
+    Abandon(HostId, Vec<Handover>),
     CheckProgress,
 }
 
 struct Simulation<'a> {
     schedule: &'a Schedule,
-    /// Has each handover as soon as any validator stores it. Every process has a chain of its own.
+    /// That of `checker`. It has each handover as soon as any validator stores it. Every process has a chain of its own.
     chain: Arc<Chain>,
     registry: Arc<Registry>,
     random: Random,
@@ -94,7 +101,10 @@ struct Simulation<'a> {
     /// The disk that each rollback, by fault index, restores at each validator.
     backups: BTreeMap<(usize, ValidatorIndex), Disk>,
     progress: Progress,
+    /// That of the selected incarnation.
     checker: Checker<'a>,
+    incarnations: Incarnations<'a>,
+    restarts: Restarts<'a>,
     trace_hasher: DefaultHasher,
 }
 
@@ -119,11 +129,19 @@ impl<'a> Simulation<'a> {
             coalition: None,
             fault_states: vec![FaultState::Waiting; schedule.faults.len()],
             fault_rounds: (schedule.faults.iter())
-                .map(|fault| fault.anchor.map_or(fault.round, |_| Round::MAX))
+                .map(|fault| match fault.anchor.is_some() || fault.follows_restart {
+                    true => Round::MAX,
+                    false => fault.round,
+                })
                 .collect(),
             backups: BTreeMap::new(),
             progress: Progress::default(),
             checker: Checker::new(schedule, chain.clone(), &registry),
+            incarnations: Incarnations {
+                current: Incarnation::from_chain_id(chain.id()),
+                unselected: BTreeMap::new(),
+            },
+            restarts: Restarts::new(schedule),
             trace_hasher: DefaultHasher::new(),
             registry: Arc::new(registry),
             chain,
@@ -169,6 +187,8 @@ impl<'a> Simulation<'a> {
             Event::StartRound(round) => self.start_round(round),
             Event::StartFault(index) => self.start_fault(index)?,
             Event::EndFault(index) => self.end_fault(index)?,
+            Event::Restart(event) => self.handle_restart_event(event)?,
+            Event::Abandon(id, handovers) => self.abandon_data(id, handovers)?,
             Event::CheckProgress => self.check_progress()?,
         }
         Ok(())

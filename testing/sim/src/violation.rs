@@ -27,6 +27,11 @@ pub enum Property {
     Slash,
     /// An epoch ends exactly when an upgrade is due, and nobody enters a version that it lacks.
     Epoch,
+    /// A manifest continues the history that it closes, and a validator keeps to the history of the
+    /// last manifest that it has followed. A migration abandons no certified checkpoint.
+    OneHistoryPerIncarnation,
+    /// After a migration, all receipted evidence has counted and every committed operation is applied.
+    ReceiptBeforeMigrationPreventsSlash,
     /// Every stored certificate is valid.
     Certificate,
     /// With a connected honest quorum, a checkpoint is certified within 10 rounds.

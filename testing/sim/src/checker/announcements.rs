@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use proofledger_types::{Certificate, CheckpointIndex, Epoch, Round, ValidatorIndex};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Announcements {
     /// The last checkpoint that an ordered certificate covers.
     pub index: CheckpointIndex,

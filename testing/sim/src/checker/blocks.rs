@@ -9,6 +9,7 @@ use proofledger_types::{Committee, Digest, Epoch, EpochIndex, Round, StakeTally,
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
 
+#[derive(Clone)]
 struct SentBlock {
     digest: Digest,
     /// The authors of the sent blocks that have this position as a parent.
@@ -18,7 +19,7 @@ struct SentBlock {
     is_unrecoverable: bool,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct BlockChecker {
     /// The time of the first honest proposal of each round.
     round_starts: BTreeMap<(EpochIndex, Round), Duration>,
@@ -113,6 +114,12 @@ impl BlockChecker {
             digests.len()
         );
         Ok(())
+    }
+
+    pub fn forget_later_epochs(&mut self, last_epoch: EpochIndex) {
+        self.round_starts.retain(|&(epoch, _), _| epoch <= last_epoch);
+        self.sent_blocks.retain(|&(_, epoch, _), _| epoch <= last_epoch);
+        self.uncited_blocks.retain(|&(_, epoch, ..), _| epoch <= last_epoch);
     }
 
     pub fn record_rollback(&mut self, committee: &Committee, validator: ValidatorIndex) {

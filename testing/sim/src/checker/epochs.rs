@@ -22,6 +22,7 @@ impl Checker<'_> {
             let result = self.chain.add_handover(handover);
             ensure!(Epoch, result.is_ok(), "a validator stored {handover:?}: {result:?}");
             self.ledger.start_epoch(self.chain.latest_epoch().clone());
+            self.save_state();
             self.report.counters.add(Counter::Handovers, 1);
         }
         self.check_last_commit()

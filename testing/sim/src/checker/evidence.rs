@@ -10,6 +10,7 @@ use proofledger_types::*;
 
 use super::ReferenceLedger;
 use super::order::{ReferencePayload, sum_stake};
+use super::penalties::PenaltyChecker;
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
 
@@ -54,6 +55,7 @@ struct Close {
     start_counts: Vec<u64>,
 }
 
+#[derive(Clone)]
 struct PromisedFragment {
     header: FragmentHeader,
     /// Those with valid and authentic evidence in the fragment.
@@ -63,6 +65,7 @@ struct PromisedFragment {
     signers: BTreeSet<ValidatorIndex>,
 }
 
+#[derive(Clone)]
 pub struct EvidenceChecker {
     chain: Arc<Chain>,
     provider_keys: Vec<PublicKey>,
@@ -111,6 +114,34 @@ impl EvidenceChecker {
             misses: HashMap::new(),
             chain,
         }
+    }
+
+    /// Continues from the state of a manifest, in which no promise and no admission is left.
+    pub fn restart_history(
+        &mut self,
+        chain: Arc<Chain>,
+        ledger: &ReferenceLedger,
+        penalties: &PenaltyChecker,
+    ) {
+        self.chain = chain;
+        self.period_seeds.truncate(ledger.period as usize + 1);
+        self.challenge_seeds
+            .retain(|&challenge, _| ledger.is_seeded(Obligation::Response { challenge }));
+        self.misses.retain(|obligation, _| penalties.uncounted_obligations.contains(obligation));
+        self.settlement = (ledger.get_commit_index(), Instant::default());
+        self.open_promises.fill(BTreeSet::new());
+        self.cleared.fill(Instant::default());
+        (self.max_due_rounds, self.releases, self.claims) = Default::default();
+    }
+
+    /// Iterates over the unmissed obligations for which a certified receipt can exist.
+    pub fn iter_covered(&self) -> impl Iterator<Item = Obligation> {
+        self.claims.iter().filter_map(|(&obligation, claims)| {
+            let is_covering = |claim: &Claim| {
+                matches!(*claim, Claim::Certified(header) if self.precedes_fragment(obligation, header))
+            };
+            claims.iter().any(is_covering).then_some(obligation)
+        })
     }
 
     /// A validator has published `challenge` after it evaluated `leader`.

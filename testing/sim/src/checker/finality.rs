@@ -41,7 +41,8 @@ impl Checker<'_> {
                 && self.schedule.is_honest(validator)
                 && let Some(key) = self.find_retained_key(body, index)
             {
-                self.rejected_items.insert(key, reason);
+                let last_index = self.commits.keys().next_back().copied().unwrap_or_default();
+                self.rejected_items.entry(key).or_insert((reason, last_index));
             }
         }
     }

@@ -27,7 +27,7 @@ pub enum Health {
     NoQuorum,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct LagChecker {
     /// The worst health during each round.
     health: BTreeMap<(EpochIndex, Round), Health>,
@@ -66,6 +66,15 @@ impl LagChecker {
         *earliest = certified_round.min(*earliest);
     }
 
+    /// Forgets what `manifest` abandons. Its epoch had reached `last_round` at the stop.
+    pub fn restart_history(&mut self, manifest: &Checkpoint, last_round: Round) {
+        let epoch = manifest.get_epoch();
+        self.health.retain(|&(each, _), _| each <= epoch);
+        self.closes.split_off(&(manifest.commit_index + 1));
+        let abandoned = self.certified_rounds.split_off(&manifest.index).into_values();
+        self.record_certificate(manifest.index, abandoned.fold((epoch, last_round), Ord::min));
+    }
+
     /// Checks that `checkpoint` closes recent deadlines if the cluster has been healthy for a while.
     fn check_closure(&self, checkpoint: &Checkpoint, saturated_round: Option<Round>) -> Checked {
         let (epoch, round) = (checkpoint.get_epoch(), checkpoint.round);
@@ -90,6 +99,10 @@ impl LagChecker {
             if checkpoint.get_saturated_rounds() > saturated_rounds {
                 saturated_rounds = checkpoint.get_saturated_rounds();
                 saturated_round = Some(checkpoint.round);
+            }
+            // It is derived and certified while no round passes.
+            if checkpoint.get_restart().is_some() {
+                continue;
             }
             self.check_closure(checkpoint, saturated_round)?;
             // Rounds step back at a boundary, so a later epoch's certificate could hide a late one.

@@ -23,13 +23,14 @@ pub struct ReferencePayload {
     pub cleared_rounds: Vec<Round>,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Entry {
     list: Vec<FragmentRef>,
     voters: BTreeSet<ValidatorIndex>,
     block_count: usize,
 }
 
+#[derive(Clone)]
 pub struct ReferenceOrder {
     /// The validators whose votes say nothing about their disks.
     byzantine: BTreeSet<ValidatorIndex>,
@@ -73,6 +74,11 @@ impl ReferenceOrder {
     pub fn record_fragment(&mut self, validator: ValidatorIndex, fragment: &Arc<Fragment>) {
         let entry = self.logged.entry(fragment.digest());
         entry.or_insert_with(|| (fragment.clone(), BTreeSet::new())).1.insert(validator);
+    }
+
+    /// A restart can abandon an epoch with the index of the next one.
+    pub fn forget_epoch(&mut self) {
+        self.epoch = None;
     }
 
     pub fn find_fragment(&self, digest: Digest) -> Option<&Arc<Fragment>> {

@@ -10,10 +10,10 @@ use proofledger_types::{
 use super::reference::Uncounted;
 use crate::violation::Checked;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct PenaltyChecker {
-    receipt_signers: HashMap<Obligation, ValidatorId>,
-    uncounted_obligations: HashSet<Obligation>,
+    pub receipt_signers: HashMap<Obligation, ValidatorId>,
+    pub uncounted_obligations: HashSet<Obligation>,
     penalized: HashSet<(SlotId, Period)>,
     /// The slashes that later records must list, in order.
     expected_slashes: VecDeque<Slash>,

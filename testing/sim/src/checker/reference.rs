@@ -7,11 +7,12 @@ mod market;
 mod offers;
 mod overload;
 mod periods;
+mod restart;
 mod seeds;
 mod submissions;
 mod upgrades;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Commit};
@@ -21,6 +22,7 @@ use proofledger_types::*;
 use self::challenges::Challenge;
 use self::market::Slot;
 use self::overload::Overload;
+pub use self::restart::RestartInputs;
 use self::upgrades::Upgrades;
 use super::ReferencePayload;
 use super::announcements::Announcements;
@@ -35,6 +37,7 @@ pub struct Uncounted {
     pub challenges: Vec<MissedChallenge>,
 }
 
+#[derive(Clone)]
 pub struct ReferenceLedger {
     chain: Arc<Chain>,
     /// The epoch whose rules apply to the next commit.
@@ -55,6 +58,10 @@ pub struct ReferenceLedger {
     pub seeds: Seeds,
     last_commit: (CommitIndex, Digest, Round),
     checkpoint_round: Round,
+    /// The round up to which deadlines have passed.
+    closed_round: Round,
+    /// No commit below this leader round announces an obligation or files a challenge.
+    pub grace_end_round: Round,
     /// The checkpoint that opened `period`.
     opening_index: CheckpointIndex,
     /// The leader round of the commit that opened `period`.
@@ -73,6 +80,8 @@ pub struct ReferenceLedger {
     pub market_sequence: u64,
     /// The applied market operations, and the acceptances that have given a slot a new owner.
     pub effective_items: std::collections::BTreeSet<ItemKey>,
+    /// The operation that has used each sequence number.
+    pub used_operations: BTreeMap<u64, MarketOperation>,
     pub upgrades: Upgrades,
 }
 
@@ -94,6 +103,9 @@ impl ReferenceLedger {
             seeds: Seeds::new(chain.genesis_epoch()),
             last_commit: (CommitIndex(0), chain.id(), Round(0)),
             checkpoint_round: Round(0),
+            closed_round: Round(0),
+            grace_end_round: Round(0),
+            used_operations: BTreeMap::new(),
             opening_index: CheckpointIndex(1),
             opening_round: Round(0),
             announcement_round: None,
@@ -179,6 +191,7 @@ impl ReferenceLedger {
         );
 
         let (closed_round, deadline_round) = (self.compute_closed_round(), self.deadline_round);
+        self.closed_round = closed_round;
         self.check_details(record)?;
         self.apply_slashes(&record.slashes)?;
         let challenges = self.close_challenges(checkpoint, closed_round)?;
@@ -265,8 +278,10 @@ impl ReferenceLedger {
         }
         self.apply_overload(previous_round);
         self.seed_challenges(covering_index);
-        self.announce_challenges(covering_index - 1);
-        self.announce_period();
+        if !self.is_in_grace() {
+            self.announce_challenges(covering_index - 1);
+            self.announce_period();
+        }
     }
 
     /// Applies the header of `block`. Returns `None` if the block is ignored.

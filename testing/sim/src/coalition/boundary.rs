@@ -1,5 +1,7 @@
 //! The coalition at the end of an epoch, when the other validators are in different DAGs.
 
+use std::sync::Arc;
+
 use proofledger_consensus::BlockRef;
 use proofledger_types::*;
 use proofledger_validator::{EpochTag, PeerMessage, StreamMessage};
@@ -18,6 +20,18 @@ impl Coalition {
             let previous = std::mem::replace(&mut self.dag, selected);
             self.other_dags.insert(previous.epoch.index(), previous);
         }
+    }
+
+    /// Continues in the epoch that a manifest has just added to `chain`.
+    pub fn follow_restart(&mut self, chain: Arc<Chain>) {
+        let epoch = chain.latest_epoch();
+        let dag = EpochState::new(epoch, self.dag.factory.clone_for_epoch(epoch.clone()));
+        let previous = std::mem::replace(&mut self.dag, dag);
+        self.other_dags.insert(previous.epoch.index(), previous);
+        self.other_dags.split_off(&epoch.index());
+        // The checkers would take the evidence for an abandoned seed as valid.
+        self.evidence.clear();
+        self.chain = chain;
     }
 
     pub fn is_uncited(&self, reference: BlockRef) -> bool {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::api::{ChallengeInfo, LoadTable};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{Checkpoint, ProviderId, ValidatorIndex};
 use proofledger_validator::CertifiedView;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -41,6 +41,8 @@ pub struct Api {
     censor: Censor,
     /// The certified statuses, oldest first.
     history: Vec<Rc<CertifiedStatuses>>,
+    /// The generation in which the providers have planned the open period.
+    generation: u32,
     /// When `Attack::LateCertificates` started.
     late_certificates_start: Option<Duration>,
 }
@@ -66,7 +68,13 @@ impl Simulation<'_> {
         let client = SdkClient::new(Arc::new(self.chain.clone_at_genesis()), seed, load, random);
         let censor = Censor::draw_behavior(&mut self.random);
         info!(?censor, "the SDK starts");
-        self.api = Some(Api { client, censor, history: Vec::new(), late_certificates_start: None });
+        self.api = Some(Api {
+            client,
+            censor,
+            history: Vec::new(),
+            generation: 0,
+            late_certificates_start: None,
+        });
         self.events.push(self.now, Event::Api(ApiEvent::Tick));
     }
 
@@ -133,8 +141,10 @@ impl Simulation<'_> {
                 }
             }
             ApiEvent::Response(call_id, response) => {
-                self.download_handovers(&response);
+                let is_valid = self.download_handovers(&response);
+                let response = if is_valid { response } else { ApiResponse::Failure };
                 self.update_sdk(|client, _| client.handle_response(call_id, response));
+                self.plan_proofs_after_restart();
             }
             ApiEvent::Challenge(validator, info) => {
                 self.update_sdk(|client, _| client.handle_streamed_challenge(validator, &info));
@@ -142,20 +152,40 @@ impl Simulation<'_> {
         }
     }
 
-    /// Gives the SDK the handovers that precede the checkpoint or the receipt in `response`.
-    fn download_handovers(&self, response: &ApiResponse) {
-        let epoch = match response {
-            ApiResponse::CertifiedStatus(answer) => Some(answer.checkpoint.get_epoch()),
-            ApiResponse::Results(answer) => {
-                answer.certified_receipts.iter().map(|receipt| receipt.header.epoch.index()).max()
+    /// Gives the SDK the handovers that precede the checkpoint or the receipt in `response`. Returns
+    /// false if they show that a restart has abandoned it.
+    fn download_handovers(&self, response: &ApiResponse) -> bool {
+        let (incarnation, handover_count, checkpoint) = match response {
+            ApiResponse::CertifiedStatus(answer) => {
+                let checkpoint = &answer.checkpoint;
+                let count = checkpoint.get_epoch().to_usize()
+                    + usize::from(checkpoint.get_restart().is_some());
+                (checkpoint.get_incarnation(), count, Some(checkpoint))
             }
-            _ => None,
+            ApiResponse::Results(answer) => {
+                let epochs = answer.certified_receipts.iter().map(|receipt| receipt.header.epoch);
+                let Some(epoch) = epochs.max_by_key(|epoch| epoch.index()) else { return true };
+                let incarnation = epoch.get_identity(self.chain.genesis_epoch()).get_incarnation();
+                (incarnation, epoch.index().to_usize(), None)
+            }
+            _ => return true,
         };
-        let Some((api, epoch)) = self.api.as_ref().zip(epoch) else { return };
+        let Some(api) = &self.api else { return true };
+        let source = self.incarnations.unselected.get(&incarnation).unwrap_or(&self.checker);
+        let preceding = Vec::from_iter(source.chain.iter_handovers().take(handover_count).cloned());
         let chain = &api.client.view.chain;
-        let preceding = self.chain.iter_handovers().take(epoch.to_usize());
-        for handover in preceding.skip(chain.latest_epoch().index().to_usize()) {
-            chain.add_handover(handover).expect("the checker has verified the handover");
+        let result = chain.add_handovers(&preceding);
+        let result = result.and_then(|()| checkpoint.map_or(Ok(()), |it| chain.check_history(it)));
+        assert!(result.is_ok() || incarnation != self.incarnations.current, "{result:?}");
+        result.is_ok()
+    }
+
+    /// Providers plan the open period again once their client has learned of a restart.
+    fn plan_proofs_after_restart(&mut self) {
+        let Some(Api { client, generation, .. }) = &mut self.api else { return };
+        let known = client.view.clock.head.generation;
+        if std::mem::replace(generation, known) < known {
+            self.update_sdk(|client, ledger| client.replace_planned_proofs(ledger));
         }
     }
 
@@ -278,11 +308,10 @@ impl Simulation<'_> {
     /// Gives the censors each status as soon as any validator has it.
     pub(super) fn record_view(&mut self, view: &CertifiedView) {
         let Some(mut api) = self.api.take() else { return };
-        if api
-            .history
-            .last()
-            .is_none_or(|last| last.checkpoint.index < view.certified.checkpoint.index)
-        {
+        let get_position = |it: &Checkpoint| (it.get_incarnation().generation, it.index);
+        if (api.history.last()).is_none_or(|last| {
+            get_position(&last.checkpoint) < get_position(&view.certified.checkpoint)
+        }) {
             api.history.push(self.copy_statuses(view));
         }
         self.api = Some(api);

@@ -4,8 +4,8 @@ use proofledger_types::Round;
 use proofledger_validator::FatalError;
 use tracing::info;
 
-use super::Simulation;
 use super::process::Process;
+use super::{Event, Simulation};
 use crate::network::HostId;
 use crate::violation::Checked;
 use crate::{Anchor, Counter};
@@ -16,9 +16,9 @@ impl Simulation<'_> {
         let ledger = &self.checker.ledger;
         for (fault, fault_round) in self.schedule.faults.iter().zip(&mut self.fault_rounds) {
             let Some(Anchor { epoch, lead_rounds }) = fault.anchor else { continue };
-            let end_round = match epoch < ledger.get_period_epoch() {
+            let end_round = match epoch.0 < ledger.count_period_upgrades() {
                 true => Some(round),
-                false => ledger.predict_epoch_end().filter(|_| epoch == ledger.epoch.index()),
+                false => ledger.predict_epoch_end().filter(|_| epoch.0 == ledger.count_upgrades()),
             };
             if let Some(end_round) = end_round.filter(|_| *fault_round == Round::MAX) {
                 *fault_round = end_round.saturating_sub(lead_rounds).max(round);
@@ -46,8 +46,24 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    /// Keeps `id` down until its binary changes. Only an outdated validator may stop.
+    /// Keeps `id` down until its binary changes. Only an outdated validator may stop, and
+    /// one that has missed a manifest.
     pub(super) fn handle_fatal_error(&mut self, id: HostId, error: FatalError) -> Checked {
+        if let FatalError::MissedRestart { generation, handovers } = error {
+            let own = self.checker.incarnation;
+            ensure!(
+                Crash,
+                own != self.incarnations.current || generation > own.generation,
+                "{id:?} abandons the data of the current {own:?}"
+            );
+            info!(generation, "missed a restart");
+            let host = self.get_host(id);
+            (host.has_stopped, host.is_abandoning) = (true, true);
+            self.close_connections(id);
+            self.events
+                .push(self.now + self.schedule.delays.disk_sync, Event::Abandon(id, handovers));
+            return Ok(());
+        }
         let is_expected = matches!(error, FatalError::UnsupportedVersion { .. });
         ensure!(Crash, is_expected && self.is_outdated(id), "{id:?} stopped: {error}");
         info!(%error, "stopped");

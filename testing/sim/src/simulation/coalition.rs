@@ -8,7 +8,7 @@ use proofledger_types::{EpochIndex, ValidatorIndex};
 use proofledger_validator::{PeerMessage, extract_votes};
 use rand::SeedableRng;
 
-use super::process::Input;
+use super::process::{Input, Process};
 use super::{Event, Simulation};
 use crate::coalition::{Coalition, LinkAction};
 use crate::network::HostId;
@@ -52,11 +52,12 @@ impl Simulation<'_> {
             matches!(fault.kind, FaultKind::Partition { .. } | FaultKind::SlowLinks(_))
                 && fault.validators.contains(&from.validator)
         };
-        let is_ignored = self.coalition.as_ref().is_some_and(|coalition| {
-            coalition.strategy.parent_selections == [ParentSelection::Timely]
-                && recipient.is_none()
-                && self.iter_active_faults().any(is_late)
-        });
+        let is_ignored = !self.is_current_selected()
+            || self.coalition.as_ref().is_some_and(|coalition| {
+                coalition.strategy.parent_selections == [ParentSelection::Timely]
+                    && recipient.is_none()
+                    && self.iter_active_faults().any(is_late)
+            });
         let Some(coalition) = self.coalition.as_mut().filter(|_| !is_ignored) else { return };
         coalition.select_epoch(epoch);
         match (recipient, message) {
@@ -94,13 +95,15 @@ impl Simulation<'_> {
         occasion: Occasion,
     ) -> Checked {
         let Some(coalition) = &mut self.coalition else { return Ok(()) };
-        let Some(process) = &self.hosts[HostId::from(victim).to_usize()].process else {
+        let is_current = |process: &&Process| process.incarnation == self.incarnations.current;
+        let process = self.hosts[HostId::from(victim).to_usize()].process.as_deref();
+        let Some(process) = process.filter(is_current) else {
             return Ok(());
         };
         let epoch = process.sequencer.epoch().index();
         coalition.select_epoch(epoch);
         let processes = self.hosts.iter().filter_map(|host| host.process.as_deref());
-        let states = (processes.filter(|process| !process.id.is_fork))
+        let states = (processes.filter(is_current).filter(|process| !process.id.is_fork))
             .filter(|process| process.sequencer.epoch().index() == epoch)
             .map(|process| (process.id.validator, process.sequencer.consensus()));
         let move_count = coalition.handle_occasion(&states.collect(), victim, occasion);

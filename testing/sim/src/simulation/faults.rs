@@ -6,8 +6,10 @@ use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorIndex, enco
 use proofledger_validator::{EpochTag, PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
+use super::host::Host;
 use super::process::Input;
 use super::{Event, Simulation};
+use crate::disk::Disk;
 use crate::network::HostId;
 use crate::violation::Checked;
 use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
@@ -45,11 +47,17 @@ impl<'a> Simulation<'a> {
 
     pub(super) fn trigger_round_faults(&mut self, round: Round) {
         for (index, fault) in self.schedule.faults.iter().enumerate() {
-            if let FaultKind::Crash(DiskFault::Rollback { age_rounds }) = fault.kind
-                && round + age_rounds >= self.fault_rounds[index]
+            let (validators, age_rounds) = match &fault.kind {
+                FaultKind::Crash(DiskFault::Rollback { age_rounds }) => {
+                    (&fault.validators, *age_rounds)
+                }
+                FaultKind::Restart(plan) => (&plan.restored_backups, plan.backup_age_rounds),
+                _ => continue,
+            };
+            if round + age_rounds >= self.fault_rounds[index]
                 && self.fault_states[index] == FaultState::Waiting
             {
-                for &validator in &fault.validators {
+                for &validator in validators {
                     let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
                     self.backups.entry((index, validator)).or_insert_with(|| disk.take_backup());
                 }
@@ -84,9 +92,16 @@ impl<'a> Simulation<'a> {
 
     pub(super) fn start_fault(&mut self, index: usize) -> Checked {
         let fault = &self.schedule.faults[index];
-        if fault.kind == FaultKind::Crash(DiskFault::Wipe)
-            && self.must_defer_wipe(&fault.validators)
-        {
+        let must_defer = match fault.kind {
+            FaultKind::Crash(DiskFault::Wipe) => {
+                self.is_restarting() || self.must_defer_wipe(&fault.validators)
+            }
+            FaultKind::Crash(DiskFault::Rollback { .. }) | FaultKind::Restart(_) => {
+                self.is_restarting()
+            }
+            _ => false,
+        };
+        if must_defer {
             let round = self.checker.blocks.get_round();
             ensure!(
                 Liveness,
@@ -102,6 +117,9 @@ impl<'a> Simulation<'a> {
         info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round().0, "a fault starts");
         self.increment_counter(Counter::Faults);
         self.fault_states[index] = FaultState::Active;
+        if let FaultKind::Restart(_) = fault.kind {
+            return self.start_restart(index);
+        }
         if let Some(duration) = fault.duration {
             self.events.push(self.now + duration, Event::EndFault(index));
         }
@@ -151,19 +169,25 @@ impl<'a> Simulation<'a> {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
         let (recovering, correct): (Vec<_>, Vec<_>) = others.partition(|&validator| {
-            let gaps = self.hosts[HostId::from(validator).to_usize()].disk.read_history_gaps();
-            self.is_recovering(validator)
-                || (self.schedule.loses_disk(validator) && gaps.is_ok_and(|gaps| !gaps.is_empty()))
+            self.is_recovering(validator) || self.is_backfilling(validator)
         });
         !recovering.is_empty()
             && !committee.is_quorum(StakeTally::from_validators(committee, correct).stake())
     }
 
     pub(super) fn is_recovering(&self, validator: ValidatorIndex) -> bool {
-        matches!(self.hosts[HostId::from(validator).to_usize()].disk.read_signing_floor(), Ok(None))
+        let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
+        matches!(disk.read_signing_floor(), Ok(None)) || self.is_abandoned(disk)
     }
 
-    fn crash_validator(
+    /// Returns whether `validator` can have lost records that it has not fetched again.
+    pub(super) fn is_backfilling(&self, validator: ValidatorIndex) -> bool {
+        let disk = self.hosts[HostId::from(validator).to_usize()].disk.get_state();
+        (self.schedule.loses_disk(validator) || self.incarnations.current.generation > 0)
+            && disk.needs_backfill(&self.restarts.lost_ranges)
+    }
+
+    pub(super) fn crash_validator(
         &mut self,
         fault_index: usize,
         validator: ValidatorIndex,
@@ -171,12 +195,17 @@ impl<'a> Simulation<'a> {
     ) -> Checked {
         self.stop_process(validator.into())?;
         self.close_connections(validator.into());
-        let disk = &mut self.hosts[HostId::from(validator).to_usize()].disk;
+        let Host { disk, applied_disk, .. } = &mut self.hosts[HostId::from(validator).to_usize()];
         if disk_fault != DiskFault::PowerCut {
-            *disk = self.backups.remove(&(fault_index, validator)).unwrap_or_default();
+            // The operator may apply the last bundle to the empty directory.
+            let reapplied = applied_disk.as_deref().filter(|_| self.restarts.draw_bool(0.5));
+            let backup = self.backups.remove(&(fault_index, validator));
+            *disk = backup.or(reapplied.map(Disk::clone_as_lost)).unwrap_or_default();
         }
         if let DiskFault::Rollback { .. } = disk_fault {
-            self.checker.blocks.record_rollback(self.chain.genesis_epoch().committee(), validator);
+            for checker in self.incarnations.unselected.values_mut().chain([&mut self.checker]) {
+                checker.blocks.record_rollback(self.chain.genesis_epoch().committee(), validator);
+            }
         }
         disk.cut_power(&mut self.random)
     }
@@ -247,9 +276,11 @@ impl<'a> Simulation<'a> {
                 FaultKind::Partition { .. }
                 | FaultKind::ApiOutage { .. }
                 | FaultKind::Reconnect
+                | FaultKind::Restart(_)
                 | FaultKind::SplitVotes => {}
             }
         }
+        impairments.is_down |= self.get_host(id.validator).is_held;
         impairments.is_down |=
             id.is_fork && !attacks.iter().any(|attack| matches!(attack, Attack::Fork { .. }));
         let clock_rate = if attacks.contains(&Attack::FastClock) { FAST_CLOCK_RATE } else { 1 };
@@ -280,7 +311,7 @@ impl<'a> Simulation<'a> {
             self.close_connections(id);
         }
         let host = &mut self.hosts[id.to_usize()];
-        (host.config.max_protocol_version, host.has_stopped) = (max_version, false);
+        (host.config.max_protocol_version, host.has_stopped) = (max_version, host.is_abandoning);
         host.disk.cut_power(&mut self.random)
     }
 
@@ -288,7 +319,8 @@ impl<'a> Simulation<'a> {
     fn start_fork(&mut self, id: HostId) -> Checked {
         self.get_host(id).disk = self.get_host(id.validator).disk.take_backup();
         self.start_process(id)?;
-        let epoch = EpochTag { generation: 0, index: self.get_host(id).disk.get_log_epoch() };
+        let Some(process) = &self.get_host(id).process else { return Ok(()) };
+        let epoch = EpochTag::new(process.sequencer.epoch());
         let answer =
             encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()).into_envelope(epoch));
         for peer in self

@@ -1,9 +1,10 @@
 //! The machine of a validator: its disk, and the start, scheduling and end of its process.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::SubmitRequest;
+use proofledger_types::api::{NodePhase, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, ValidatorIndex, ValidatorKeys};
 use proofledger_validator::{CertifiedView, Config, restore};
@@ -19,6 +20,9 @@ use crate::time::draw_delay;
 use crate::violation::Checked;
 use crate::{Attack, Counter, Occasion, Schedule};
 
+/// The initial difference between the wall clocks of consecutive validators.
+const CLOCK_OFFSET_MS: u64 = 3_600_000;
+
 pub struct Host {
     pub config: Config,
     pub disk: Disk,
@@ -26,6 +30,14 @@ pub struct Host {
     pub process: Option<Box<Process>>,
     /// The process has exited because its binary lacks the active version.
     pub has_stopped: bool,
+    /// It has exited for a missed manifest instead, and moves its data aside before it starts again.
+    pub is_abandoning: bool,
+    /// The operator of a restart keeps it stopped.
+    pub is_held: bool,
+    /// What the last `apply` has installed, if the record beside the key names that manifest.
+    pub applied_disk: Option<Rc<Disk>>,
+    /// The lead of its wall clock, which must affect nothing.
+    pub clock_offset_ms: u64,
     pub impairments: Impairments,
     pub attacker: Attacker,
     /// The time of the only `Event::Wake` that is not obsolete.
@@ -49,6 +61,10 @@ impl Host {
             disk: Disk::new_initialized(),
             process: None,
             has_stopped: false,
+            is_abandoning: false,
+            is_held: false,
+            applied_disk: None,
+            clock_offset_ms: u64::from(own_index.0) * CLOCK_OFFSET_MS,
             impairments: Impairments::default(),
             wake_at: None,
         }
@@ -67,31 +83,47 @@ impl Host {
 impl Simulation<'_> {
     pub(super) fn start_process(&mut self, id: HostId) -> Checked {
         let _span = info_span!("start", validator = id.validator.0, id.is_fork).entered();
-        let Host { config, disk, .. } = &self.hosts[id.to_usize()];
+        self.select_incarnation(self.hosts[id.to_usize()].disk.get_incarnation(&self.chain));
+        self.restore_process(id)?;
+        self.select_current_incarnation();
+        if self.get_host(id).process.is_none() {
+            return Ok(());
+        }
+        self.update_sdk(|client, _| client.handle_reset(id.validator));
+        match id.is_fork {
+            true => Ok(()),
+            false => self.handle_occasion(id.validator, Occasion::Start),
+        }
+    }
+
+    fn restore_process(&mut self, id: HostId) -> Checked {
+        let Host { config, disk, applied_disk, .. } = &self.hosts[id.to_usize()];
         let mut effects = Vec::new();
         let collect_effect = |effect| {
             effects.push(effect);
             Ok(())
         };
         let config = Config { chain: Arc::new(config.chain.clone_at_genesis()), ..config.clone() };
-        let (sequencer, evaluator) =
+        let (mut sequencer, evaluator) =
             match restore(config, self.registry.clone(), disk, Duration::ZERO, collect_effect) {
                 Ok(restored) => restored,
                 Err(error) => return self.handle_fatal_error(id, error),
             };
+        let applied = applied_disk.as_ref().map(|disk| disk.get_incarnation(&self.chain));
+        if let Err(error) = sequencer.require_generation(applied.map_or(0, |it| it.generation)) {
+            return self.handle_fatal_error(id, error);
+        }
+        sequencer.set_lost_history_ranges(self.restarts.lost_ranges.clone());
         info!(status = ?sequencer.get_status(), own_round = sequencer.consensus().own_round().0, "restored");
-        let mut process = Box::new(Process::new(id, sequencer, evaluator, self.now));
+        let mut process =
+            Box::new(Process::new(id, self.checker.incarnation, sequencer, evaluator, self.now));
         self.checker.evidence.start_counts[id.validator.to_usize()] += 1;
         self.observe_epoch(&process)?;
         for effect in effects {
             self.execute_evaluator_effect(&mut process, effect)?;
         }
         self.get_host(id).process = Some(process);
-        self.update_sdk(|client, _| client.handle_reset(id.validator));
-        match id.is_fork {
-            true => Ok(()),
-            false => self.handle_occasion(id.validator, Occasion::Start),
-        }
+        Ok(())
     }
 
     /// Ends the process of `id`, if it has one. What that frees is the size of its heap.
@@ -100,11 +132,22 @@ impl Simulation<'_> {
         self.check_accusations(&process)?;
         // Unread input is in the kernel's socket buffers.
         process.inbox = Default::default();
+        let fetched_bytes = match process.sequencer.get_status().phase {
+            NodePhase::CatchingUp => {
+                self.checker.count_fetchable_bytes(process.evaluator.commit_state().index())
+            }
+            _ => 0,
+        };
         let allocations = allocation_counter::measure(|| drop(process));
-        self.checker.check_heap(id.validator, allocations.bytes_current.unsigned_abs())
+        self.checker.check_heap(
+            id.validator,
+            allocations.bytes_current.unsigned_abs(),
+            fetched_bytes,
+        )
     }
 
     pub(super) fn submit_request(&mut self, validator: ValidatorIndex, request: SubmitRequest) {
+        self.restarts.recording.iter_mut().for_each(|recording| recording.add_request(&request));
         if let Some(coalition) = &mut self.coalition
             && coalition.members.contains(&validator)
         {
@@ -142,7 +185,9 @@ impl Simulation<'_> {
             && let Some(mut process) = host.process.take()
         {
             let _span = info_span!("step", validator = id.validator.0, id.is_fork).entered();
+            self.select_incarnation(process.incarnation);
             self.step_process(&mut process)?;
+            self.select_current_incarnation();
             self.schedule_wake(id, process.get_wake_time(self.now));
             let host = self.get_host(id);
             host.process = Some(process).filter(|_| !host.has_stopped);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Epoch, EpochIndex, ProviderId, ValidatorIndex, decode};
+use proofledger_types::{Epoch, EpochIndex, Incarnation, ProviderId, ValidatorIndex, decode};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
@@ -19,8 +19,6 @@ use crate::time::{Clock, WorkQueue, compute_service_time, draw_delay};
 use crate::violation::Checked;
 use crate::{Counter, Occasion, Trigger, Violation};
 
-/// The wall clocks of consecutive validators differ by an hour, which must affect nothing.
-const CLOCK_OFFSET_MS: u64 = 3_600_000;
 /// A dropped block is broadcast again within this time.
 const REBROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
 
@@ -35,6 +33,8 @@ pub enum Input {
 
 pub struct Process {
     pub id: HostId,
+    /// That of the last manifest that it has applied or stored.
+    pub incarnation: Incarnation,
     pub clock: Clock,
     pub inbox: VecDeque<Input>,
     pub sequencer: Sequencer<Ticket>,
@@ -43,7 +43,7 @@ pub struct Process {
     pub view: Option<Arc<CertifiedView>>,
     /// Until when it may lack a block that it dropped over `Limits::backlog_bytes`.
     pub lossy_until: Duration,
-    evaluator: Evaluator,
+    pub evaluator: Evaluator,
     pub admission: Admission,
     pub evaluations: WorkQueue<EvaluatorInput>,
     pub log_syncs: WorkQueue<()>,
@@ -58,6 +58,7 @@ pub struct Process {
 impl Process {
     pub fn new(
         id: HostId,
+        incarnation: Incarnation,
         sequencer: Sequencer<Ticket>,
         evaluator: Evaluator,
         now: Duration,
@@ -65,6 +66,7 @@ impl Process {
         let admission = sequencer.admission().unwrap().clone();
         Self {
             id,
+            incarnation,
             clock: Clock::new(now),
             inbox: VecDeque::new(),
             epoch: sequencer.epoch().clone(),
@@ -133,8 +135,7 @@ impl Simulation<'_> {
         self.advance_requests(process)?;
         let count_unsent_bytes = |peer| self.network.count_unsent_bytes(id.validator, peer);
         process.sequencer.update_unsent_bytes(count_unsent_bytes);
-        let unix_time_ms =
-            self.now.as_millis() as u64 + u64::from(id.validator.0) * CLOCK_OFFSET_MS;
+        let unix_time_ms = self.now.as_millis() as u64 + self.get_host(id).clock_offset_ms;
         process.sequencer.advance(local_time, unix_time_ms);
         while let Some(effect) = process.sequencer.poll_effect() {
             self.execute_effect(process, effect)?;
@@ -250,7 +251,9 @@ impl Simulation<'_> {
                     self.checker.ledger.seeds.published_seeds.insert(info.terms.seed);
                 }
                 self.stream_challenges(process.id.validator, &challenges);
-                self.clients.plan_responses(&self.checker.ledger, challenges)
+                if self.is_current_selected() {
+                    self.clients.plan_responses(&self.checker.ledger, challenges)
+                }
             }
             EvaluatorEffect::PublishView(view) => {
                 self.checker.check_view(&view.certified)?;
@@ -319,12 +322,13 @@ impl Simulation<'_> {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");
                 process.block_count += 1;
+                self.checker.check_incarnation(validator, &process.epoch)?;
                 self.checker.record_own_block(&process.epoch, &envelope.block);
                 if round > self.checker.blocks.get_epoch_round(epoch)
                     && self.schedule.is_honest(validator)
                 {
                     self.checker.blocks.check_round_start(self.now, &process.epoch, round)?;
-                    if epoch == self.checker.blocks.get_epoch() {
+                    if epoch == self.checker.blocks.get_epoch() && self.is_current_selected() {
                         self.events.push(self.now, Event::StartRound(round));
                     }
                 }
@@ -337,6 +341,7 @@ impl Simulation<'_> {
                     self.checker.report.max_commit_gap =
                         gap.max(self.checker.report.max_commit_gap);
                 }
+                self.checker.check_incarnation(validator, &process.epoch)?;
                 self.checker.check_commit(validator, commit, epoch)?;
                 let ledger = &self.checker.ledger;
                 let end_round = self
@@ -361,7 +366,7 @@ impl Simulation<'_> {
             }
             LogCommand::AppendSummary(summary) => self.checker.check_summary(summary)?,
             LogCommand::SaveHandover(handover) => {
-                self.checker.check_handover(handover)?;
+                self.check_handover(process, handover)?;
                 self.trigger_faults(validator, Trigger::Handover);
             }
             LogCommand::Sync => {
@@ -386,7 +391,7 @@ impl Simulation<'_> {
         let Some(write) = self.checker.check_archive_command(command)? else { return Ok(()) };
         let Checker { report, ledger, .. } = &mut self.checker;
         report.counted_proofs.resize(report.records.len(), (self.now, ledger.counted_proof_count));
-        if ledger.period > period {
+        if ledger.period > period && self.is_current_selected() {
             self.plan_proofs();
         }
         process.archive_writes.push(self.now, self.draw_short_delay(), write);

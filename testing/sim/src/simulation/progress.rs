@@ -52,6 +52,25 @@ pub struct Progress {
     pub is_finished: bool,
 }
 
+impl Progress {
+    /// Rounds and periods can step back at a restart.
+    pub fn restart_timeouts(&mut self, now: Duration) {
+        let ended_fault_count = self.ended_fault_count;
+        // The next check sets the rounds, because no period and no epoch has these numbers.
+        let (upgrade_start, period_start) =
+            ((EpochIndex(u32::MAX), Round(0)), (Period::MAX, Round(0)));
+        let last_advance = (Round(0), now);
+        *self = Self {
+            last_advance,
+            upgrade_start,
+            period_start,
+            period_due_at: now,
+            ended_fault_count,
+            ..Self::default()
+        };
+    }
+}
+
 impl Simulation<'_> {
     pub(super) fn check_progress(&mut self) -> Checked {
         self.events.push(self.now + CHECK_INTERVAL, Event::CheckProgress);
@@ -100,6 +119,7 @@ impl Simulation<'_> {
             |state: &FaultState| matches!(state, FaultState::Active | FaultState::Ended);
         if !has_temporary_fault
             && self.fault_states.iter().all(has_started)
+            && !self.is_restarting()
             && self.is_load_settled()
             && self.progress.target.is_none()
         {
@@ -122,7 +142,8 @@ impl Simulation<'_> {
             let deficit = self.find_deficit(process, target_round)?;
             Some((process.id.validator, deficit, process.sequencer.get_status()))
         });
-        self.progress.is_finished = lagging.is_none();
+        self.progress.is_finished =
+            lagging.is_none() && !self.hosts.iter().any(|host| host.is_abandoning);
         let timeout = self.compute_catch_up_timeout();
         ensure!(
             Liveness,
@@ -150,7 +171,8 @@ impl Simulation<'_> {
         if has_temporary_fault || self.progress.period_start.0 != period {
             self.progress.period_start = (period, leader_round);
         }
-        let due_round = self.progress.period_start.1 + self.schedule.parameters.period_rounds;
+        let due_round = self.progress.period_start.1.max(self.checker.ledger.grace_end_round)
+            + self.schedule.parameters.period_rounds;
         if Some(leader_round) <= self.checker.ledger.get_announced_deadline().max(Some(due_round)) {
             self.progress.period_due_at = self.now;
         }
@@ -180,8 +202,10 @@ impl Simulation<'_> {
             + 2 * epoch.parameters().period_rounds;
         ensure!(
             Liveness,
-            epoch.index() == self.schedule.load.last_epoch
-                || leader_round <= self.progress.upgrade_start.1 + attempt_count * attempt_rounds,
+            epoch.config().version == self.schedule.get_last_version()
+                || leader_round
+                    <= self.progress.upgrade_start.1.max(self.checker.ledger.grace_end_round)
+                        + attempt_count * attempt_rounds,
             "epoch {} has not ended by leader round {leader_round}",
             epoch.index()
         );
@@ -203,7 +227,9 @@ impl Simulation<'_> {
             (&self.checker.report.records, self.clients.load.period_count);
         let closing =
             records.get(records.partition_point(|record| record.checkpoint.period < period_count));
-        self.checker.blocks.get_epoch() == self.schedule.load.last_epoch
+        let epoch = self.chain.latest_epoch();
+        epoch.config().version == self.schedule.get_last_version()
+            && self.checker.blocks.get_epoch() == epoch.index()
             && closing
                 .is_some_and(|record| self.checker.leader_round >= record.checkpoint.round + 4)
     }
@@ -216,7 +242,8 @@ impl Simulation<'_> {
         let disk = &self.hosts[process.id.to_usize()].disk;
         let conditions = [
             (
-                process.sequencer.epoch().index() == self.schedule.load.last_epoch,
+                process.sequencer.epoch().epoch_identity()
+                    == self.chain.latest_epoch().epoch_identity(),
                 "an earlier epoch",
             ),
             (process.is_ready(), "not ready"),
@@ -229,7 +256,10 @@ impl Simulation<'_> {
             (process.sequencer.consensus().own_round() > target_round, "no new own block"),
             (process.requests.are_resolved(target_round), "an unresolved request"),
             (
-                disk.has_certified_history(CheckpointIndex(target_index as u64)),
+                disk.has_certified_history(
+                    CheckpointIndex(target_index as u64),
+                    &self.restarts.lost_ranges,
+                ),
                 "incomplete history",
             ),
         ];

@@ -201,6 +201,7 @@ impl Simulation<'_> {
         // A validator that lacks the active version releases its clients before it stops.
         let must_decide = bodies.all(|body| matches!(body, SubmissionBody::Proofs { .. }))
             && is_complete
+            && self.is_current_selected()
             && !self.is_outdated(process.id);
         self.checker.check_response(admitted.validator, response, must_decide)?;
         if let Some(call_id) = call.call_id {

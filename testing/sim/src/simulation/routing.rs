@@ -102,7 +102,7 @@ impl Simulation<'_> {
                 self.trigger_faults(sender, Trigger::CatchUp);
                 return Ok(());
             }
-            PeerMessage::ClosingVote(_) => {
+            PeerMessage::ClosingVote(_) | PeerMessage::RestartVote { .. } => {
                 self.trigger_faults(sender, Trigger::ClosingVote);
                 return Ok(());
             }
@@ -158,6 +158,9 @@ impl Simulation<'_> {
         attack_delay: Duration,
     ) {
         let Some(connection) = self.network.get_link(from.validator, to).connection else { return };
+        if let Some(recording) = &mut self.restarts.recording {
+            recording.add_message(from.validator, to, &bytes);
+        }
         let packet =
             Packet { from, to, connection, bytes, class, is_proposal, queued_at: self.now };
         match attack_delay.is_zero() {

@@ -164,3 +164,18 @@ fn hundred_validators_catch_up_after_a_partition() {
     let report = run_checked(&schedule);
     assert!(report.counters.get(Counter::Slashes) > 0);
 }
+
+/// Each commit orders fragments, and the chain makes up to 240 commits in one round trip.
+#[test]
+fn validator_behind_a_delay_of_12_to_24_s_catches_up_under_load() {
+    let mut schedule = Schedule::new(1, 4);
+    (schedule.parameters.period_rounds, schedule.load.period_count) = (200, 7);
+    (schedule.parameters.gc_depth, schedule.parameters.snapshot_interval_checkpoints) = (60, 1000);
+    // It holds the fragments of several round trips.
+    schedule.max_heap_bytes = 16 << 20;
+    schedule.faults = vec![
+        Fault::new(POWER_CUT, [3], Round(20)).with_duration_ms(30_000),
+        Fault::new(FaultKind::SlowLinks(Duration::from_secs(24)), [3], Round(20)),
+    ];
+    assert!(run_checked(&schedule).counters.get(Counter::FragmentRequests) > 200);
+}

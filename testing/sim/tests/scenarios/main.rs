@@ -5,6 +5,7 @@ mod byzantine;
 mod catch_up;
 mod certificates;
 mod epochs;
+mod manifests;
 mod outages;
 mod overload;
 mod postponement;
@@ -22,6 +23,7 @@ use std::collections::BTreeSet;
 
 use proofledger_sim::*;
 use proofledger_types::{Checkpoint, CheckpointRecord, Obligation, Period, Round};
+use rayon::prelude::*;
 
 /// The first deadline of `Schedule::new`.
 const DEADLINE: Round = Round(40);
@@ -36,6 +38,12 @@ fn run_checked(schedule: &Schedule) -> Report {
         _ = subscriber.with_target(false).with_ansi(false).try_init();
     }
     run_schedule(schedule).unwrap_or_else(|violation| panic!("seed {}: {violation}", schedule.seed))
+}
+
+/// Runs `schedules` on one thread per core. The ledger uses the global pool, so that one must stay free.
+fn run_in_parallel(schedules: &[Schedule]) -> Vec<Report> {
+    let pool = rayon::ThreadPoolBuilder::new().build().unwrap();
+    pool.install(|| schedules.par_iter().with_max_len(1).map(run_checked).collect())
 }
 
 /// Runs `seed_count` schedules of four validators, each edited by `edit_schedule`.

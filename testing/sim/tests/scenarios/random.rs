@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use proofledger_sim::*;
 use proofledger_types::ProofScheme;
 
-use crate::{run_checked, sum_counter};
+use crate::{run_checked, run_in_parallel, sum_counter};
 
 #[test]
 fn random_schedules_keep_every_promise() {
     let schedules = Vec::from_iter((0..200).map(generate_schedule));
-    let reports = Vec::from_iter(schedules.iter().map(run_checked));
+    let reports = run_in_parallel(&schedules);
     use Counter::*;
     for counter in [
         CoalitionMoves,
@@ -29,6 +29,15 @@ fn random_schedules_keep_every_promise() {
         LaterEpochSnapshots,
         Handovers,
         OutdatedStops,
+        Migrations,
+        Recoveries,
+        FailedBundles,
+        RefusedBundles,
+        ForgedExports,
+        MigratedReceipts,
+        AbandonedCheckpoints,
+        MissedRestarts,
+        ReplayedMessages,
         LagChecksFromDeadline,
         LagChecksFromClose,
     ] {
@@ -87,8 +96,8 @@ fn random_schedules_certify_the_evidence_of_each_kind_of_hostile_author() {
 
 #[test]
 fn seed_determines_the_trace() {
-    let run_seeds =
-        || (1..=20).map(|seed| run_checked(&generate_schedule(seed))).collect::<Vec<_>>();
+    let schedules = Vec::from_iter((1..=20).map(generate_schedule));
+    let run_seeds = || run_in_parallel(&schedules);
     let reports = run_seeds();
     for (first, second) in reports.iter().zip(run_seeds()) {
         // Hash tables have random keys, so deletions make them grow at different times.

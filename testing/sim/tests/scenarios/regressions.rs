@@ -1,7 +1,6 @@
 //! Random schedules that once failed. They are stored as data, so that a change of the generator
 //! cannot replace them. `proofledger-sim export SEED` writes such a file.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::Limits;
 
@@ -18,15 +17,6 @@ fn load_with_usual_backlog(seed: u64) -> Schedule {
     let mut schedule = load_schedule(seed);
     schedule.limits.backlog_bytes = schedule.limits.backlog_bytes.max(32 << 10);
     schedule
-}
-
-/// Expects the violation `expected` with the random seed of `schedule` or one of the next. Whether a
-/// single seed shows it changes with every change of the clients' timing.
-fn expect_violation(expected: &str, schedule: &Schedule) {
-    let mut violations = (schedule.seed..schedule.seed + 64)
-        .filter_map(|seed| run_schedule(&Schedule { seed, ..schedule.clone() }).err());
-    let violation = violations.find(|violation| violation.to_string().contains(expected));
-    expect_failure(expected, || assert!(violation.is_none(), "{}", violation.as_ref().unwrap()));
 }
 
 /// A coalition announces no version at times, and an honest supporter often lags by 3 to 7 rounds.
@@ -60,15 +50,16 @@ fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
 }
 
 /// A validator crashes with about 750 fetched commits that are not evaluated yet. The default limits
-/// permit 64 MiB of those, which `max_heap_bytes` does not include. With lower limits it is enough.
+/// permit 64 MiB of those. With lower limits, `max_heap_bytes` alone is enough.
 #[test]
-fn known_issue_long_catch_up_exceeds_the_memory_allowance() {
+fn long_catch_up_holds_no_more_than_the_commits_that_it_lacks() {
     let schedule = load_schedule(8_101_208);
-    expect_failure("but max_heap_bytes is", || _ = run_checked(&schedule));
+    assert!(run_checked(&schedule).max_heap_bytes > schedule.max_heap_bytes);
     let mut limits = Limits { catch_up_items: 64, catch_up_ranges: 2, ..schedule.limits };
     (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (512 << 10, 512 << 10);
     let report = run_checked(&Schedule { limits, ..schedule });
     assert!(report.counters.get(Counter::FetchedCommits) > 512);
+    assert!(report.max_heap_bytes <= schedule.max_heap_bytes);
 }
 
 /// In a window of 2 s, small validators refuse just before each timeout, or report a busy network.
@@ -94,7 +85,10 @@ fn backlog_limit_of_one_byte_stops_no_commit() {
     run_checked(&load_with_usual_backlog(12_018_708));
 }
 
+/// A peer's request queue holds only one fragment request of the largest size, and each commit needs one.
 #[test]
-fn known_issue_catch_up_on_an_empty_disk_is_late() {
-    expect_violation("did not catch up", &load_schedule(12_023_931));
+fn catch_up_on_an_empty_disk_outruns_the_chain_with_small_request_queues() {
+    for seed in [12_023_931, 12_023_932, 12_024_000, 12_024_004] {
+        run_checked(&Schedule { seed, ..load_schedule(12_023_931) });
+    }
 }

@@ -6,6 +6,7 @@ use super::ReferenceLedger;
 use crate::slots::build_evidence;
 use crate::violation::Checked;
 
+#[derive(Clone)]
 pub struct Challenge {
     pub miss: MissedChallenge,
     customer: CustomerId,
@@ -13,14 +14,14 @@ pub struct Challenge {
     interval_end: Round,
     /// The number of reveals after the commit that ended the interval.
     reveal_count: Option<u64>,
-    seed: Option<Digest>,
+    pub seed: Option<Digest>,
     /// The first checkpoint that covers the seeds of its commit's and all earlier challenges, or
     /// `CheckpointIndex::MAX` while one is lacking.
     pub covering_index: CheckpointIndex,
     /// The announced deadline, and the saturated rounds at that time.
-    announcement: Option<(Round, u64)>,
+    pub announcement: Option<(Round, u64)>,
     /// The rounds from the announcement to the deadline.
-    window_rounds: u64,
+    pub window_rounds: u64,
     pub is_answered: bool,
     /// The latest expiry that its commit allowed, or the round of its close, if that is later.
     pub last_round: Round,
@@ -48,7 +49,9 @@ impl ReferenceLedger {
     ) {
         let (.., leader_round) = self.last_commit;
         let max_expiry_round = leader_round + self.epoch.parameters().challenge_lifetime_rounds;
-        let Some(provider) = self.slots[slot.to_usize()].owner else { return };
+        let Some(provider) = self.slots.get(slot.to_usize()).and_then(|slot| slot.owner) else {
+            return;
+        };
         let config = self.epoch.config();
         let length = config.opening_interval_rounds;
         let is_end = |round: &Round| round % length == u64::from(slot.0) % length;
@@ -60,7 +63,8 @@ impl ReferenceLedger {
         let joined = latest.filter(|other| {
             other.reveal_count.is_none_or(|count| count == self.seeds.reveal_count)
         });
-        if !(leader_round..=max_expiry_round).contains(&expiry_round)
+        if self.is_in_grace()
+            || !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer)
             || (joined.is_none() && !self.has_provider_capacity(customer, provider))
             || self.filed_nonces.contains(&(customer, nonce))
@@ -168,8 +172,11 @@ impl ReferenceLedger {
         evidence: Evidence,
         is_delayed: bool,
     ) {
-        let named @ &Challenge { miss, seed, is_answered, .. } =
-            &self.challenges[challenge.to_usize()];
+        let Some(named @ &Challenge { miss, seed, is_answered, .. }) =
+            self.challenges.get(challenge.to_usize())
+        else {
+            return;
+        };
         let Some(seed) = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)
         else {
             return;

@@ -4,6 +4,7 @@ use proofledger_types::*;
 
 use super::{ItemKey, ReferenceLedger};
 
+#[derive(Clone)]
 pub struct Slot {
     pub content: SlotContent,
     pub owner: Option<ProviderId>,
@@ -28,7 +29,10 @@ impl ReferenceLedger {
         if is_applied {
             self.effective_items.insert(ItemKey::from_operation(self.market_sequence, &operation));
         }
-        self.market_sequence += u64::from(is_applied || uses_sequence_if_rejected);
+        if is_applied || uses_sequence_if_rejected {
+            self.used_operations.insert(self.market_sequence, operation);
+            self.market_sequence += 1;
+        }
     }
 
     /// Returns false if `operation` is rejected.

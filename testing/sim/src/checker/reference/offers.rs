@@ -7,7 +7,7 @@ use proofledger_types::*;
 use super::{ReferenceLedger, Slot};
 use crate::violation::Checked;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Account {
     collateral: Amount,
     deposit: Amount,
@@ -16,7 +16,7 @@ struct Account {
     slash_count: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Market {
     accounts: Vec<Account>,
     offers: BTreeMap<SlotId, Offer>,

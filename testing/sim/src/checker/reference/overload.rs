@@ -8,7 +8,7 @@ use super::ReferenceLedger;
 
 const POSTPONEMENT_ROUNDS: u64 = 96;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Overload {
     pub saturated_rounds: u64,
     is_saturated: bool,
@@ -61,6 +61,12 @@ impl Overload {
             }
             self.paid_rounds = self.paid_rounds.saturating_sub(1);
         }
+    }
+
+    /// Gives the open period its whole limit.
+    pub fn reset_period(&mut self) {
+        (self.added_rounds, self.draining_proof_count, self.has_late_proof) = (0, 0, false);
+        self.credited_rounds.clear();
     }
 
     fn add_backlog_round(&mut self, epoch: &Epoch) {

@@ -88,9 +88,7 @@ impl ReferenceLedger {
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
-        self.overload.added_rounds = 0;
-        (self.overload.draining_proof_count, self.overload.has_late_proof) = (0, false);
-        self.overload.credited_rounds.clear();
+        self.overload.reset_period();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
         self.postpone_unannounced_period();
         Ok(unproved)

@@ -8,9 +8,10 @@ use proofledger_types::{BlsSignature, CheckpointIndex, Digest, Epoch, Round, Vot
 
 use crate::violation::Checked;
 
+#[derive(Clone)]
 pub struct Seeds {
     /// Gives the ranking of the next commit.
-    commit_state: CommitState,
+    pub commit_state: CommitState,
     seed: Digest,
     pub reveal_count: u64,
     /// The digests of the commits whose index is a multiple of 64.

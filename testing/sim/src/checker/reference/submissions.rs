@@ -11,7 +11,7 @@ impl ReferenceLedger {
         self.authenticate_submissions(submissions.collect::<Option<_>>()?)
     }
 
-    fn authenticate_submissions(
+    pub(super) fn authenticate_submissions(
         &self,
         submissions: Vec<OrderedSubmission>,
     ) -> Option<Vec<SubmissionBody>> {

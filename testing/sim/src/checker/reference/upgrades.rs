@@ -9,7 +9,7 @@ use super::ReferenceLedger;
 use crate::checker::announcements::Announcements;
 use crate::violation::Checked;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Upgrades {
     pub schedule: Option<ScheduledUpgrade>,
     /// The leader round of each validator's last counted block, if it announced support.
@@ -72,11 +72,22 @@ impl ReferenceLedger {
     }
 
     /// Returns the index of the epoch to which the open period belongs.
-    pub fn get_period_epoch(&self) -> EpochIndex {
+    fn get_period_epoch(&self) -> EpochIndex {
         self.upgrades.next_epoch.as_ref().map_or(self.epoch.index(), |next| next.index)
     }
 
-    fn check_schedule(&self, checkpoint: &Checkpoint) -> Checked {
+    /// Returns the number of upgrades before the open period.
+    pub fn count_period_upgrades(&self) -> u32 {
+        let descriptor = self.upgrades.next_epoch.as_ref().unwrap_or(self.epoch.descriptor());
+        descriptor.protocol_version - LATEST_PROTOCOL_VERSION
+    }
+
+    /// Returns the number of upgrades before `epoch`.
+    pub fn count_upgrades(&self) -> u32 {
+        self.epoch.config().version - LATEST_PROTOCOL_VERSION
+    }
+
+    pub(super) fn check_schedule(&self, checkpoint: &Checkpoint) -> Checked {
         let Some(extension) = &checkpoint.extension else { return Ok(()) };
         let (index, actual, expected) =
             (checkpoint.index, extension.scheduled_upgrade, self.upgrades.schedule);
@@ -128,7 +139,9 @@ impl ReferenceLedger {
     pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
         self.seeds.start_epoch(&epoch);
         self.announcements = Announcements::new(&epoch);
+        let is_restart = epoch.config().version == self.epoch.config().version;
+        let kept = if is_restart { self.upgrades.clone() } else { Upgrades::default() };
         self.epoch = epoch;
-        self.upgrades = Upgrades { awaits_first_commit: true, ..Upgrades::default() };
+        self.upgrades = Upgrades { awaits_first_commit: true, next_epoch: None, ..kept };
     }
 }

@@ -1,0 +1,104 @@
+//! Migrations and recoveries.
+
+use proofledger_sim::*;
+use proofledger_types::{EpochIndex, RestartKind, Round, ValidatorIndex};
+
+use crate::*;
+
+const STEP_MS: u64 = 500;
+
+fn build_restart(plan: RestartPlan, round: Round) -> Fault {
+    Fault::new(FaultKind::Restart(plan), 0..4, round).with_duration_ms(STEP_MS)
+}
+
+fn to_validators(indexes: impl IntoIterator<Item = u16>) -> Vec<ValidatorIndex> {
+    indexes.into_iter().map(ValidatorIndex).collect()
+}
+
+/// Returns a recovery in which validator 0 alone has a disk, from `age_rounds` before the stop.
+fn plan_recovery(age_rounds: u64) -> RestartPlan {
+    RestartPlan {
+        lost_disks: to_validators(1..4),
+        restored_backups: to_validators([0]),
+        backup_age_rounds: age_rounds,
+        ..RestartPlan::new(RestartKind::Recovery, [0])
+    }
+}
+
+/// Each proof is sent once, so only the manifest can make it count. The first bundle lacks the
+/// exports of the validators that promised it.
+#[test]
+fn migration_counts_receipted_proofs_that_no_commit_has_ordered() {
+    let reports = run_variants(12, |schedule| {
+        use_long_deadlines(schedule, 70, 50);
+        let plan = RestartPlan::new(RestartKind::Migration, [0]);
+        schedule.faults = vec![
+            Fault::new(FaultKind::LimitedLinks(100), [0], Round(14)).with_duration_ms(2000),
+            build_restart(plan, Round(20)).with_trigger(Trigger::Receipt),
+        ];
+    });
+    for counter in [Counter::MigratedReceipts, Counter::RefusedBundles] {
+        assert!(sum_counter(&reports, counter) > 0, "no run had any {counter:?}");
+    }
+    assert!(reports.iter().all(|report| report.counters.get(Counter::Migrations) == 1));
+}
+
+#[test]
+fn migration_just_before_a_deadline_lets_no_cheater_escape() {
+    let reports = run_variants(12, |schedule| {
+        let plan = RestartPlan::new(RestartKind::Migration, 0..4);
+        schedule.faults = vec![build_restart(plan, DEADLINE + 4 - schedule.seed)];
+    });
+    for report in &reports {
+        let mut closes = report.records.iter().filter(|it| it.checkpoint.closed_period.is_some());
+        assert!(closes.all(|record| record.missing.slots.iter().any(|slot| slot.0 == 0)));
+        assert_eq!(report.counters.get(Counter::Migrations), 1);
+    }
+}
+
+#[test]
+fn power_loss_at_each_step_of_a_restart_is_harmless() {
+    for plan in [RestartPlan::new(RestartKind::Migration, 0..4), plan_recovery(10)] {
+        for trigger in RESTART_STEPS {
+            let reports = run_variants(2, |schedule| {
+                let crash = Fault::new(POWER_CUT, 0..4, Round(0)).with_duration_ms(200);
+                let crash = Fault { follows_restart: true, ..crash.with_trigger(trigger) };
+                schedule.faults = vec![build_restart(plan.clone(), Round(35)), crash];
+            });
+            assert_eq!(sum_counter(&reports, Counter::TriggerTimeouts), 0, "{trigger:?}");
+        }
+    }
+}
+
+/// The absent validator holds certified checkpoints beyond the base, and a later epoch.
+#[test]
+fn validator_that_misses_a_recovery_from_before_an_upgrade_abandons_its_history() {
+    let reports = run_variants(8, |schedule| {
+        schedule.load.last_epoch = EpochIndex(1);
+        schedule.load.has_market_operations = true;
+        let plan = RestartPlan {
+            lost_disks: to_validators(1..3),
+            absent: to_validators([3]),
+            ..plan_recovery(60)
+        };
+        schedule.faults = vec![build_restart(plan, Round(140))];
+    });
+    for counter in
+        [Counter::AbandonedCheckpoints, Counter::MissedRestarts, Counter::ReplayedMessages]
+    {
+        assert!(reports.iter().all(|it| it.counters.get(counter) > 0), "a run had no {counter:?}");
+    }
+}
+
+#[test]
+fn second_recovery_can_return_to_a_backup_from_before_the_first() {
+    let reports = run_variants(8, |schedule| {
+        let first = RestartPlan { has_split_votes: true, ..plan_recovery(3) };
+        schedule.faults =
+            vec![build_restart(first, Round(50)), build_restart(plan_recovery(60), Round(90))];
+    });
+    for report in &reports {
+        let manifests = report.records.iter().filter_map(|it| it.checkpoint.get_restart());
+        assert_eq!((report.counters.get(Counter::Recoveries), manifests.count()), (2, 1));
+    }
+}
