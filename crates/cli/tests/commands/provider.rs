@@ -11,6 +11,7 @@ mod offers;
 mod random_operations;
 mod reports;
 mod schemes;
+mod spreading;
 mod state_directory;
 
 use std::io::{Read, Write};
