@@ -51,7 +51,8 @@ adversarial scenarios have no miss. Those scenarios now run the real `ClockSync`
 
 A storm of 10,000 TLS clients against validators with half a core each then showed 6 to 11 handshakes per client at a first start. Clients that already had a validator kept
 dialing those that had refused them, and so competed with clients that had none. There were two causes. Each new checkpoint reset the backoff of a synchronization that had not completed.
-And probes did not tell a busy validator from a dead one. A reset handshake now delays the next probe by a minute, for as long as another validator works.
+And probes did not tell a busy validator from a dead one. A reset handshake now delays the next probe by one to five minutes, for as long as another validator works.
+At first that was one minute with the usual jitter, and the probes of 18,000 clients then made a second storm, which paused deadlines for 6 s.
 
 At 40,000 clients, each still dialed about once a second while validators refused, and the refusals took 40% of a validator's API time. So all background requests of a client
 now share one dial per quarter of a poll interval to the validators that refused last time. A budget for all validators once several had refused would have cut more, but

@@ -1,6 +1,7 @@
 //! Marks validators as failing, and probes them until they work again.
 
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -22,7 +23,8 @@ const MAX_PROBE_DELAY: Duration = Duration::from_secs(60);
 /// validator itself says that it is not ready.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(10);
 /// The poll intervals between probes of a validator that refuses handshakes, while another one works.
-const BUSY_PROBE_POLLS: u32 = 4;
+/// The range is wide, because one storm refuses all clients within seconds.
+const BUSY_PROBE_POLLS: Range<f64> = 4.0..20.0;
 /// The probes per session and poll interval, whatever the size of the committee.
 const PROBES_PER_POLL: u32 = 8;
 
@@ -137,7 +139,8 @@ impl Shared {
 
     /// While `validator` refuses handshakes, leaves them to the clients that have no other validator.
     async fn yield_handshakes(&self, validator: ValidatorIndex) {
-        let end = self.get_time() + add_jitter(self.timing.poll_interval * BUSY_PROBE_POLLS);
+        let end = self.get_time()
+            + self.timing.poll_interval.mul_f64(rand::random_range(BUSY_PROBE_POLLS));
         let has_alternative = || {
             let view = self.view.load();
             view.committee().iter_validators().any(|other| !view.is_failing(other))
