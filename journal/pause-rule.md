@@ -103,13 +103,13 @@ Every run had exactly the expected slashes. Runs marked H sent 2 heartbeats per 
 | `api-outage.toml` | 557 | 15 | |
 | 300 separate clients lose their API packets for 25 s, and two of four validators restart. Requests; answers; 80% of both; both, with two spared providers; both, with a reachable censor. H | 366; 366; 367; 391; 406 | 35 to 38 | |
 
-Not run here: the tenfold cases, and `possession.toml`.
+The demo and `certificates.toml` had no pause. Not run here: the tenfold cases, and `possession.toml`.
 
 **A pause outlasts an outage by up to 20 s.** The first run of `api-outage.toml` failed the new check of `bench`, which allowed 120 rounds for clients to return. The restarted validators' old connections were dead,
 and a client notices that only by its keep-alive ping. The allowance is now that time, because it does not shrink with the round interval.
 
-**Heartbeats cost bandwidth on tiny links.** With 150 daemons and API uplinks of 300 kbit/s, release 0.4.0 used about 185 kbit/s, paused for 91 rounds after a partition and recovered. Now the links stay full, and
-about half of all rounds are paused. Nothing was slashed among 1,776 closed challenges (H). Halving the rate of heartbeats did not end that overload, so we kept four per timeout, which tolerates a stall of 3 s instead of 2.
+**Heartbeats cost bandwidth on tiny links.** With 150 daemons and API uplinks of 300 kbit/s, release 0.4.0 used about 185 kbit/s, paused for 91 rounds after a partition and recovered. Now the links stay full. In 165 s after the partition,
+1,363 rounds were paused and no challenge closed. With H, 821 were paused, and nothing was slashed among 1,776 closed challenges. Halving the rate of heartbeats did not end that overload, so we kept four per timeout, which tolerates a stall of 3 s instead of 2.
 
 **Bursts get more time.** A provider that saturates the validators every 8 s moved 240 of 667 rounds in version 4. Each burst now starts a hold of 9.6 s, so the same bursts paused 639 of 672 rounds,
 and their sender could answer a challenge after three windows. The bound is `max_pause_rounds`. A hold that ends when no delayed evidence counts would be the drain rule again, and would not cover a stalled minority.
