@@ -31,3 +31,9 @@ A session starts all its proofs at one offset, and only if the previous period h
 | Store the duration across restarts | A restart often comes with new disks or files. The cost is that a fleet which restarts together proves at once for a period or two |
 
 A large provider's proofs all start at one moment. That is no stampede, because the session's windows follow the validators' queues.
+
+## Measured
+
+1,600 separate clients with 50 `compact` slots each, 4 validators with 40 Mbit/s each, 200 challenges a second, and a period of only 200 s, on 3 cores of a busy machine.
+The second period's proofs arrived evenly at 800 a second for 100 s. 103 of 24,999 challenges were refused, and nobody was slashed. Deadlines paused for 226 rounds, probably because a period
+that short still fills about three quarters of the links; the default period is 18 times as long. Each validator had 550 open files while idle, where one connection per client would be 1,600.
