@@ -46,3 +46,9 @@ Catch-up answers were valid in any epoch. They are now dropped across generation
 Deleted with the cutoff: deferred promises, the fetch of uncommitted fragments, signing a lost leader round, the wait for claims before a snapshot download, and the distinction between a block that its author has sent and one that it has signed.
 
 **Found on the way.** `Admission` signed plain receipts with the epoch in which the process had started. Since receipts name their incarnation, one after a restart would have named the abandoned one. It now takes the ledger's epoch.
+
+## Only version 5 runs
+
+A ledger of an earlier version is replayed but never extended, so the inline mempool, its replication and the transport of earlier releases are deleted.
+`init` refuses such a genesis. A node that has one waits (`migration`) until a peer serves the manifest.
+No code reads `block_target_bytes`, `round_target_bytes` and `uncommitted_bytes` any more. They remain in `Limits`, because removing them changes the schedule of every simulator seed.

@@ -250,13 +250,16 @@ fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
     reports.iter().for_each(assert_only_cheaters_missed);
 }
 
-/// A block holds one submission, and a period has four times as many proofs as blocks.
+/// The links need longer than a period to carry its proofs.
 #[test]
 fn network_that_proofs_saturate_still_upgrades() {
-    run_upgrades(2, |schedule| {
-        (schedule.limits.block_target_bytes, schedule.limits.submit_items) = (1, 1);
-        (schedule.parameters.period_rounds, schedule.load.slot_count) = (12, 192);
+    let reports = run_upgrades(2, |schedule| {
+        (schedule.load.slot_count, schedule.load.proofs_per_submission) = (8000, 50);
+        schedule.max_heap_bytes = 64 << 20;
+        let link = Fault::new(FaultKind::LimitedLinks(150_000), 0..4, Round(1));
+        schedule.faults = vec![link.with_duration_ms(60_000)];
     });
+    assert!(sum_counter(&reports, Counter::SaturatedCommits) > 0);
 }
 
 #[test]

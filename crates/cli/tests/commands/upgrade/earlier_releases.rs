@@ -36,6 +36,7 @@ impl StoredNetwork {
         for index in 0..4 {
             let config = format!("--config validator-{index}/node.toml");
             directory.assert_error(&format!("node {config}"), "proofledger migrate");
+            directory.assert_error(&format!("init {config}"), "which this release does not run");
             directory.run_command(&format!("migrate export {config} --output {index}.export"));
         }
         let report = directory.run_command(
