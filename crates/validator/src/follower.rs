@@ -175,10 +175,13 @@ impl Follower {
         self.starvation.is_starved()
     }
 
-    /// Returns whether consensus messages must be dropped.
+    /// Returns whether consensus messages must be dropped. Whatever the limit, the log takes two
+    /// rounds of blocks, because those arrive during the syncs of a disk that keeps up.
     pub fn is_backlog_full(&self) -> bool {
-        self.evaluation.byte_count().max(self.log.count_bytes())
-            > self.core.epoch.limits().backlog_bytes
+        let (epoch, log) = (&self.core.epoch, &self.log);
+        let max_bytes = epoch.limits().backlog_bytes;
+        self.evaluation.byte_count() > max_bytes
+            || log.count_bytes() > max_bytes && log.count_blocks() > 2 * epoch.committee().size()
     }
 
     pub fn poll_effect(&mut self) -> Option<Effect<Infallible>> {
@@ -330,6 +333,7 @@ impl Follower {
     fn append_block(&mut self, envelope: BlockEnvelope) -> Arc<Block> {
         let block = envelope.block.clone();
         self.core.new_votes.extend(extract_votes(&block, self.core.epoch.config()));
+        self.log.add_block();
         self.append_to_log(LogCommand::AppendBlock(envelope), block.encoded_len());
         block
     }

@@ -9,6 +9,7 @@ use proofledger_types::{Limits, Round};
 #[derive(Default)]
 pub(crate) struct SyncGroup {
     byte_count: usize,
+    block_count: usize,
     requested_at: Duration,
     pub has_proposal: bool,
     /// The leader round of the last commit before the sync.
@@ -36,6 +37,14 @@ impl LogBacklog {
 
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.open.byte_count += byte_count;
+    }
+
+    pub fn add_block(&mut self) {
+        self.open.block_count += 1;
+    }
+
+    pub fn count_blocks(&self) -> usize {
+        self.requested.iter().chain([&self.open]).map(|group| group.block_count).sum()
     }
 
     /// Notes that the next sync covers an own block.
@@ -102,8 +111,8 @@ impl LogBacklog {
     /// Drops the proposal that awaits a sync, because its epoch is over.
     pub fn cancel_completions(&mut self) {
         for group in self.requested.iter_mut().chain([&mut self.open]) {
-            let SyncGroup { byte_count, requested_at, .. } = *group;
-            *group = SyncGroup { byte_count, requested_at, ..SyncGroup::default() };
+            let SyncGroup { byte_count, block_count, requested_at, .. } = *group;
+            *group = SyncGroup { byte_count, block_count, requested_at, ..SyncGroup::default() };
         }
     }
 

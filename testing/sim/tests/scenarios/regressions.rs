@@ -76,12 +76,15 @@ fn wait_for_a_late_signer_ends_with_its_fault() {
     run_checked(&load_schedule(12_014_650));
 }
 
-/// With a `backlog_bytes` of 1, each sync drops the blocks that arrive meanwhile.
+/// With a `backlog_bytes` of 1, each sync must not drop the blocks that arrive meanwhile.
 #[test]
 fn backlog_limit_of_one_byte_stops_no_commit() {
     let schedule = load_schedule(12_018_708);
     assert_eq!(schedule.limits.backlog_bytes, 1);
-    run_checked(&schedule);
+    for seed in [12_018_708, 12_018_761, 12_019_416] {
+        let report = run_checked(&Schedule { seed, ..schedule.clone() });
+        assert!(report.limit_usage.0[&CheckedLimit::CommitTimeout] < 30, "seed {seed}");
+    }
     run_checked(&load_with_usual_backlog(12_018_708));
 }
 
