@@ -175,9 +175,14 @@ impl<'a> Simulation<'a> {
             && !committee.is_quorum(StakeTally::from_validators(committee, correct).stake())
     }
 
+    /// Returns whether `validator` has lost its disk, or will because it has missed a manifest.
     pub(super) fn is_recovering(&self, validator: ValidatorIndex) -> bool {
         let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
-        matches!(disk.read_signing_floor(), Ok(None)) || self.is_abandoned(disk)
+        matches!(disk.read_signing_floor(), Ok(None))
+            || self
+                .restarts
+                .final_incarnation
+                .is_some_and(|it| it != disk.get_incarnation(&self.chain))
     }
 
     /// Returns whether `validator` can have lost records that it has not fetched again.

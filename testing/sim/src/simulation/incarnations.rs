@@ -46,12 +46,6 @@ impl Simulation<'_> {
         self.checker.incarnation == self.incarnations.current
     }
 
-    /// Returns whether `disk` has followed another history than the current one, or than a successor.
-    pub(super) fn is_abandoned(&self, disk: &Disk) -> bool {
-        let (own, current) = (disk.get_incarnation(&self.chain), self.incarnations.current);
-        own != current && own.generation <= current.generation
-    }
-
     /// Checks a handover that `process` stores, which can lead it into another incarnation.
     pub(super) fn check_handover(&mut self, process: &mut Process, handover: &Handover) -> Checked {
         let Some(restart) = handover.get_restart() else {

@@ -44,7 +44,7 @@ pub struct Restarts<'a> {
     /// The generation of the last bundle.
     generation: u32,
     /// That of the last bundle that a correct quorum has accepted.
-    final_generation: u32,
+    pub final_incarnation: Option<Incarnation>,
     /// What `recover apply` has printed for `lost_history_ranges`.
     pub lost_ranges: CheckpointRanges,
     pub recording: Option<Recording>,
@@ -71,7 +71,7 @@ impl Restarts<'_> {
             random: Random::seed_from_u64(schedule.seed ^ RESTART_STREAM),
             operation: None,
             generation: 0,
-            final_generation: 0,
+            final_incarnation: None,
             lost_ranges: Vec::new(),
             recording: schedule.has_restart().then(Recording::default),
         }
@@ -86,7 +86,7 @@ impl<'a> Simulation<'a> {
     /// Returns whether a restart has begun, and its manifest has no certificate yet or is not applied everywhere.
     pub(super) fn is_restarting(&self) -> bool {
         self.restarts.operation.is_some()
-            || self.restarts.final_generation > self.incarnations.current.generation
+            || self.restarts.final_incarnation.is_some_and(|it| it != self.incarnations.current)
     }
 
     pub(super) fn start_restart(&mut self, fault_index: usize) -> Checked {
@@ -289,8 +289,7 @@ impl<'a> Simulation<'a> {
             let source_disk = self.build_applied_disk(derivation.source, derivation);
             self.restarts.lost_ranges = source_disk.list_missing_ranges();
         }
-        let Incarnation { generation, .. } = derivation.inputs.restart.incarnation;
-        self.restarts.final_generation = generation;
+        self.restarts.final_incarnation = Some(derivation.inputs.restart.incarnation);
         let round = derivation.manifest.pending.record.checkpoint.round;
         let round = round.min(self.checker.blocks.get_round());
         let later = self.schedule.faults.iter().zip(&mut self.fault_rounds).skip(fault_index + 1);

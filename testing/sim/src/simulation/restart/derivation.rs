@@ -296,7 +296,7 @@ impl Simulation<'_> {
             (inputs.restart.kind == RestartKind::Recovery).then(|| self.get_disk(*source));
         // What a Byzantine validator has refused can be of another history.
         let own = match derivation.refusals.contains_key(&validator)
-            || self.is_abandoned(self.get_disk(validator)) && !self.schedule.is_honest(validator)
+            || self.has_foreign_history(validator, derivation)
         {
             true => &Disk::default(),
             false => self.get_disk(validator),
