@@ -1,5 +1,7 @@
 //! Migrations and recoveries.
 
+use std::time::Duration;
+
 use proofledger_sim::*;
 use proofledger_types::{EpochIndex, RestartKind, Round, ValidatorIndex};
 
@@ -25,22 +27,47 @@ fn plan_recovery(age_rounds: u64) -> RestartPlan {
     }
 }
 
-/// Each proof is sent once, so only the manifest can make it count. The first bundle lacks the
-/// exports of the validators that promised it.
+/// Returns the faults of a migration whose first bundle has only the export of validator 0, which has
+/// been cut off for 2 s.
+fn migrate_from_isolated_validator() -> Vec<Fault> {
+    let partition = FaultKind::Partition { direction: Direction::Both, is_detected: false };
+    let plan = RestartPlan::new(RestartKind::Migration, [0]);
+    vec![
+        Fault::new(partition, [0], Round(18)).with_duration_ms(6000),
+        Fault { delay: Duration::from_secs(2), ..build_restart(plan, Round(18)) },
+    ]
+}
+
+fn assert_first_bundle_is_refused(report: &Report) {
+    let counts = [Counter::RefusedBundles, Counter::Migrations].map(|it| report.counters.get(it));
+    assert_eq!(counts, [3, 1]);
+}
+
+/// Each proof is sent once, so only the manifest can make it count. All validators have the same
+/// commits, because the votes are split.
 #[test]
 fn migration_counts_receipted_proofs_that_no_commit_has_ordered() {
-    let reports = run_variants(12, |schedule| {
-        use_long_deadlines(schedule, 70, 50);
-        let plan = RestartPlan::new(RestartKind::Migration, [0]);
-        schedule.faults = vec![
-            Fault::new(FaultKind::LimitedLinks(100), [0], Round(14)).with_duration_ms(2000),
-            build_restart(plan, Round(20)).with_trigger(Trigger::Receipt),
-        ];
+    let reports = run_variants(6, |schedule| {
+        use_long_deadlines(schedule, 70, 55);
+        schedule.load.slot_count = 256;
+        schedule.faults = migrate_from_isolated_validator();
+        schedule
+            .faults
+            .push(Fault::new(FaultKind::SplitVotes, [], Round(12)).with_duration_ms(8000));
     });
-    for counter in [Counter::MigratedReceipts, Counter::RefusedBundles] {
-        assert!(sum_counter(&reports, counter) > 0, "no run had any {counter:?}");
-    }
-    assert!(reports.iter().all(|report| report.counters.get(Counter::Migrations) == 1));
+    reports.iter().for_each(assert_first_bundle_is_refused);
+    assert!(reports.iter().all(|report| report.counters.get(Counter::MigratedReceipts) > 0));
+}
+
+/// There is no submission whose omission could cause the refusal instead.
+#[test]
+fn migration_keeps_the_checkpoints_that_its_source_has_missed() {
+    let reports = run_variants(4, |schedule| {
+        schedule.load.dark_slot_count = schedule.load.slot_count;
+        schedule.load.challenges_per_round = 0;
+        schedule.faults = migrate_from_isolated_validator();
+    });
+    reports.iter().for_each(assert_first_bundle_is_refused);
 }
 
 #[test]
@@ -70,11 +97,27 @@ fn power_loss_at_each_step_of_a_restart_is_harmless() {
     }
 }
 
-/// The absent validator holds certified checkpoints beyond the base, and a later epoch.
+/// The log is slow, so the archive has the manifest's snapshot before the log has its handover.
 #[test]
-fn validator_that_misses_a_recovery_from_before_an_upgrade_abandons_its_history() {
+fn power_loss_between_the_snapshot_and_the_handover_abandons_no_data() {
+    let reports = run_variants(4, |schedule| {
+        let slow_disk = FaultKind::SlowDisk(Duration::from_millis(300));
+        let crash = Fault::new(POWER_CUT, 0..4, Round(0)).with_trigger(Trigger::Handover);
+        let delay = Duration::from_millis(100);
+        schedule.faults = vec![
+            Fault::new(slow_disk, 0..4, Round(35)).with_duration_ms(4000),
+            build_restart(plan_recovery(3), Round(35)),
+            Fault { follows_restart: true, delay, ..crash.with_duration_ms(200) },
+        ];
+    });
+    assert_eq!(sum_counter(&reports, Counter::MissedRestarts), 0);
+}
+
+/// The absent validator holds certified checkpoints beyond the base, and with odd seeds a later epoch.
+#[test]
+fn validator_that_misses_a_recovery_abandons_its_history() {
     let reports = run_variants(8, |schedule| {
-        schedule.load.last_epoch = EpochIndex(1);
+        schedule.load.last_epoch = EpochIndex(schedule.seed as u32 % 2);
         schedule.load.has_market_operations = true;
         let plan = RestartPlan {
             lost_disks: to_validators(1..3),
