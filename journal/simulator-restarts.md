@@ -33,3 +33,19 @@ A replayed message goes only to a validator that has the manifest: one on an emp
 **A power cut made a validator abandon the manifest that it had just certified.** It failed 8 of the first 1,050 random schedules, of which three in ten have a restart. The archive and the log sync independently, so the manifest's snapshot
 can be durable while its handover is not. The next start installed that snapshot, which leaves no unsettled checkpoint, and the node looked for its applied manifest only among those. It took its own handover for a missed restart, and moved its data aside.
 After a recovery, one power cut could so make the only holders of the history start empty. The evaluator now keeps the manifest until the next epoch starts.
+
+**The liveness check expected a quorum that did not exist** (seed 22001429). One validator was down, and another had missed the bundle. That one counted as lost only once the manifest was certified, which needed it or the first. It now counts as lost from the final bundle on.
+
+## Planted bugs
+
+| Bug | Check that fails | Scenario |
+| --- | --- | --- |
+| `apply` ignores the submissions that a bundle lacks | `receipt-before-migration-prevents-slash` | `migration_counts_receipted_proofs_that_no_commit_has_ordered` |
+| An export omits the unordered fragments | The same | The same |
+| `apply` ignores its commits and checkpoints beyond the base | `one-history-per-incarnation` | `migration_keeps_the_checkpoints_that_its_source_has_missed` |
+| A node that has missed a manifest keeps its data | The same | `validator_that_misses_a_recovery_abandons_its_history` |
+| A recovery does not raise the sequence number | `verdict` | The same |
+| No grace, or challenges keep their old deadlines | `verdict` | `migration_just_before_a_deadline_lets_no_cheater_escape` |
+
+The first scenarios missed the first, third and fourth. The refusals overlap, so a source that lacks submissions was also refused for lacking commits, and a validator with a later epoch abandons its data for another reason too. Each scenario now leaves one reason.
+Ignoring only the commits beyond the base fails no scenario: with the other two refusals in place that loses only challenges, which no check requires a migration to keep.
