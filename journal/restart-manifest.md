@@ -47,3 +47,19 @@ Replacing `identity` does both at once.
 - The reverse case followed from reading that fix: a recovery that returns to a longer abandoned history would have dropped a later incarnation without `--abandon-checkpoint`, because its indexes were lower.
 - The stored network of version 4 needed four attempts to get a pending deposit. A `market` command signs only after a read barrier, which a stalled network never gives, and after a restart the old
   release never ordered the deposit at all. It is in the logs, and only `migrate` applies it.
+- An independent tester found that a recovery from an old backup slashed an honest provider: the market had released a slot, the provider had deleted the file, and the reopened period owed it again.
+  Repeating the release did not help, because it acts from the next period. Removing the owner at once would erase the provider's proof bits, and marking the slot as proved would certify a false verdict.
+  A separate operation would keep routine releases exact, but a market in an emergency would have to know of it. So every release waives its slot for that one period. The price is that a cheater whose
+  slot is released in that hour escapes one slash.
+- The same tester reused a generation. After a first recovery every directory and record was lost again, and only `--certificate` showed generation 1. The command read the certificates of those files, but not their checkpoints.
+
+## Cost
+
+The wall time on three cores of a busy machine, with the dev profile. ad9a83b ran the large network with 2 million slots, 7,000 proofs and 1,000 challenges a second, and was killed mid-period.
+
+| Network | `export` | `prepare` | `apply` | Export file | Bundle | Peak memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| Stored, 11 slots | 0.9 to 1.4 s for all steps of four validators | | | 39 to 97 KB | | |
+| Large | 1.5 to 1.9 s | 3.1 s | 2.6 s | 0.7 MB | 11 MB | 357 MB |
+
+An import verifies one certificate per checkpoint, on all cores. That has not been measured on a long history.

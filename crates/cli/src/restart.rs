@@ -8,10 +8,9 @@ use std::path::PathBuf;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
-use proofledger_migrate::Confirmation;
 use proofledger_types::{CheckpointIndex, Digest, RestartKind};
 
-use self::certificates::read_certificates;
+use self::certificates::HeldCertificates;
 
 /// Move a stopped network of an earlier release to the latest protocol version, and lose nothing
 ///
@@ -158,31 +157,38 @@ struct ConfirmationOptions {
     certificates: CertificateOptions,
 }
 
-/// The options that only `recover` has, as far as a step takes them.
+/// What an operator states with the options that only `recover` has.
+#[derive(Default)]
+struct Statement {
+    checkpoint: Option<CheckpointIndex>,
+    abandoned_checkpoint: Option<CheckpointIndex>,
+    held: HeldCertificates,
+}
+
+/// Those options, as far as a step takes them.
 trait StepOptions: Args {
-    fn read_confirmation(&self) -> Result<Confirmation>;
+    fn read_statement(&self) -> Result<Statement>;
 }
 
 impl StepOptions for NoOptions {
-    fn read_confirmation(&self) -> Result<Confirmation> {
-        Ok(Confirmation::default())
+    fn read_statement(&self) -> Result<Statement> {
+        Ok(Statement::default())
     }
 }
 
 impl StepOptions for CertificateOptions {
-    fn read_confirmation(&self) -> Result<Confirmation> {
-        let lists = self.certificate.iter().map(|path| read_certificates(path));
-        let certificates = lists.collect::<Result<Vec<_>>>()?.concat();
-        Ok(Confirmation { certificates, ..Confirmation::default() })
+    fn read_statement(&self) -> Result<Statement> {
+        let held = HeldCertificates::read_files(&self.certificate)?;
+        Ok(Statement { held, ..Statement::default() })
     }
 }
 
 impl StepOptions for ConfirmationOptions {
-    fn read_confirmation(&self) -> Result<Confirmation> {
-        Ok(Confirmation {
+    fn read_statement(&self) -> Result<Statement> {
+        Ok(Statement {
             checkpoint: self.checkpoint,
             abandoned_checkpoint: self.abandon_checkpoint,
-            ..self.certificates.read_confirmation()?
+            ..self.certificates.read_statement()?
         })
     }
 }
@@ -192,12 +198,12 @@ impl<PrepareOptions: StepOptions, ApplyOptions: StepOptions> Step<PrepareOptions
         match self {
             Self::Export { node, output } => steps::run_export(kind, &node.config, &output),
             Self::Prepare { node, from, output, choices, options, exports } => {
-                let certificates = options.read_confirmation()?.certificates;
-                let sources = steps::SourceOptions { from, exports, certificates };
+                let held = options.read_statement()?.held;
+                let sources = steps::SourceOptions { from, exports, held };
                 steps::run_prepare(kind, &node.config, sources, &choices, &output)
             }
             Self::Apply { bundle, node, options } => {
-                steps::run_apply(kind, &node.config, &bundle, &options.read_confirmation()?)
+                steps::run_apply(kind, &node.config, &bundle, &options.read_statement()?)
             }
         }
     }
@@ -208,7 +214,7 @@ impl MigrateArguments {
         let kind = RestartKind::Migration;
         match self.step {
             Some(step) => step.run(kind),
-            None => steps::run_all(kind, &self.config, self.choices, &Confirmation::default()),
+            None => steps::run_all(kind, &self.config, self.choices, &Statement::default()),
         }
     }
 }
@@ -227,8 +233,8 @@ impl RecoverArguments {
 docs/recovery.md describes each step"
             ),
             None => {
-                let confirmation = self.confirmation.read_confirmation()?;
-                steps::run_all(kind, &self.config, self.choices, &confirmation)
+                let statement = self.confirmation.read_statement()?;
+                steps::run_all(kind, &self.config, self.choices, &statement)
             }
         }
     }

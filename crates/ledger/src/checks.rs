@@ -289,6 +289,7 @@ impl Ledger {
         let lifetime_rounds = self.epoch.parameters().challenge_lifetime_rounds;
         require(rounds_left <= lifetime_rounds, Rejection::ExpiryTooFar)?;
         let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;
+        require(!self.is_waived(request.slot), Rejection::UnknownSlot)?;
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
         let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;

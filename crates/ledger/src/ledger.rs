@@ -228,6 +228,7 @@ impl Ledger {
                 market.apply_operation(config, &mut self.accounts, deposits, operation);
                 self.update_schedule(operation);
                 self.update_grace(operation);
+                self.update_waivers(operation);
             }
             Err(reason) if reason.uses_sequence() && config.records_rejections => {
                 market.record_operation(config, operation, Some(reason));
@@ -278,7 +279,8 @@ impl Ledger {
         let proofs = closed_period.map_or(Vec::new(), |closed| self.find_missing_proofs(closed));
         let slots = proofs.iter().map(|&(slot, _)| slot).collect();
         let missing = MissingSet { slots, challenges: challenges.clone() };
-        let (proofs, challenges) = (proofs.into(), challenges.into());
+        let slashed_misses = challenges.into_iter().filter(|miss| !self.is_waived(miss.slot));
+        let (proofs, challenges) = (proofs.into(), slashed_misses.collect());
         self.state.slasher.add_misses(PendingMisses { index, period, proofs, challenges });
         if let Some(closed) = closed_period {
             self.state.postponed_rounds += round - deadline_round;
@@ -329,10 +331,12 @@ impl Ledger {
             return Vec::new();
         }
         let unproved_slots = self.state.open_period.iter_unproved_slots();
-        unproved_slots.filter_map(|slot| Some((slot, self.accounts.get_owner(slot)?))).collect()
+        let owed_slots = unproved_slots.filter(|&slot| !self.is_waived(slot));
+        owed_slots.filter_map(|slot| Some((slot, self.accounts.get_owner(slot)?))).collect()
     }
 
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
+        self.state.version5.waived_slots = None;
         self.schedule_accepted_offers();
         let seed = self.take_opening_seed();
         let restores_releases = self.must_restore_releases();

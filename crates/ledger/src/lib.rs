@@ -44,6 +44,7 @@ mod unordered;
 mod upgrade_guard;
 mod upgrades;
 mod verdict_details;
+mod waivers;
 
 pub use certifier::Certifier;
 pub use checkpoint_log::Divergence;

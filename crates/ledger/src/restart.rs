@@ -40,6 +40,7 @@ impl Ledger {
             // An abandoned operation could name a provider or slot whose identifier is assigned again.
             let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;
             self.state.market.skip_to_sequence(sequence);
+            self.start_waivers();
         }
         self.reopen_windows();
         self.extend_grace(grace_rounds);

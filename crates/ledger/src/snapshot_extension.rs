@@ -1,10 +1,11 @@
 //! The replicated state that snapshot format 1 lacks. Formats 2 to 5 each append a part of it.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, encode};
+use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode};
 
 use crate::challenges::ChallengeTimes;
 use crate::credited_deposits::CreditedDeposits;
@@ -121,4 +122,6 @@ pub struct Version5State {
     pub restart: Option<Restart>,
     /// No commit with a lower leader round starts a window or files a challenge.
     pub grace_end_round: Round,
+    /// Present while the period that a recovery has reopened is open.
+    pub waived_slots: Option<BTreeSet<SlotId>>,
 }

@@ -50,6 +50,7 @@ pub struct BaseSummary {
     pub item_count: usize,
     /// A description of each operation that the bundle has chosen over another.
     pub selected_operations: Vec<String>,
+    /// That of the bundle, or what remains of an earlier grace if that is longer.
     pub grace_rounds: u64,
     pub default_grace_rounds: u64,
     /// The duration of the grace with the shortest rounds.
@@ -209,15 +210,19 @@ impl Base {
 
     pub fn summarize(&self) -> BaseSummary {
         let config = self.epoch().config();
-        let grace_ms = self.grace_rounds.saturating_mul(config.parameters.min_round_interval_ms);
+        let status = self.replayer.executor.ledger().read().get_status();
+        let remaining_rounds =
+            status.grace_end_round.map_or(0, |round| round - status.commit_round);
+        let grace_rounds = self.grace_rounds.max(remaining_rounds);
+        let grace_ms = grace_rounds.saturating_mul(config.parameters.min_round_interval_ms);
         BaseSummary {
             restart: self.restart,
             protocol_version: config.version,
-            status: self.replayer.executor.ledger().read().get_status(),
+            status,
             operation_count: self.used_sequences.end - self.used_sequences.start,
             item_count: self.applied.item_count,
             selected_operations: self.applied.selected_operations.clone(),
-            grace_rounds: self.grace_rounds,
+            grace_rounds,
             default_grace_rounds: self.get_default_grace_rounds(),
             min_grace: Duration::from_millis(grace_ms),
         }

@@ -44,8 +44,10 @@ pub struct RestartRequest {
     pub requires_upgrade: bool,
     /// It must be random.
     pub incarnation_id: Digest,
-    /// The default is the next after all that the directory and the exports know.
+    /// The default is the next after `known_generation` and all that the directory and the exports know.
     pub generation: Option<u32>,
+    /// The highest generation that the operator knows of.
+    pub known_generation: u32,
     /// The default is 24 periods if the protocol version changes, and otherwise one response window,
     /// in which clients reconnect.
     pub grace_rounds: Option<u64>,
@@ -136,7 +138,7 @@ impl BundleBuilder {
 
     /// Returns the bundle, without the inputs that have no effect, and its base.
     pub fn finish(self, request: RestartRequest) -> Result<(Bundle, Base)> {
-        let known = self.known_generation;
+        let known = self.known_generation.max(request.known_generation);
         let generation = request.generation.unwrap_or(known.saturating_add(1));
         if generation <= known {
             return Err(RestartError::UsedGeneration { actual: generation, known });

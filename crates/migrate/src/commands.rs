@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use proofledger_directory::{create_directory, replace_file};
 use proofledger_ledger::Shortfall;
 use proofledger_storage::{HistoryError, Replacement, StoppedDirectory, StorageError};
@@ -113,8 +113,9 @@ pub fn prepare_bundle(
     );
     let mut writer = RecordWriter::create(output_file, BUNDLE)?;
     let scratch_directory = tempfile::tempdir_in(output_file.with_file_name("."))?;
-    let mut history = None;
+    let (mut history, mut abandoned_path) = (None, None);
     let log = replay_directory(network, sources.data_directory, |directory| {
+        abandoned_path = directory.list_abandoned_paths()?.pop();
         let mut certificates = sources.certificates.to_vec();
         if request.kind == RestartKind::Recovery {
             let copy = history.insert(directory.open_history_copy(scratch_directory.path())?);
@@ -123,6 +124,15 @@ pub fn prepare_bundle(
         Ok(certificates)
     })?;
     let log = log.with_context(|| format!("{} holds no data", sources.data_directory.display()))?;
+    if let Some(path) = abandoned_path.filter(|_| log.export.commit_index == CommitIndex::default())
+    {
+        bail!(
+            "{} holds no commit, because its node has moved the data of an abandoned history. If no \
+             validator has a later one, prepare with --from {}",
+            sources.data_directory.display(),
+            path.display()
+        );
+    }
     let mut builder = BundleBuilder::new(network.clone(), log)?;
     for path in sources.export_files {
         let export = RecordReader::open(path, EXPORT)?.read_record()?;

@@ -21,6 +21,8 @@ pub struct Confirmation {
     pub abandoned_checkpoint: Option<CheckpointIndex>,
     /// Authentic certificates that the continued history must contain.
     pub certificates: Vec<Certificate>,
+    /// The highest generation of the checkpoints that those certify.
+    pub known_generation: u32,
 }
 
 impl Confirmation {
@@ -45,8 +47,9 @@ impl Base {
     /// that needs the history.
     pub fn check_log(&self, log: &ReplayedLog, confirmation: &Confirmation) -> Result<()> {
         let actual = self.restart.incarnation.generation;
-        if actual <= log.generation {
-            return Err(RestartError::UsedGeneration { actual, known: log.generation });
+        let known = log.generation.max(confirmation.known_generation);
+        if actual <= known {
+            return Err(RestartError::UsedGeneration { actual, known });
         }
         self.check_same_history(log)?;
         match self.restart.kind {

@@ -13,8 +13,9 @@ use proofledger_types::{
 };
 use proofledger_validator::{LoggedFragment, PendingRestart, Snapshot};
 
+use crate::abandoned::is_kept_directory;
 use crate::cutoffs::read_cutoffs;
-use crate::directory::{Directory, HISTORY_FILE};
+use crate::directory::{Directory, HISTORY_FILE, list_entries};
 use crate::error::{Result, access_history, access_path, report_corruption};
 use crate::handovers::read_handovers;
 use crate::import::has_plan;
@@ -91,6 +92,15 @@ impl StoppedDirectory {
     /// The closing checkpoint of the last manifest that has been applied here.
     pub fn applied_checkpoint(&self) -> Option<&Checkpoint> {
         self.applied_checkpoint.as_ref()
+    }
+
+    /// Returns the subdirectories to which the node has moved abandoned data, sorted.
+    pub fn list_abandoned_paths(&self) -> Result<Vec<PathBuf>> {
+        let entries = list_entries(self.directory.path())?;
+        let kept = entries.iter().filter(|path| is_kept_directory(path));
+        let mut paths = Vec::from_iter(kept.map(|path| resolve_display_path(path)));
+        paths.sort();
+        Ok(paths)
     }
 
     pub fn read_contents(&self, chain: &Chain) -> Result<DirectoryContents> {

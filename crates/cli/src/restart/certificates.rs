@@ -1,31 +1,53 @@
 //! Finds the certificates in the files that providers and customers hold.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use proofledger_types::{Certificate, files};
+use proofledger_types::{Certificate, CertifiedCheckpoint, Chain, files};
+use serde::Deserialize;
 use serde_json::Value;
 
-/// Returns every certificate of a checkpoint in the file, at any depth.
-pub fn read_certificates(path: &Path) -> Result<Vec<Certificate>> {
-    let document: Value = files::read_json(path)
-        .context("--certificate takes every following file, and expects JSON")?;
-    let (mut values, mut certificates) = (vec![document], Vec::new());
-    while let Some(value) = values.pop() {
-        match value {
-            Value::Object(ref fields)
-                if ["index", "signers"].iter().all(|&name| fields.contains_key(name)) =>
-            {
-                let certificate = serde_json::from_value(value);
-                let describe_failure =
-                    || format!("{} holds a malformed certificate", path.display());
-                certificates.push(certificate.with_context(describe_failure)?);
-            }
-            Value::Object(fields) => values.extend(fields.into_values()),
-            Value::Array(items) => values.extend(items),
-            _ => {}
-        }
+/// What the files of `--certificate` show, at any depth.
+#[derive(Default)]
+pub struct HeldCertificates {
+    pub certificates: Vec<Certificate>,
+    checkpoints: Vec<CertifiedCheckpoint>,
+}
+
+impl HeldCertificates {
+    pub fn read_files(paths: &[PathBuf]) -> Result<Self> {
+        let mut held = Self::default();
+        paths.iter().try_for_each(|path| held.add_file(path))?;
+        Ok(held)
     }
-    ensure!(!certificates.is_empty(), "{} holds no certificate", path.display());
-    Ok(certificates)
+
+    fn add_file(&mut self, path: &Path) -> Result<()> {
+        let document: Value = files::read_json(path)
+            .context("--certificate takes every following file, and expects JSON")?;
+        let (mut values, previous_count) = (vec![&document], self.certificates.len());
+        while let Some(value) = values.pop() {
+            if ["index", "signers"].iter().all(|&name| value.get(name).is_some()) {
+                let certificate = Certificate::deserialize(value)
+                    .with_context(|| format!("{} holds a malformed certificate", path.display()))?;
+                self.certificates.push(certificate);
+                continue;
+            }
+            self.checkpoints.extend(CertifiedCheckpoint::deserialize(value));
+            values.extend(value.as_object().into_iter().flat_map(|fields| fields.values()));
+            values.extend(value.as_array().into_iter().flatten());
+        }
+        ensure!(
+            self.certificates.len() > previous_count,
+            "{} holds no certificate",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// Returns the highest generation that a quorum has signed in. Clients that know it follow only a
+    /// higher one, even if every directory and record of it is lost.
+    pub fn find_generation(&self, chain: &Chain) -> u32 {
+        let authentic = self.checkpoints.iter().filter(|entry| entry.authenticate(chain).is_ok());
+        authentic.map(|entry| entry.checkpoint.get_incarnation().generation).max().unwrap_or(0)
+    }
 }

@@ -8,18 +8,19 @@ use proofledger_migrate::commands::{
 };
 use proofledger_migrate::{Confirmation, Network, RestartRequest};
 use proofledger_node::{NodeConfig, get_validator_files};
-use proofledger_types::{Certificate, Digest, RestartKind, ValidatorKeys, files};
+use proofledger_types::{Digest, RestartKind, ValidatorKeys, files};
 
-use super::Choices;
+use super::certificates::HeldCertificates;
 use super::report::{
     get_command_name, print_base, print_export, print_installation, print_prepared,
 };
+use super::{Choices, Statement};
 
 /// The inputs that `prepare` is given.
 pub struct SourceOptions {
     pub from: Option<PathBuf>,
     pub exports: Vec<PathBuf>,
-    pub certificates: Vec<Certificate>,
+    pub held: HeldCertificates,
 }
 
 fn load_network(config: &NodeConfig) -> Result<Network> {
@@ -40,14 +41,26 @@ fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFil
 }
 
 impl Choices {
-    fn to_request(&self, kind: RestartKind) -> RestartRequest {
+    fn to_request(&self, kind: RestartKind, known_generation: u32) -> RestartRequest {
         RestartRequest {
             kind,
             requires_upgrade: kind == RestartKind::Migration,
             incarnation_id: Digest(rand::random()),
             generation: self.generation,
+            known_generation,
             grace_rounds: self.grace_rounds,
             selected_operations: self.select_operation.clone(),
+        }
+    }
+}
+
+impl Statement {
+    fn to_confirmation(&self, network: &Network) -> Confirmation {
+        Confirmation {
+            checkpoint: self.checkpoint,
+            abandoned_checkpoint: self.abandoned_checkpoint,
+            certificates: self.held.certificates.clone(),
+            known_generation: self.held.find_generation(&network.chain),
         }
     }
 }
@@ -66,10 +79,10 @@ pub fn run_export(kind: RestartKind, config_file: &Path, output_file: &Path) -> 
     Ok(())
 }
 
-pub fn run_prepare(
+pub(super) fn run_prepare(
     kind: RestartKind,
     config_file: &Path,
-    SourceOptions { from, exports, certificates }: SourceOptions,
+    SourceOptions { from, exports, held }: SourceOptions,
     choices: &Choices,
     output_file: &Path,
 ) -> Result<()> {
@@ -77,41 +90,47 @@ pub fn run_prepare(
     let sources = BundleSources {
         data_directory: from.as_ref().unwrap_or(&config.data_directory),
         export_files: &exports,
-        certificates: &certificates,
+        certificates: &held.certificates,
     };
-    let request = choices.to_request(kind);
-    print_prepared(&prepare_bundle(&load_network(&config)?, &sources, request, output_file)?)?;
-    print_diagnostic!(
-        "Next: send {0} to every operator, who runs `proofledger {1} apply {0}`.",
-        output_file.display(),
-        get_command_name(kind)
-    );
+    let network = load_network(&config)?;
+    // The machine that prepares needs no key.
+    let recorded_generation =
+        load_validator(&config, &network).map_or(Ok(0), |validator| validator.read_generation())?;
+    let request =
+        choices.to_request(kind, held.find_generation(&network.chain).max(recorded_generation));
+    let prepared = prepare_bundle(&network, &sources, request, output_file)?;
+    print_prepared(&prepared)?;
+    let mut command = format!("{} apply {}", get_command_name(kind), output_file.display());
+    if kind == RestartKind::Recovery {
+        command += &format!(" --checkpoint {}", prepared.base.status.checkpoint_index);
+    }
+    print_diagnostic!("Next: send the bundle to every operator, who runs `proofledger {command}`.");
     Ok(())
 }
 
-pub fn run_apply(
+pub(super) fn run_apply(
     kind: RestartKind,
     config_file: &Path,
     bundle_file: &Path,
-    confirmation: &Confirmation,
+    statement: &Statement,
 ) -> Result<()> {
     let config = NodeConfig::read_file(config_file)?;
     let network = load_network(&config)?;
     let validator = load_validator(&config, &network)?;
     let bundle = OpenBundle::new(&network, &validator, kind, bundle_file)?;
     print_base(&bundle.summarize_base(), bundle.manifest_digest())?;
-    print_installation(kind, &validator, &bundle.apply(confirmation)?)?;
+    print_installation(kind, &validator, &bundle.apply(&statement.to_confirmation(&network))?)?;
     print_diagnostic!("Next: proofledger node --config {}", config_file.display());
     Ok(())
 }
 
 /// Exports, prepares and applies for the validators of `config_files`. No directory changes unless
 /// every one of them accepts the bundle.
-pub fn run_all(
+pub(super) fn run_all(
     kind: RestartKind,
     config_files: &[PathBuf],
     choices: Choices,
-    confirmation: &Confirmation,
+    statement: &Statement,
 ) -> Result<()> {
     let configs = config_files.iter().map(|path| NodeConfig::read_file(path));
     let configs = configs.collect::<Result<Vec<_>>>()?;
@@ -132,7 +151,9 @@ pub fn run_all(
     );
 
     let scratch_directory = tempfile::tempdir()?;
-    let (mut export_files, mut exported, mut known_generation) = (Vec::new(), Vec::new(), 0);
+    let confirmation = &statement.to_confirmation(&network);
+    let mut known_generation = confirmation.known_generation;
+    let (mut export_files, mut exported) = (Vec::new(), Vec::new());
     for (index, validator) in validators.iter().enumerate() {
         let path = scratch_directory.path().join(format!("{index}.export"));
         known_generation = validator.read_generation()?.max(known_generation);
@@ -149,8 +170,7 @@ pub fn run_all(
         export_files: &export_files,
         certificates: &confirmation.certificates,
     };
-    let generation = choices.generation.or(Some(known_generation.saturating_add(1)));
-    let request = RestartRequest { generation, ..choices.to_request(kind) };
+    let request = choices.to_request(kind, known_generation);
     let bundle_file = scratch_directory.path().join("bundle");
     print_prepared(&prepare_bundle(&network, &sources, request, &bundle_file)?)?;
 

@@ -27,6 +27,16 @@ impl Network {
         }
     }
 
+    /// Removes the files with `extension` beside the key of validator `index`.
+    fn remove_key_records(&mut self, index: u16, extension: &str) {
+        let config_file = self.devnet.get_validator(ValidatorIndex(index)).get_config_file();
+        for entry in config_file.with_file_name(".").read_dir().unwrap().map(Result::unwrap) {
+            if entry.path().extension() == Some(extension.as_ref()) {
+                std::fs::remove_file(entry.path()).unwrap();
+            }
+        }
+    }
+
     /// Prepares the bundle `{name}.bundle` from the directory `name`.
     fn prepare_recovery(&mut self, name: &str, options: &str) {
         let config_option = self.get_config_option(3);
@@ -137,6 +147,18 @@ fn chain_continues_from_the_only_surviving_disk() {
     assert_eq!(served["checkpoint"], certificate["checkpoint"]);
     let next = network.directory.query_json("certificate --period 1 --validator 0");
     assert_eq!(next["checkpoint"]["closed_period"]["is_void"], false);
+
+    // If every directory and record of generation 1 is lost, only a certificate shows that it exists.
+    network.directory.write_file("period-1.json", next.to_string());
+    network.kill_all();
+    for index in [0, 3] {
+        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        network.remove_key_records(index, "restart");
+    }
+    let command = format!("recover apply newest.bundle {option} --certificate period-1.json");
+    network.directory.assert_error(&command, "is not above generation 1");
+    let command = format!("recover {prepare} second --from newest --certificate period-1.json");
+    network.directory.assert_output(&command, "generation 2");
 }
 
 #[test]
@@ -195,12 +217,8 @@ fn validator_that_started_on_an_empty_directory_cannot_be_initialized_again() {
     let validator = network.devnet.get_validator(ValidatorIndex(0));
     validator.kill().unwrap();
     validator.wipe_data().unwrap();
-    let entries = validator.get_config_file().with_file_name(".").read_dir().unwrap();
-    for path in entries.map(|entry| entry.unwrap().path()) {
-        if path.extension().is_some_and(|extension| extension == "initialized") {
-            std::fs::remove_file(path).unwrap();
-        }
-    }
+    network.remove_key_records(0, "initialized");
+    let validator = network.devnet.get_validator(ValidatorIndex(0));
     validator.start().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
     let validator = network.devnet.get_validator(ValidatorIndex(0));

@@ -179,6 +179,40 @@ fn abandoned_operation_is_not_replayed() {
     harness.assert_rejected(&skipped, Rejection::SequenceUsed);
 }
 
+/// The abandoned history may have reached the next period, in which the provider deleted the file.
+#[test]
+fn slot_that_is_released_before_or_after_a_recovery_is_not_slashed_in_the_reopened_period() {
+    let release = [MarketOperation::ReleaseSlot { slot: SlotId(1) }];
+    for (kind, is_repeated) in [(Recovery, false), (Recovery, true), (Migration, true)] {
+        let mut harness = Harness::start_near_deadlines(5);
+        if !is_repeated {
+            harness.apply_operations(&release);
+        }
+        let round = harness.get_status().commit_round;
+        harness.restart(kind, 10);
+        if is_repeated {
+            harness.apply_operations(&release);
+        }
+        harness.certify_each_round(round + 15);
+        let filed_count = harness.file_challenges(round + 16, &[build_challenge(1, 7, round + 20)]);
+        assert_eq!(filed_count, u64::from(kind == Migration));
+        harness.certify_each_round(round + 100);
+        assert_eq!(harness.list_missed_challenges()[0].0, 1);
+        let mut slashes = harness.list_slashes();
+        slashes.sort_unstable();
+        if kind == Migration {
+            assert_eq!(slashes, [(1, 1, 1), (2, 1, 0)]);
+            continue;
+        }
+        assert_eq!((slashes, harness.list_missing_slots(1)), (vec![(2, 1, 0)], vec![2]));
+
+        // In the next period, a release waives nothing.
+        harness.apply_operations(&[MarketOperation::ReleaseSlot { slot: SlotId(0) }]);
+        harness.certify_each_round(round + 200);
+        assert_eq!(harness.list_missing_slots(2), [0, 2]);
+    }
+}
+
 #[test]
 fn migration_keeps_the_sequence_numbers_and_their_results() {
     let mut harness = Harness::with_version(4);

@@ -51,6 +51,15 @@ fn damaged_or_incomplete_directory_is_refused_and_left_unchanged() {
     assert_refusal(cluster.prepare(Recovery, &[0]), "the file is missing");
 }
 
+#[test]
+fn directory_whose_node_has_moved_its_data_names_it_instead_of_genesis() {
+    let (cluster, _) = lose_disks_of_running_cluster();
+    let open_storage = || Storage::open(cluster.get_directory(0), &cluster.chain, to_id(0), 0);
+    open_storage().unwrap().0.mark_abandoned(&[]).unwrap();
+    drop(open_storage().unwrap());
+    assert_refusal(cluster.prepare(Recovery, &[0]), "/abandoned-1");
+}
+
 /// Applies `edit` to each record of the bundle at `path`, and repairs the checksums.
 fn edit_records(path: &Path, edit: impl Fn(&[u8]) -> Vec<u8>) {
     let bytes = fs::read(path).unwrap();

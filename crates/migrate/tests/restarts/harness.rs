@@ -52,6 +52,7 @@ pub fn build_request(kind: RestartKind) -> RestartRequest {
         requires_upgrade: false,
         incarnation_id: Digest(rand::random()),
         generation: None,
+        known_generation: 0,
         grace_rounds: Some(0),
         selected_operations: Vec::new(),
     }

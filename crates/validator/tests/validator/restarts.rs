@@ -65,6 +65,7 @@ impl Cluster {
             requires_upgrade: false,
             incarnation_id: Digest::hash_bytes(directory.path().as_os_str().as_encoded_bytes()),
             generation: Some(generation),
+            known_generation: 0,
             grace_rounds: self.grace_rounds,
             selected_operations: Vec::new(),
         };
@@ -90,7 +91,7 @@ impl Cluster {
             let confirmation = Confirmation {
                 checkpoint: Some(opened.summarize_base().status.checkpoint_index),
                 abandoned_checkpoint: Some(CheckpointIndex::MAX),
-                certificates: Vec::new(),
+                ..Confirmation::default()
             };
             opened.apply(&confirmation).unwrap();
             self.start_validator(index);

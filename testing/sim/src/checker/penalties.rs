@@ -56,7 +56,7 @@ impl PenaltyChecker {
             self.uncounted_obligations.insert(obligation);
             self.check_obligation(obligation)?;
             let sequence = self.penalized.len() as u64;
-            if self.penalized.insert((slot, period)) {
+            if !uncounted.waived_slots.contains(&slot) && self.penalized.insert((slot, period)) {
                 let slash = Slash {
                     sequence,
                     slot,

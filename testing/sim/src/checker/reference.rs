@@ -35,6 +35,8 @@ use super::finality::ItemKey;
 pub struct Uncounted {
     pub proofs: Vec<(SlotId, Period, ProviderId)>,
     pub challenges: Vec<MissedChallenge>,
+    /// A missed challenge of one of these is not slashed.
+    pub waived_slots: BTreeSet<SlotId>,
 }
 
 #[derive(Clone)]
@@ -62,6 +64,8 @@ pub struct ReferenceLedger {
     closed_round: Round,
     /// No commit below this leader round announces an obligation or files a challenge.
     pub grace_end_round: Round,
+    /// Present while `period` is one that a recovery has reopened.
+    waived_slots: Option<BTreeSet<SlotId>>,
     /// The checkpoint that opened `period`.
     opening_index: CheckpointIndex,
     /// The leader round of the commit that opened `period`.
@@ -105,6 +109,7 @@ impl ReferenceLedger {
             checkpoint_round: Round(0),
             closed_round: Round(0),
             grace_end_round: Round(0),
+            waived_slots: None,
             used_operations: BTreeMap::new(),
             opening_index: CheckpointIndex(1),
             opening_round: Round(0),
@@ -195,11 +200,12 @@ impl ReferenceLedger {
         self.check_details(record)?;
         self.apply_slashes(&record.slashes)?;
         let challenges = self.close_challenges(checkpoint, closed_round)?;
-        challenges
-            .iter()
-            .for_each(|miss| self.market.add_miss((miss.slot, miss.period, miss.provider)));
-        let uncounted =
-            Uncounted { challenges, proofs: self.close_period(checkpoint, closed_round)? };
+        let waived_slots = self.waived_slots.clone().unwrap_or_default();
+        for miss in challenges.iter().filter(|miss| !waived_slots.contains(&miss.slot)) {
+            self.market.add_miss((miss.slot, miss.period, miss.provider));
+        }
+        let proofs = self.close_period(checkpoint, closed_round)?;
+        let uncounted = Uncounted { challenges, proofs, waived_slots };
         self.close_epoch(checkpoint, closed_round)?;
         let timing = Some(CheckpointTiming {
             closed_round,

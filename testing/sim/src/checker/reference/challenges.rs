@@ -64,6 +64,7 @@ impl ReferenceLedger {
             other.reveal_count.is_none_or(|count| count == self.seeds.reveal_count)
         });
         if self.is_in_grace()
+            || self.is_waived(slot)
             || !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer)
             || (joined.is_none() && !self.has_provider_capacity(customer, provider))

@@ -12,7 +12,7 @@ impl ReferenceLedger {
         let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
         let mut unowed_slots = Bitmap::new(slot_count);
         for (index, slot) in self.slots.iter().enumerate().take(slot_count) {
-            if slot.owner.is_none() {
+            if slot.owner.is_none() || (!slot.is_proved && self.is_waived(SlotId(index as u32))) {
                 unowed_slots.insert(index);
             }
         }
@@ -25,11 +25,13 @@ impl ReferenceLedger {
             &unowed_slots,
             challenges.map(|challenge| challenge.miss.slot).collect(),
         );
-        let groups = self.slots.chunks(VERDICT_CHUNK_SPAN as usize);
+        let slots = Vec::from_iter((0..).map(SlotId).zip(&self.slots));
+        let groups = slots.chunks(VERDICT_CHUNK_SPAN as usize);
         for (chunk, slots) in expected.chunks.iter_mut().zip(groups) {
             if let DetailChunk::UnowedSlots(unowed_slots) = chunk.clone() {
-                let unproved = slots.iter().filter(|slot| !slot.is_proved);
-                let missing_providers = unproved.filter_map(|slot| slot.owner).collect();
+                let missed =
+                    slots.iter().filter(|(id, slot)| !slot.is_proved && !self.is_waived(*id));
+                let missing_providers = missed.filter_map(|(_, slot)| slot.owner).collect();
                 *chunk = DetailChunk::Slots { unowed_slots, missing_providers };
             }
         }

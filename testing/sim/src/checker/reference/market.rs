@@ -68,7 +68,12 @@ impl ReferenceLedger {
             MarketOperation::MoveSlot { slot, provider } => {
                 return self.assign_slot(slot, Some(provider));
             }
-            MarketOperation::ReleaseSlot { slot } => return self.assign_slot(slot, None),
+            MarketOperation::ReleaseSlot { slot } => {
+                if let Some(slots) = &mut self.waived_slots {
+                    slots.insert(slot);
+                }
+                return self.assign_slot(slot, None);
+            }
         }
         true
     }

@@ -61,6 +61,9 @@ impl ReferenceLedger {
             return Ok(Vec::new());
         }
 
+        for slot in self.waived_slots.take().unwrap_or_default() {
+            self.slots[slot.to_usize()].is_proved = true;
+        }
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();

@@ -37,6 +37,10 @@ impl ReferenceLedger {
         self.last_commit.2 < self.grace_end_round
     }
 
+    pub(super) fn is_waived(&self, slot: SlotId) -> bool {
+        self.waived_slots.as_ref().is_some_and(|slots| slots.contains(&slot))
+    }
+
     /// Returns whether valid evidence for `obligation` can exist.
     pub fn is_seeded(&self, obligation: Obligation) -> bool {
         match obligation {
@@ -63,6 +67,11 @@ impl ReferenceLedger {
         self.apply_unordered(inputs);
         if inputs.restart.kind == RestartKind::Recovery {
             self.market_sequence = u64::from(inputs.restart.incarnation.generation) << 32;
+            let accepted = self.iter_offers().filter(|offer| offer.is_accepted);
+            let slots = (0..).map(SlotId).zip(&self.slots);
+            let leaving = slots.filter_map(|(id, slot)| slot.next_owner.map(|_| id));
+            let waived = Vec::from_iter(accepted.map(|offer| offer.slot).chain(leaving));
+            self.waived_slots.get_or_insert_default().extend(waived);
         }
         let round = self.last_commit.2;
         self.grace_end_round = self.grace_end_round.max(round + inputs.grace_rounds);

@@ -79,7 +79,7 @@ impl Simulation<'_> {
         let confirmation = Confirmation {
             checkpoint: Some(base.get_checkpoint_index()),
             abandoned_checkpoint: Some(CheckpointIndex::MAX),
-            certificates: Vec::new(),
+            ..Confirmation::default()
         };
         for (validator, (log, snapshot_index)) in self.list_validators().into_iter().zip(&logs) {
             let mut range = (*snapshot_index + 1, log.get_checkpoint_index());
@@ -138,6 +138,7 @@ impl Simulation<'_> {
             requires_upgrade: false,
             incarnation_id: Digest(self.restarts.random.random()),
             generation: Some(self.restarts.generation),
+            known_generation: 0,
             grace_rounds: self.get_operation().plan.grace_rounds,
             selected_operations: Vec::new(),
         };
