@@ -17,7 +17,7 @@ use clap::Args;
 use proofledger_client::escape_foreign_text;
 use proofledger_types::{
     CertifiedCheckpoint, Chain, Handover, ProtocolVersion, Receipt, SignatureMode, VerdictProof,
-    decode, encode, files,
+    files,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -57,9 +57,7 @@ impl EvidenceFile {
             handover.get_restart().is_some()
                 && handover.certified.checkpoint.index < checkpoint.index
         });
-        // The binary encoding drops the validators' addresses, which no signature covers.
-        let handovers =
-            decode(&encode(&Vec::from_iter(manifests))).expect("the encoding is canonical");
+        let handovers = manifests.map(Handover::clone_signed).collect();
         Self { version: checkpoint.get_protocol_version(), proof, receipts, handovers }
     }
 }

@@ -86,6 +86,11 @@ impl Handover {
     pub fn get_restart(&self) -> Option<Restart> {
         self.certified.checkpoint.get_restart()
     }
+
+    /// Returns a copy without the validators' addresses, which no signature covers.
+    pub fn clone_signed(&self) -> Self {
+        crate::decode(&crate::encode(self)).expect("the encoding is canonical")
+    }
 }
 
 /// A validated [`EpochDescriptor`] with the values derived from it.

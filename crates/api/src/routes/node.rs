@@ -62,7 +62,7 @@ async fn list_handovers(
     format: Format,
 ) -> ApiResult {
     let mut handovers = state.context.chain.iter_handovers().skip(query.cursor as usize);
-    let items = handovers.by_ref().take(query.limit.0).cloned().collect();
+    let items = handovers.by_ref().take(query.limit.0).map(Handover::clone_signed).collect();
     let page =
         Page { items, next_cursor: handovers.next().map(|_| query.cursor + query.limit.0 as u64) };
     state.encode_large_response(format, page).await

@@ -5,7 +5,8 @@ use serde_json::{Value, json};
 
 use super::histories::*;
 use super::{assert_verification, build_missing_proof};
-use crate::harness::WorkingDirectory;
+use crate::harness::{WorkingDirectory, wait_until};
+use crate::network::Network;
 use crate::upgrade::stored_network::StoredNetwork;
 
 fn create_directory(chain: &Chain, documents: &[(&str, Value)]) -> WorkingDirectory {
@@ -333,5 +334,19 @@ fn stored_evidence_verifies_against_genesis_alone() {
             let exit_code = if version == 2 && document["version"] == 1 { 3 } else { 0 };
             assert_verification(&directory, &format!("{name} --strict"), exit_code, "Valid");
         }
+    }
+}
+
+#[test]
+fn served_handovers_pass_strict_verification() {
+    let network =
+        Network::start_with(ProofScheme::Merkle, |config| config.parameters.period_rounds = 80);
+    let directory = &network.directory;
+    directory.run_command("market adopt-compact");
+    for validator in 0..4 {
+        let fetch_handovers = || network.fetch_response(validator, "/v1/handovers");
+        wait_until(|| fetch_handovers().contains("next_epoch"));
+        directory.write_file("handovers.json", fetch_handovers().split_once("\r\n\r\n").unwrap().1);
+        assert_verification(directory, "handovers.json --strict", 0, "it starts epoch 1");
     }
 }
