@@ -9,7 +9,9 @@ describe("upgrades and restarts", () => {
   const devnet = new Devnet("--providers 1");
 
   test("a panel has the schedule and the validators without support", async () => {
-    await devnet.runCommand("market schedule-upgrade --protocol-version 6 --first-period 90 --allow-bare-quorum");
+    await devnet.runCommand(
+      "market schedule-upgrade --protocol-version 6 --first-period 90 --allow-bare-quorum",
+    );
     const panel = getPanel("Upgrade to protocol version 6");
     await panel.getByText("Scheduled for period 90").waitFor();
     await panel.getByText("validator-3").waitFor();
