@@ -128,7 +128,6 @@ class LocalNetwork:
                 self.kill_validators(*indexes)
                 self.start_validators(*indexes)
             case "migrate" | "recover":
-                self.kill_validators(*self.indexes)
                 self._old_binary = None
                 self._apply_manifest(fault.action)
                 self.start_validators(*self.indexes)
@@ -152,4 +151,8 @@ class LocalNetwork:
                 self._receipt_events[fault.receipt_author].clear()
                 await self._receipt_events[fault.receipt_author].wait()
             logger.info("%s", fault)
+            if fault.action in ("migrate", "recover"):
+                self.kill_validators(*self.indexes)
+                # The commands block the event loop, so the monitor must see the stop before them.
+                await asyncio.sleep(1)
             self._apply_fault(fault)
