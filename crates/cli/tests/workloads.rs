@@ -1,11 +1,10 @@
-//! Runs `proofledger bench` on real validator processes.
+//! Runs `proofledger bench` on real validator processes. `.config/nextest.toml` gives each run four cores.
 
-use std::fs::{self, File};
+use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -19,27 +18,16 @@ load = { periods = 1, stampede_rounds = 30, challenges_per_second = 30 }
 cheaters = { silent_slot_fraction = 0.05 }
 ";
 
-/// File locks limit the concurrent runs to one for this many cores.
-const CORES_PER_RUN: usize = 4;
-
 /// The directory of one run.
 struct Bench {
     directory: TempDir,
-    _lock: File,
 }
 
 impl Bench {
     fn new(workload: &str) -> Self {
-        static RUN_COUNT: AtomicUsize = AtomicUsize::new(0);
-        let lock_count =
-            (std::thread::available_parallelism().unwrap().get() / CORES_PER_RUN).max(1);
-        let lock_index = RUN_COUNT.fetch_add(1, Ordering::Relaxed) % lock_count;
-        let lock = File::create(format!("{}/bench-{lock_index}.lock", env!("CARGO_TARGET_TMPDIR")));
-        let lock = lock.unwrap();
-        lock.lock().unwrap();
         let directory = TempDir::new().unwrap();
         fs::write(directory.path().join("workload.toml"), workload).unwrap();
-        Self { directory, _lock: lock }
+        Self { directory }
     }
 
     fn build_command(&self, arguments: &str) -> Command {
