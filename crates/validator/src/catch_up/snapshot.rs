@@ -131,3 +131,42 @@ fn snapshot_is_preferred_if_the_skipped_fragments_are_twice_its_size() {
         assert_eq!(fetch.is_smaller_than_replay(commit_count), expected, "{commit_count} commits");
     }
 }
+
+#[test]
+fn snapshot_checkpoint_needs_the_certificate_of_a_quorum() {
+    use proofledger_types::testnet::TestnetSeed;
+    use proofledger_types::*;
+
+    let seed = TestnetSeed(0);
+    let genesis = seed.build_genesis(Parameters::default(), &[Stake(1); 4], &Registry::default());
+    let chain = Chain::new(genesis).unwrap();
+    let epoch = chain.genesis_epoch();
+    let checkpoint = Checkpoint {
+        chain_id: chain.id(),
+        index: CheckpointIndex(1),
+        commit_index: CommitIndex(10),
+        snapshot: Some(SnapshotSummary { state_digest: Digest::default(), byte_count: 1 }),
+        ..Checkpoint::default()
+    };
+    let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
+    for (signer_count, is_accepted) in [(2, false), (3, true)] {
+        let signers = (0..signer_count).map(ValidatorIndex);
+        let shares = Vec::from_iter(signers.clone().map(|signer| {
+            let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(signer));
+            Vote::sign(epoch, &keys.bls_key, index, digest).share
+        }));
+        let certified = CertifiedCheckpoint {
+            checkpoint: checkpoint.clone(),
+            successors: Vec::new(),
+            certificate: Certificate {
+                index,
+                digest,
+                signers: StakeTally::from_validators(epoch.committee(), signers).into_bitmap(),
+                signature: epoch.aggregate_shares(&shares).unwrap(),
+            },
+        };
+        let result =
+            SnapshotFetch::default().handle_checkpoint(&chain, &encode(&certified), CommitIndex(0));
+        assert_eq!(result.is_some(), is_accepted, "{signer_count} signers");
+    }
+}
