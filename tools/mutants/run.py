@@ -1,25 +1,32 @@
 #!/usr/bin/env python3
 """Plants one bug at a time in a copy of the source tree and requires a test to catch it.
 
-Mutants are the `[[mutant]]` entries of the TOML files beside this script.
+Mutants are the `[[mutant]]` entries of `safety.toml`.
 Exit code: 0 if every selected mutant is caught, 1 otherwise, 2 for invalid arguments.
 """
 
 import argparse
 import enum
 import os
-import shlex
+import shutil
 import signal
 import subprocess
 import sys
 import time
 import tomllib
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
 MUTANT_DIRECTORY = Path(__file__).resolve().parent
 REPOSITORY_ROOT = MUTANT_DIRECTORY.parents[1]
+# Each mutant costs a build, which takes a third of the time with these settings.
+BUILD_ENVIRONMENT = {
+    "CARGO_PROFILE_DEV_OPT_LEVEL": "1",
+    "CARGO_PROFILE_DEV_DEBUG": "false",
+    "CARGO_INCREMENTAL": "1",
+}
 
 
 @dataclass(frozen=True)
@@ -31,11 +38,11 @@ class Edit:
 
 @dataclass(frozen=True)
 class Mutant:
-    """Applying `edits` must make `command` fail."""
+    """Applying `edits` must make `cargo test` with the arguments `test` fail."""
 
     name: str
     edits: list[Edit]
-    command: list[str]
+    test: str
 
 
 class Outcome(enum.Enum):
@@ -45,11 +52,9 @@ class Outcome(enum.Enum):
     TIMEOUT = "TIMEOUT"
 
 
-def parse_mutant(name: str, command: list[str], **fields: Any) -> Mutant:
+def parse_mutant(name: str, test: str, **fields: Any) -> Mutant:
     """`fields` are those of one edit, or a list of edits named `edit`."""
-    return Mutant(
-        name, [Edit(**edit) for edit in fields.get("edit", [fields])], command
-    )
+    return Mutant(name, [Edit(**edit) for edit in fields.get("edit", [fields])], test)
 
 
 def load_mutants(path: Path) -> list[Mutant]:
@@ -68,8 +73,6 @@ def find_definition_error(mutant: Mutant) -> str | None:
         match_count = source_file.read_text().count(edit.original)
         if match_count != 1:
             return f"`original` occurs {match_count} times in {edit.file}, expected 1"
-    if mutant.command[:2] not in (["cargo", "test"], ["cargo", "run"]):
-        return "`command` must start with `cargo test` or `cargo run`"
     return None
 
 
@@ -92,13 +95,6 @@ def copy_source_tree(tree: Path) -> None:
             destination.write_bytes(content)
 
 
-def derive_build_command(command: list[str]) -> list[str]:
-    """Returns the command that compiles what `command` runs."""
-    options = command[2 : command.index("--")] if "--" in command else command[2:]
-    subcommand = ["test", "--no-run"] if command[1] == "test" else ["build"]
-    return ["cargo", *subcommand, *options]
-
-
 @dataclass(frozen=True)
 class Runner:
     scratch_directory: Path
@@ -114,7 +110,9 @@ class Runner:
             process = subprocess.Popen(
                 command,
                 cwd=self.tree,
-                env=os.environ | {"CARGO_TARGET_DIR": str(target_directory)},
+                env=os.environ
+                | BUILD_ENVIRONMENT
+                | {"CARGO_TARGET_DIR": str(target_directory)},
                 stdout=log,
                 stderr=subprocess.STDOUT,
                 process_group=0,
@@ -127,9 +125,10 @@ class Runner:
                     os.killpg(process.pid, signal.SIGKILL)
                     process.wait()
 
-    def run_test(self, command: list[str], log_file: Path) -> Outcome:
+    def run_test(self, test: str, log_file: Path) -> Outcome:
+        command = ["cargo", "test", *test.split()]
         try:
-            if self.run_process(derive_build_command(command), log_file) != 0:
+            if self.run_process([*command, "--no-run"], log_file) != 0:
                 return Outcome.BUILD_ERROR
             exit_code = self.run_process(command, log_file)
         except subprocess.TimeoutExpired:
@@ -137,11 +136,18 @@ class Runner:
         return Outcome.PASSED if exit_code == 0 else Outcome.FAILED
 
     def check_baseline(self, mutants: list[Mutant]) -> None:
-        """Exits if a command fails without a mutant: its failure would prove nothing."""
+        """Exits if a test fails without a mutant: its failure would prove nothing."""
         log_file = self.scratch_directory / "baseline.log"
-        for command in dict.fromkeys(tuple(mutant.command) for mutant in mutants):
-            if self.run_test(list(command), log_file) is not Outcome.PASSED:
-                sys.exit(f"`{shlex.join(command)}` fails unmutated; see {log_file}")
+        for test in dict.fromkeys(mutant.test for mutant in mutants):
+            if self.run_test(test, log_file) is not Outcome.PASSED:
+                sys.exit(f"`cargo test {test}` fails unmutated; see {log_file}")
+
+    def create_copy(self, index: int) -> "Runner":
+        """Copies the tree with its build cache, so that another mutant can run beside this one."""
+        directory = self.scratch_directory.with_name(str(index))
+        shutil.rmtree(directory, ignore_errors=True)
+        shutil.copytree(self.scratch_directory, directory)
+        return replace(self, scratch_directory=directory)
 
     def run_mutant(self, mutant: Mutant) -> Outcome:
         paths = [self.tree / edit.file for edit in mutant.edits]
@@ -151,7 +157,7 @@ class Runner:
         for path, edit in zip(paths, mutant.edits, strict=True):
             path.write_text(path.read_text().replace(edit.original, edit.replacement))
         try:
-            outcome = self.run_test(mutant.command, log_file)
+            outcome = self.run_test(mutant.test, log_file)
         finally:
             for path, source in sources.items():
                 path.write_text(source)
@@ -162,7 +168,7 @@ class Runner:
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("files", nargs="*", type=Path, help="default: all mutant files")
+    parser.add_argument("--jobs", type=int, default=1, help="mutants that run at once")
     parser.add_argument(
         "--name", action="append", help="select mutants whose name contains NAME"
     )
@@ -183,8 +189,7 @@ def main() -> int:
     arguments = parse_arguments()
     mutants = [
         mutant
-        for path in arguments.files or sorted(MUTANT_DIRECTORY.glob("*.toml"))
-        for mutant in load_mutants(path)
+        for mutant in load_mutants(MUTANT_DIRECTORY / "safety.toml")
         if any(name in mutant.name for name in arguments.name or [""])
     ]
     if not mutants:
@@ -200,11 +205,19 @@ def main() -> int:
         print(f"{len(mutants)} mutant definitions are valid")
         return 0
 
-    runner = Runner(arguments.scratch_directory.resolve(), arguments.timeout_seconds)
-    copy_source_tree(runner.tree)
-    runner.check_baseline(mutants)
-    caught_count = [runner.run_mutant(each) for each in mutants].count(Outcome.FAILED)
-    print(f"{caught_count} of {len(mutants)} caught; logs: {runner.scratch_directory}")
+    scratch_directory = arguments.scratch_directory.resolve()
+    first = Runner(scratch_directory / "0", arguments.timeout_seconds)
+    copy_source_tree(first.tree)
+    first.check_baseline(mutants)
+    runners = [first, *map(first.create_copy, range(1, arguments.jobs))]
+    remaining = iter(mutants)
+
+    def run_remaining(runner: Runner) -> int:
+        return [runner.run_mutant(each) for each in remaining].count(Outcome.FAILED)
+
+    with ThreadPoolExecutor(len(runners)) as executor:
+        caught_count = sum(executor.map(run_remaining, runners))
+    print(f"{caught_count} of {len(mutants)} caught; logs: {scratch_directory}")
     return 0 if caught_count == len(mutants) else 1
 
 
