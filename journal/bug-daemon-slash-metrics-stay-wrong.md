@@ -9,4 +9,7 @@
 
 **Cost.** About ten more checks in the hour after such an event, and one more request per check for a provider that has a slash. A slash of the new history that reuses a reported sequence number is counted, but only its `collateral fell` is logged.
 
+**Since restart manifests,** the daemon resets the history when the generation changes, and keeps no digest. The test had imitated `recover` by restoring a backup on all
+validators, which starts no generation and is outside the fault assumptions. It failed from then on, and now runs the real `recover`, with the same assertions.
+
 **Rejected.** Comparing the last slash with the list cannot tell a `recover` from a lagging validator. Asking one validator for both its newest slash and the list is exact, but gives up the failover, so a dead one would delay the warnings about challenges.

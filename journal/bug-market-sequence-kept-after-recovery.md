@@ -10,4 +10,7 @@
 
 **Rejected.** Trusting a lower report at once would let an operation pass for a duplicate of an identical predecessor whenever a quorum lags.
 
+**Regression.** The change to restart manifests deleted both resets, on the wrong guess that the generation replaced them: nothing tied the number to it, and
+`/v1/status` has no generation. Both are back. A client that sees a higher generation forgets the number at once.
+
 **Test.** `market_sequence_follows_the_validators_again_after_a_recovery` fails without the fix.

@@ -77,9 +77,12 @@ impl Shared {
         }
         if clock.head.generation > previous.head.generation {
             self.verdict_chunks.lock().clear();
-            if previous.is_synced() {
+            if !previous.head_received_at.is_zero() {
                 let CheckpointPosition { generation, index, .. } = clock.head;
                 tracing::warn!(generation, %index, "the validators have restarted the chain");
+                // The restart can have abandoned this client's market operations.
+                let shared = self.clone();
+                self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
             }
         }
         if clock.needs_sync {

@@ -163,6 +163,11 @@ impl Client {
                     return Err(ClientError::Rejected(reason));
                 }
                 Err(error) => {
+                    // For a whole `retry_timeout`, this means that a recovery has abandoned operations.
+                    // A client that reads no checkpoint has no other sign of that.
+                    if matches!(error, ClientError::Rejected(Rejection::FutureSequence)) {
+                        *next_sequence = 0;
+                    }
                     let mut error = self.classify_market_error(sequence, error).await;
                     if let ClientError::UnknownResult { instruction, .. } = &mut error
                         && let MarketOperation::Deposit { reference, .. } = operation

@@ -83,6 +83,18 @@ impl Network {
         (0..4).for_each(|validator| self.wait_for_readiness(validator, "200 OK"));
     }
 
+    /// Restores `backup_name` on every validator, and continues the chain from it with `recover`.
+    pub fn recover_from_backup(&mut self, backup_name: &str) {
+        let validators = self.devnet.validators_mut();
+        validators.iter_mut().for_each(|validator| validator.roll_back_data(backup_name).unwrap());
+        let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
+        let command = format!("recover --config{}", String::from_iter(configs));
+        let report = self.directory.try_command(&command).unwrap_err();
+        let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+        self.directory.run_command(&format!("{command} --checkpoint {index}"));
+        self.restart_all(|_| Ok(()));
+    }
+
     pub fn start_agent(&self, provider: u32, options: &str) -> Process {
         self.directory.spawn_command(&format!(
             "provider run --provider {provider} --key provider-{provider}.key \

@@ -115,10 +115,17 @@ impl History {
                 encode_response(&Page { items, next_cursor: None })
             }
             ["status"] => request.answer_status(0),
+            ["submissions"] if is_market_request(request) => {
+                request.answer_items(ItemResult::Applied)
+            }
             ["challenges", "stream"] => Response::IdleStream,
             _ => Response::Error(503, "overloaded"),
         }
     }
+}
+
+fn is_market_request(request: &Request) -> bool {
+    matches!(request.submissions[0].body, SubmissionBody::Market { .. })
 }
 
 /// Records the seed of each proof, with the epoch's `slash_amount` at that time.
@@ -223,6 +230,35 @@ async fn session_follows_a_restart_whose_clocks_are_behind_the_abandoned_commits
     let (start_time_ms, period_seed) = ((1 << 40) - 3_600_000, Digest([1; 32]));
     let later = History { start_time_ms, period_seed, ..build_history(&[plan_restart(1, 8)]) };
     assert_session_follows(&[plan_handover(7)], later).await;
+}
+
+#[tokio::test]
+async fn client_without_a_session_leaves_the_epochs_that_a_restart_has_abandoned() {
+    let earlier = [plan_handover(6), plan_handover(7)];
+    let network = RestartingNetwork::start(LATEST_PROTOCOL_VERSION, &earlier).await;
+    let client = network.client.with_validator(ValidatorIndex(1));
+    let fetch_epoch = async || {
+        client.get_latest_certificate().await.unwrap();
+        let epoch = client.chain().latest_epoch();
+        (epoch.index(), epoch.parameters().slash_amount)
+    };
+    assert_eq!(fetch_epoch().await, (EpochIndex(2), Amount(7)));
+    network.restart_chain(build_history(&[plan_restart(1, 8)]));
+    assert_eq!(fetch_epoch().await, (EpochIndex(1), Amount(8)));
+}
+
+/// The validators always report sequence 0, as if the restart had abandoned the first operation.
+#[tokio::test]
+async fn client_with_a_session_forgets_its_market_sequence_at_a_restart() {
+    let network = RestartingNetwork::start(LATEST_PROTOCOL_VERSION, &[]).await;
+    let (session, evidence) = network.start_session();
+    wait_until(async || !evidence.1.lock().is_empty()).await;
+    let (key, operation) = (derive_client_key(), MarketOperation::ReleaseSlot { slot: SlotId(0) });
+    let apply_operation = || network.client.apply_market_operation(&key, operation.clone());
+    assert_eq!(apply_operation().await.unwrap(), 0);
+    network.restart_chain(build_history(&[plan_restart(1, 8)]));
+    wait_until(async || session.get_progress().is_some_and(|it| it.generation == 1)).await;
+    assert_eq!(apply_operation().await.unwrap(), 0);
 }
 
 #[tokio::test]

@@ -455,14 +455,7 @@ fn commands_that_a_recovery_has_discarded_are_applied_by_their_repetition() {
     discarded.iter().for_each(|command| drop(network.directory.run_command(command)));
     interrupt_after_signing(&network, "market release --slot 0");
 
-    let validators = network.devnet.validators_mut();
-    validators.iter_mut().for_each(|validator| validator.roll_back_data("early").unwrap());
-    let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
-    let command = format!("recover --config{}", String::from_iter(configs));
-    let report = network.directory.try_command(&command).unwrap_err();
-    let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
-    network.directory.run_command(&format!("{command} --checkpoint {index}"));
-    network.restart_all(|_| Ok(()));
+    network.recover_from_backup("early");
 
     for command in [&kept, &discarded, &kept, &discarded].into_iter().flatten() {
         network.directory.run_command(command);

@@ -91,8 +91,7 @@ fn slash_of_an_abandoned_history_is_forgotten() {
     wait_until(|| fetch_metric(&agent, "slashes") == 1);
     agent.send_signal(Signal::STOP);
     let round = network.directory.query_json(STATUS_COMMAND)["round"].as_u64().unwrap();
-    // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
-    network.restart_all(|validator| validator.roll_back_data("early"));
+    network.recover_from_backup("early");
     network.wait_for_round(Round(round + 20));
     agent.send_signal(Signal::CONT);
     let names = ["slashes", "slashed_amount", "recently_slashed"];
