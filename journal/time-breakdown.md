@@ -82,7 +82,7 @@ They had no more work than the others: their sequencers ran for 0.39 to 0.47 cor
 ## What follows
 
 - **At the peak, machines mostly wait, and for propagation.** It is 77% of the typical path and 66% of the slowest. The tail from 90% to the last validator (190 ms) costs nothing, because a quorum does not need it.
-  Of the 128 ms above propagation in the slowest 1%, 68 are in links and unread sockets, 47 wait for a tick, and 12 verify promises. Disks add 3. So fewer messages and a sequencer that gets a core at once are worth more than faster syncs.
+  Of the 128 ms above propagation in the slowest 1%, 68 are in links and unread sockets, 46 wait for a tick, and 12 verify promises. Disks add 3. So fewer messages and a sequencer that gets a core at once are worth more than faster syncs.
 - **In both failures nothing is busy.** Cores, links and disks are under half used, and less in the pause than without it. 96% of the slowest requests' time in the pause, and 87% at twice the peak, passes at the
   author before the fragment is sent. The author waits for windows that the slow machines hold closed, once the quorum needs one of them. So what must change is how validators coordinate, not how much they compute.
 - **Wrong guess:** I expected the slow machines' syncs to dominate those tails, since their p99 reaches 260 to 350 ms. They are under 1% of them. Their delay only feeds the windows.
