@@ -48,6 +48,8 @@ impl Ledger {
         let state = &mut self.state;
         state.checkpoint_index += 1;
         state.closure.checkpoint_round = round;
+        // A commit that has closed an epoch may have passed later checkpoint rounds.
+        state.next_checkpoint_round = epoch.parameters().round_up_to_checkpoint(round + 1);
         state.slasher.close_epoch(state.checkpoint_index, epoch.parameters().slash_amount);
         state.upgrades.next_version = Some(config.version.max(LATEST_PROTOCOL_VERSION));
         state.version5.restart = Some(restart);

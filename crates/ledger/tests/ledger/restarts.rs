@@ -7,6 +7,7 @@ use proofledger_types::*;
 
 use crate::harness::*;
 use crate::market::{build_assignment, build_move, list_owners};
+use crate::seeds::upgrade_from_version_1;
 
 const APPLIED: ItemCheck = ItemCheck::Decided(ItemResult::Applied);
 
@@ -94,6 +95,17 @@ fn misses_before_a_restart_are_slashed_once_wherever_it_falls() {
         slashes.retain(|&(_, period, _)| period == 0);
         assert_eq!(slashes, [(1, 0, 1)], "version {version}, round {round}");
     }
+}
+
+/// The closing commit of round 350 closes its epoch with the checkpoint of round 200.
+#[test]
+fn checkpoint_rounds_increase_after_a_restart_that_directly_follows_a_handover() {
+    let mut harness = upgrade_from_version_1(Round(199), Round(350));
+    let earlier_count = harness.records.len();
+    harness.restart(Migration, 0);
+    harness.certify_each_round(Round(370));
+    let rounds = harness.records[earlier_count..].iter().map(|record| record.checkpoint.round.0);
+    assert_eq!(Vec::from_iter(rounds), [350, 360, 370]);
 }
 
 #[test]

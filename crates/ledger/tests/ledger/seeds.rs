@@ -157,10 +157,8 @@ pub fn upgrade_from_version_1(last_reveal_round: Round, closing_round: Round) ->
     harness.commit_bodies(Round(2), &harness.build_operations(&[schedule]));
     harness.commit_bodies(last_reveal_round, &[]);
     harness.is_revealing = false;
-    let next_epoch = harness.commit_payloads(closing_round, &support).next_epoch.unwrap();
-    harness
-        .executor
-        .start_epoch(harness.chain.genesis_epoch().build_successor(next_epoch).unwrap().into());
+    harness.commit_payloads(closing_round, &support);
+    harness.start_next_epoch();
     harness
 }
 
