@@ -58,6 +58,9 @@ pub struct Run {
     /// The payments of the input that were credited before this run.
     #[serde(default)]
     pub credited_count: usize,
+    /// Every row is a payment with a reference, so the name identifies none of them.
+    #[serde(default)]
+    pub has_only_references: bool,
     pub first_sequence: Option<u64>,
     pub last_applied: Option<PlannedOperation>,
     /// A command has printed its success.
@@ -133,6 +136,7 @@ impl Run {
             applied_digest: Digest::default(),
             identifier_ranges: Vec::new(),
             credited_count: 0,
+            has_only_references: false,
             first_sequence: None,
             last_applied: None,
             is_reported: false,

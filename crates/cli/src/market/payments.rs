@@ -2,7 +2,7 @@
 //! so any file may be repeated, edited or split, on any machine.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use proofledger_client::Client;
 use proofledger_types::api::{DepositQuery, DepositState, MAX_DEPOSITS_PER_REQUEST};
 use proofledger_types::{Digest, MarketOperation};
 
-use super::journal::{Journal, OperationKind, PlannedOperation, Run};
+use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source};
 use super::plan::plan_operations;
 use super::request::{Request, RequestRow};
 use super::results::{Outcome, RowResult};
@@ -37,6 +37,17 @@ pub fn get_deposit(planned: &PlannedOperation) -> Option<DepositQuery> {
         }
         _ => None,
     }
+}
+
+/// Returns the deposit of a row without a reference that follows `equal_row_count` equal ones.
+fn build_named_query(
+    row: &RequestRow,
+    name: Option<&String>,
+    equal_row_count: u64,
+) -> DepositQuery {
+    let DepositQuery { provider, amount, .. } = build_query(row, Digest::default());
+    let identity = (name, provider, amount, equal_row_count);
+    build_query(row, Digest::hash_value("proofledger/v5/named-payment", &identity))
 }
 
 /// Returns the deposit of each row. Two rows have one reference only if they state one payment.
@@ -77,10 +88,9 @@ fn identify_payments(request: &Request) -> Result<Vec<DepositQuery>> {
                      repeat that name whenever you run it again",
                     position()
                 );
-                let DepositQuery { provider, amount, .. } = build_query(row, Digest::default());
                 let count = equal_row_counts.entry(row.digest).or_default();
-                let identity = (name, provider, amount, std::mem::replace(count, *count + 1));
-                Digest::hash_value("proofledger/v5/named-payment", &identity)
+                build_named_query(row, name.as_ref(), std::mem::replace(count, *count + 1))
+                    .reference
             }
         };
         deposits.push(build_query(row, reference));
@@ -126,11 +136,12 @@ impl Session {
         })?;
         let earlier_run = find_named_run(&self.journal, request);
         let first_sequence = earlier_run.and_then(|run| run.first_sequence);
-        let mut run = Run { credited_count, first_sequence, ..Run::new(request.source.clone()) };
-        if request.rows.iter().all(|row| row.reference.is_some()) {
-            run.source.idempotency_key = None;
-        }
-        self.journal.push_run(run);
+        self.journal.push_run(Run {
+            credited_count,
+            first_sequence,
+            has_only_references: has_only_references(request),
+            ..Run::new(request.source.clone())
+        });
         self.duplicate_indexes.clear();
         self.apply_plan(&plan, None).await?;
 
@@ -173,6 +184,7 @@ impl Session {
         }
         if !pending_indexes.is_empty() {
             self.check_name(request, credited_count).await?;
+            self.check_added_references(request, &pending_indexes).await?;
         }
         let choose_reference = |index: usize| deposits[index].reference;
         let plan =
@@ -185,6 +197,9 @@ impl Session {
     async fn check_name(&mut self, request: &Request, credited_count: usize) -> Result<()> {
         let Some(run) = find_named_run(&self.journal, request) else { return Ok(()) };
         let expected_count = match run.source.kind {
+            OperationKind::Payment if run.has_only_references && has_only_references(request) => {
+                return Ok(());
+            }
             OperationKind::Payment => run.credited_count + run.count_applied_rows(),
             OperationKind::Deposit => return Ok(()),
             OperationKind::Creation | OperationKind::Update => usize::MAX,
@@ -203,6 +218,59 @@ impl Session {
         );
         Ok(())
     }
+
+    /// Fails if a row of `pending_indexes` may have been credited before it got its reference: under
+    /// the request's name, or under a name that the journal has for the request's path.
+    async fn check_added_references(
+        &self,
+        request: &Request,
+        pending_indexes: &[usize],
+    ) -> Result<()> {
+        let Source { idempotency_key, path, .. } = &request.source;
+        let path_run = self.journal.state.runs.iter().rfind(|run| {
+            let is_named_file =
+                run.source.kind == OperationKind::Payment && !run.has_only_references;
+            is_named_file
+                && path.is_some()
+                && &run.source.path == path
+                && run.last_applied.is_some()
+        });
+        let path_name = path_run.and_then(|run| run.source.idempotency_key.as_ref());
+        // These rows account for the first credits of their provider and amount.
+        let mut equal_row_counts = HashMap::<Digest, u64>::new();
+        for row in
+            request.rows.iter().filter(|it| it.reference.is_none() || !request.is_selected(it))
+        {
+            *equal_row_counts.entry(row.digest).or_default() += 1;
+        }
+        let mut digests = HashSet::new();
+        let rows = pending_indexes.iter().map(|&index| &request.rows[index]);
+        let rows = Vec::from_iter(
+            rows.filter(|row| row.reference.is_some() && digests.insert(row.digest)),
+        );
+        for name in BTreeSet::from_iter(idempotency_key.iter().chain(path_name)) {
+            let deposits = Vec::from_iter(rows.iter().map(|row| {
+                let count = equal_row_counts.get(&row.digest).copied().unwrap_or(0);
+                build_named_query(row, Some(name), count)
+            }));
+            for (row, state) in rows.iter().zip(fetch_states(&self.connection, &deposits).await?) {
+                ensure_coded!(
+                    state == DepositState::Unused,
+                    AmbiguousRepetition,
+                    "{}a deposit with this provider and amount was credited without a \
+                     {REFERENCE_COLUMN}, under --idempotency-key {name:?}. If it is the same \
+                     payment, remove its reference and use that name. If it is a new one, use \
+                     another file name, and do not use that name",
+                    request.format_position(row)
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_only_references(request: &Request) -> bool {
+    request.rows.iter().all(|row| row.reference.is_some())
 }
 
 /// Returns the newest run that has applied anything under the name of `request`.

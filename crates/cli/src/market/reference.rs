@@ -11,20 +11,15 @@ const MAX_REFERENCE_BYTES: usize = 256;
 /// A spreadsheet replaces the later digits of a number with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
 const PLACEHOLDERS: [&str; 9] = ["n/a", "na", "nan", "nil", "none", "null", "tbd", "true", "false"];
-const MONTH_NAMES: [&str; 12] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
-];
+/// In English, German, French, Spanish, Italian, Portuguese and Dutch, in ASCII.
+const MONTH_NAMES: &str = "\
+    january february march april may june july august september october november december \
+    januar februar mrz mai juni juli oktober dezember \
+    janvier fevrier mars avril juin juillet aout septembre octobre novembre decembre \
+    enero febrero marzo abril mayo junio julio agosto septiembre octubre noviembre diciembre \
+    gennaio febbraio aprile maggio giugno luglio settembre ottobre dicembre \
+    janeiro fevereiro marco maio junho julho setembro outubro novembro dezembro \
+    januari februari maart mrt mei augustus";
 
 #[derive(Clone)]
 pub struct DepositReference {
@@ -94,7 +89,7 @@ fn is_converted_by_spreadsheets(text: &str) -> bool {
     let numbers = Vec::from_iter(numbers.filter(|number| !number.is_empty()));
     let fits_date = numbers.iter().all(|number| number.len() <= 4)
         && numbers.iter().filter(|number| number.len() > 2).count() <= 1;
-    let is_month = |word| MONTH_NAMES.iter().any(|name| name.starts_with(word));
+    let is_month = |word| MONTH_NAMES.split(' ').any(|name| name.starts_with(word));
     let is_date_or_number = match words[..] {
         // `2027-001` is an invoice number.
         [] => {
@@ -151,6 +146,7 @@ mod tests {
             ("rewrites it", &["+123", "-", "$123", "12%", "(123)", "=A1", "@x", "#REF!", "#N/A"]),
             ("rewrites it", &["2027-01", "2027-01-10", "1/10/27", "10.01.2027", "1-2", "12:30"]),
             ("rewrites it", &["Jan-27", "10-Jan", "MAR1", "January 10, 2027", "1:30 PM"]),
+            ("rewrites it", &["Mai-27", "Mai 27", "OKT1", "01. Okt", "janv-27", "dic-27", "1-mrt"]),
             ("with zeros", &["1234567890123450", "001234567890123450000"]),
             ("placeholder", &["N/A", "NULL"]),
             ("ASCII", &["Müller-1", "M\u{fffd}ller-1", "a\u{200b}1", "a\u{1b}1"]),

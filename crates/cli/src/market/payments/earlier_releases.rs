@@ -1,14 +1,20 @@
 //! The rows that releases before 0.5.0 have credited. Those identified a row by its position, in the
 //! journal and, from protocol version 4 on, in its reference.
 
+use std::collections::HashSet;
+
 use anyhow::Result;
 use proofledger_types::Digest;
-use proofledger_types::api::DepositState;
+use proofledger_types::api::{DepositQuery, DepositState};
 
 use super::{REFERENCE_COLUMN, build_query, fetch_states};
 use crate::market::journal::{OperationKind, Run};
-use crate::market::request::Request;
+use crate::market::request::{Request, RequestRow};
 use crate::market::session::Session;
+
+/// The lookups for rows that have moved, unless more distinct rows are unused. Those beyond the first
+/// index find the rows that deletions have moved up.
+const ORDER_LOOKUP_COUNT: usize = 1024;
 
 impl Session {
     /// Sets the `states` of the rows that an earlier release has credited under the request's name.
@@ -22,6 +28,7 @@ impl Session {
     ) -> Result<()> {
         let name = &request.source.idempotency_key;
         if name.is_some() {
+            let mut matched_indexes = HashSet::new();
             let is_named = |run: &Run| is_deposit_run(run) && &run.source.idempotency_key == name;
             if let Some(run_index) = self.journal.state.runs.iter().position(is_named) {
                 self.check_run(run_index, next_sequence).await?;
@@ -33,11 +40,12 @@ impl Session {
                      order, by a release before 0.5.0. Restore those rows and their order, and use \
                      a new name for other payments"
                 );
-                run.iter_applied_indexes().for_each(|index| states[index] = DepositState::Credited);
+                matched_indexes.extend(run.iter_applied_indexes());
             }
-            for index in self.find_version_4_credits(request, states, name.as_ref(), None).await? {
-                states[index] = DepositState::Credited;
-            }
+            let credits = self.find_version_4_credits(request, states, name.as_ref(), None).await?;
+            matched_indexes.extend(credits);
+            matched_indexes.iter().for_each(|&index| states[index] = DepositState::Credited);
+            self.check_version_4_order(request, states, &matched_indexes).await?;
         }
         let Some(file_digest) = request.source.file_digest else { return Ok(()) };
         let mut indexes =
@@ -69,21 +77,69 @@ impl Session {
         name: Option<&String>,
         file_digest: Option<Digest>,
     ) -> Result<Vec<usize>> {
-        if self.connection.client.chain().genesis().version > 4 {
+        if !self.may_have_version_4_credits() {
             return Ok(Vec::new());
         }
         let rows = request.rows.iter().enumerate();
         let (indexes, deposits): (Vec<_>, Vec<_>) = rows
             .filter(|&(index, _)| states[index] == DepositState::Unused)
-            .map(|(index, row)| {
-                let identity = (name, file_digest, index as u64, row.digest);
-                let reference = Digest::hash_value("proofledger/v1/market-deposit", &identity);
-                (index, build_query(row, reference))
-            })
+            .map(|(index, row)| (index, build_version_4_query(row, index, name, file_digest)))
             .unzip();
         let rows = indexes.into_iter().zip(fetch_states(&self.connection, &deposits).await?);
         Ok(rows.filter(|&(_, state)| state != DepositState::Unused).map(|row| row.0).collect())
     }
+
+    /// Fails if release 0.4.0 has credited an unused row at another index under the request's name.
+    /// It credited consecutive rows, so any reordering shows at the first index that is not among the
+    /// `matched_indexes`, which hold the row that was credited there.
+    async fn check_version_4_order(
+        &self,
+        request: &Request,
+        states: &[DepositState],
+        matched_indexes: &HashSet<usize>,
+    ) -> Result<()> {
+        if !self.may_have_version_4_credits() {
+            return Ok(());
+        }
+        let (name, mut digests) = (request.source.idempotency_key.as_ref(), HashSet::new());
+        let rows = request.rows.iter().zip(states).filter(|&(row, &state)| {
+            state == DepositState::Unused && request.is_selected(row) && digests.insert(row.digest)
+        });
+        let rows = Vec::from_iter(rows.map(|(row, _)| row));
+        let first_index = request.rows.iter().take_while(|row| !request.is_selected(row)).count();
+        let indexes = (first_index..).filter(|index| !matched_indexes.contains(index));
+        let index_count = (ORDER_LOOKUP_COUNT / rows.len().max(1)).max(1);
+        let deposits = Vec::from_iter(indexes.take(index_count).flat_map(|index| {
+            rows.iter().map(move |row| build_version_4_query(row, index, name, None))
+        }));
+        for (row, state) in
+            rows.iter().cycle().zip(fetch_states(&self.connection, &deposits).await?)
+        {
+            ensure_coded!(
+                state == DepositState::Unused,
+                IdempotencyKeyReused,
+                "{}release 0.4.0 has credited this provider and amount under the same \
+                 --idempotency-key, but in another row. Restore the credited rows and their order, \
+                 and use a new name for other payments",
+                request.format_position(row)
+            );
+        }
+        Ok(())
+    }
+
+    fn may_have_version_4_credits(&self) -> bool {
+        self.connection.client.chain().genesis().version <= 4
+    }
+}
+
+fn build_version_4_query(
+    row: &RequestRow,
+    index: usize,
+    name: Option<&String>,
+    file_digest: Option<Digest>,
+) -> DepositQuery {
+    let identity = (name, file_digest, index as u64, row.digest);
+    build_query(row, Digest::hash_value("proofledger/v1/market-deposit", &identity))
 }
 
 /// Since 0.5.0, a run of this kind has neither a name nor a file.

@@ -162,6 +162,49 @@ fn named_file_that_lacks_a_credited_row_is_refused() {
 }
 
 #[test]
+fn credited_row_is_not_paid_again_after_it_gains_or_loses_its_reference() {
+    let network = start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    let write_rows = |rows| directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+    write_rows("0,1\n0,10\n");
+    directory.run_command(&format!("{COMMAND} --idempotency-key may"));
+    write_rows("0,10,b\n0,1,a\n");
+    for options in ["", "--idempotency-key june", "--idempotency-key may --journal-directory lost"]
+    {
+        let error = directory.query_error(&format!("{COMMAND} {options}"));
+        assert_eq!(error["code"], "ambiguous_repetition", "{options}");
+    }
+    write_rows("0,10\n0,1,a\n0,1\n");
+    directory.run_command(&format!("{COMMAND} --idempotency-key may"));
+    assert_eq!(get_deposits(&network), [12, 0]);
+
+    let command = &format!("{COMMAND} --idempotency-key daily");
+    for rows in ["1,5,c\n", "1,5,d\n"] {
+        write_rows(rows);
+        directory.run_command(command);
+    }
+    write_rows("1,5\n");
+    assert_eq!(directory.query_error(command)["code"], "idempotency_key_reused");
+    assert_eq!(get_deposits(&network), [12, 10]);
+}
+
+/// The ledger has only a hash of each credited row's identity, which no edited row yields.
+#[test]
+fn without_the_journal_only_the_edited_row_of_a_named_file_is_a_new_payment() {
+    let network = start_network(ProofScheme::Token);
+    for (journal, rows, expected) in [
+        ("a", "0,1\n0,10\n0,100,a\n", 111),
+        ("b", "0,2\n0,10\n0,100,a\n", 111 + 2),
+        ("c", "0,2\n0,10\n0,100\n", 111 + 2 + 100),
+    ] {
+        network.directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+        let command = format!("{COMMAND} --idempotency-key may --journal-directory {journal}");
+        network.directory.run_command(&command);
+        assert_eq!(get_deposits(&network), [expected, 0]);
+    }
+}
+
+#[test]
 fn validator_that_reports_a_payment_as_credited_cannot_suppress_it() {
     let network = start_network(ProofScheme::Token);
     let proxy = RewritingProxy::start(&network, &[0]);
@@ -235,6 +278,21 @@ fn rows_with_references_of_release_4_are_not_credited_again() {
     directory.assert_error(&command, "If they are the same payments, add --first-row 4");
     directory.run_command(&format!("{command} --first-row 4"));
     assert_eq!(get_balance(directory), 777 + 222);
+}
+
+#[test]
+fn moved_rows_of_a_named_file_of_release_4_are_refused_without_the_journal() {
+    let (network, _validators) = start_migrated_network();
+    let (directory, command) = (&network.directory, &format!("{COMMAND} --idempotency-key may"));
+    let write_rows = |rows| directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+    credit_as_version_4(directory, Some("may"), None);
+    for rows in ["3,10\n3,1\n", "3,100\n3,1\n3,10\n", "3,1\n3,100\n3,10\n", "3,10\n"] {
+        write_rows(rows);
+        assert_eq!(directory.query_error(command)["code"], "idempotency_key_reused", "{rows}");
+    }
+    write_rows("3,1\n3,10\n3,1\n3,100\n");
+    directory.run_command(command);
+    assert_eq!(get_balance(directory), 777 + 112);
 }
 
 #[test]
