@@ -65,6 +65,11 @@ impl FileVersion {
         Self { ctime: (0, 0), ..self }
     }
 
+    /// Returns the part that a union file system does not change.
+    pub fn without_inode(self) -> Self {
+        Self { inode: 0, ..self }
+    }
+
     /// Returns this version as a [location record](FileRecord::new_location) stores it.
     pub fn to_location(self) -> Self {
         Self { mtime: (self.mtime.0, -1), ..self }

@@ -21,7 +21,7 @@ use crate::cleanup::{CheckExistence, ListState, RemoveState};
 use crate::content_key::ContentKey;
 use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, WirePath, report_progress};
-use crate::drain::CheckAncestry;
+use crate::drain::{CheckAncestry, ListEntry, ReadIdentity};
 use crate::fingerprint::FingerprintBuilder;
 use crate::prover::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::receipts::AppendReceipts;
@@ -45,7 +45,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     }
     try_jobs!(SampleFile, HashFile, IndexFile, ReadPath, ReadFingerprint, OpenDirectory);
     try_jobs!(CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
-    try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees);
+    try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees, ListEntry, ReadIdentity);
     try_state_jobs!(FindTree, RebuildTree, LoadSummary, StoreSummary, FindSlotTrees);
     try_state_jobs!(ReadCatalog, AppendRecord, AppendReceipts, ReadStateFile, WriteStateFile);
     try_state_jobs!(ListState, RemoveState);

@@ -242,6 +242,8 @@ impl Job for IndexFile {
         }
         let reader = VersionReader::open(&self.file)?;
         if self.bypasses_cache {
+            // The advice drops no dirty page. If the sync fails, the read shows what the disk has.
+            let _ = reader.file.0.sync_all();
             // Not every file system takes the advice.
             let _ = fadvise(&reader.file.0, 0, None, Advice::DontNeed);
         }

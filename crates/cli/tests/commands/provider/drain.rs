@@ -88,6 +88,20 @@ fn links_into_the_drained_directory_are_no_copies() {
     assert_remaining_slots(&network, &[0, 1, 2, 3, 5]);
 }
 
+/// A hard link has the inode of the original, as a bind mount has.
+#[test]
+fn files_below_names_that_the_daemon_skips_are_part_of_the_drained_directory() {
+    let network = start_network(2, 1000);
+    let get_path = |name: &str| network.directory.get_path(name);
+    for (slot, name) in [".data", "lost+found"].into_iter().enumerate() {
+        let moved_path = get_path(&format!("slots-0/old/{name}/{slot}.tar"));
+        fs::create_dir(moved_path.parent().unwrap()).unwrap();
+        fs::rename(get_path(&format!("slots-0/old/{slot}.tar")), &moved_path).unwrap();
+        fs::hard_link(moved_path, get_path(&format!("intact/{slot}.tar"))).unwrap();
+    }
+    assert_remaining_slots(&network, &[0, 1]);
+}
+
 /// The daemon can accept an offer at any time, and would then owe a deleted file.
 #[test]
 fn pending_offer_needs_a_copy_only_if_the_directory_has_its_file() {
