@@ -153,7 +153,7 @@ impl Prover {
             admission,
             weak_self: weak_self.clone(),
         });
-        tokio::spawn(prover.clone().admit_proofs(events));
+        tokio::spawn(prover.clone().admit_requests(events));
         tokio::spawn(prover.clone().run_scans());
         tokio::spawn(prover.clone().report_outside_paths());
         Ok(prover)
@@ -192,12 +192,8 @@ impl Prover {
         Deadlines::new(&(self.get_parameters)())
     }
 
-    async fn serve_request(
-        self: Arc<Self>,
-        request: EvidenceRequest,
-        permit: Option<WindowPermit>,
-    ) {
-        let (parsed, permit) = (Request::from(&request), Mutex::new(permit));
+    async fn serve_request(self: Arc<Self>, request: EvidenceRequest, permit: WindowPermit) {
+        let (parsed, permit) = (Request::from(&request), Mutex::new(Some(permit)));
         let build = self.build_evidence(parsed, &permit);
         match self.admission.run_until_cancelled(build, || request.is_cancelled()).await {
             // Only the completion of a proof blocks.

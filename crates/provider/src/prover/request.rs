@@ -176,7 +176,7 @@ impl Prover {
         }
     }
 
-    /// Starts the next copy, the next proof of the volume, and the search.
+    /// Starts the next copy, the next request of the volume, and the search.
     fn report_stall(&self, attempts: &Attempts, is_hung: bool) {
         self.record_missing(&attempts.request, is_hung);
         attempts.permit.lock().take();
