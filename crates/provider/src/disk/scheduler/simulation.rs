@@ -181,6 +181,29 @@ async fn burst_of_responses_beside_hung_files_overtakes_proofs_under_a_task_limi
     }
 }
 
+/// `/srv` is a slot directory that only contains the mount `/disk`, and has only been listed.
+#[test]
+fn volume_without_files_leaves_its_workers_to_one_with_dead_files() {
+    let is_proved = |roots: &[&str], dead_count| {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().start_paused(true).build().unwrap().block_on(async {
+            let simulation = Simulation::start_limited(30, &["/disk"]).await;
+            for root in roots {
+                simulation.start_jobs(root, 0..1, Class::Background).join_all().await;
+            }
+            let _dead_jobs = simulation.start_jobs("/disk/dead", 0..dead_count, Class::Proof);
+            sleep(Duration::from_secs(60)).await;
+            let proofs = simulation.start_jobs("/disk/intact", 0..10, Class::Proof).join_all();
+            tokio::time::timeout(Duration::from_secs(10), proofs).await.is_ok()
+        })
+    };
+    assert!(is_proved(&[], 11) && is_proved(&["/srv/listing"], 4));
+    let is_proved = is_proved(&["/srv/listing"], 10);
+    proofledger_expected_failure::expect_failure("the proofs get no worker", || {
+        assert!(is_proved, "the proofs get no worker");
+    });
+}
+
 /// The dead branch of a union file system has taken every worker that proofs can get.
 #[tokio::test(start_paused = true)]
 async fn response_that_times_out_once_is_repeated_beside_a_dead_disk_in_its_volume() {
