@@ -137,6 +137,12 @@ pub enum RecoveryWait {
          manifest of `proofledger migrate`"
     )]
     Migration { protocol_version: ProtocolVersion },
+    #[error(
+        "this key has applied a restart manifest of generation {generation}; waiting for a peer that \
+         has reached that generation. If none can, stop every node, and run `proofledger recover` \
+         with a higher one"
+    )]
+    Generation { generation: u32 },
 }
 
 /// The evaluated state.

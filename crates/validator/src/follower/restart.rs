@@ -117,11 +117,14 @@ impl Follower {
         self.core.restart_votes.received.get(&validator).copied()
     }
 
-    /// Returns how much stake has voted for the applied manifest, or that the epoch's version needs one.
+    /// Returns how much stake has voted for the applied manifest, or which manifest the node lacks.
     pub fn get_restart_wait(&self) -> Option<RecoveryWait> {
         let (RestartVotes { applied, received }, committee) =
             (&self.core.restart_votes, self.core.epoch.committee());
         let Some(applied) = *applied else {
+            if self.required_generation > self.get_own_generation() {
+                return Some(RecoveryWait::Generation { generation: self.required_generation });
+            }
             let protocol_version = self.config.chain.latest_epoch().config().version;
             let wait = RecoveryWait::Migration { protocol_version };
             return (protocol_version < MIN_LIVE_PROTOCOL_VERSION).then_some(wait);

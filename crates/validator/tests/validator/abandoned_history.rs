@@ -263,8 +263,11 @@ fn backup_from_before_an_applied_manifest_is_refused_without_a_peer() {
     }
     cluster.run_with_timeout(2, |_| false);
     assert_eq!(cluster.get_consensus(0).highest_round(), 0);
+    let wait = api::RecoveryWait::Generation { generation: bundle.generation };
+    assert_eq!(cluster.get_validator(0).sequencer.get_status().recovery_wait, Some(wait));
     (1..4).for_each(|index| cluster.start_validator(index));
     cluster.run_until_resumed(&bundle, 0..4);
+    assert_ne!(cluster.get_validator(0).sequencer.get_status().recovery_wait, Some(wait));
 }
 
 /// One validator has applied a bundle, and presents its vote as a certificate.
