@@ -73,6 +73,9 @@ What a liar gains from either is unchanged, and is now a stated bound with a tes
 have had no detection, although the probes protected it. Now an outage is a loss of more than a quarter of the sample that leaves less than half. From 3/4 participation on, that is the design's rule.
 A threshold of 3/4 of the peak was continuous with the design too, but at 10% participation the noise between two samples alone would cross it (computed).
 
+A model that wrote none of this then showed a remaining regression: the only running daemon had 20% of the slots, and lost 6 of them in an outage that release 0.4.0 survived. So if no heartbeat is recent, any
+silent weight now suffices. To keep that noise out, the peak forgets providers that leave both samples. That also ended a false pause which it had found, after a large provider's slots were released.
+
 **A clean stop is announced.** Otherwise stopping the only daemon of a trial network would delay its slash by 32 windows. The daemon sends `is_stopping` on SIGTERM. We considered treating a closed
 connection the same way, which would also cover SIGKILL. But a proxy that dies in front of each validator closes the connections too, and that is an outage. The validator keeps stopped providers
 as marks instead of lowering its stored peak, because a spared provider could otherwise lower it repeatedly during an outage.
@@ -84,7 +87,9 @@ as marks instead of lowering its stored peak, because a spared provider could ot
 ## What got worse
 
 - A period moves by at most `max_pause_rounds`, 32 minutes by default. Version 4 allowed 32 periods while proofs kept counting.
-- An outage is detected only if providers with more than a quarter of the slots send heartbeats. The probes needed no provider.
+- An outage is detected only after a heartbeat. The probes needed no provider, so an outage from genesis through the first deadline now slashes honest providers (`known_issue_api_outage_from_genesis_causes_no_slash`).
+  Pausing until the first heartbeat would fix that, but would pause every healthy start, and every network whose providers never start for the whole limit.
+- An outage that spares providers with half of the slots pauses nothing. With a firewall that blocked all but one provider of 55%, and the probes too, release 0.4.0 slashed none of the 11 others, and this one 7.
 - Every request sheds challenges for 96 rounds. Version 4 stopped once no delayed evidence counted.
 - Providers with half of the slots can pause by a crash, instead of 2/3 of the connected ones by a loss of power.
 

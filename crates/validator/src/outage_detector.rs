@@ -48,6 +48,10 @@ impl OutageDetector {
         if !Arc::ptr_eq(&self.samples, samples) {
             self.heartbeats.retain(|&provider, _| samples.contains(provider));
             self.samples = samples.clone();
+            // Providers that have left the samples are not silent.
+            if self.status.sample_size > 0 && !self.status.is_outage {
+                self.peak_weight = self.peak_weight.min(self.sum_weight(|_| true));
+            }
         }
     }
 
@@ -71,7 +75,7 @@ impl OutageDetector {
     /// Updates the status for the own block of `round`.
     ///
     /// There is an outage if less than half of the sample has recent heartbeats, and more than a
-    /// quarter of it has become silent without stopping.
+    /// quarter of it has become silent without stopping. If no heartbeat is recent, any silent weight suffices.
     pub fn observe_round(&mut self, config: &ProtocolConfig, round: Round) {
         let is_recent = |heartbeat| matches!(heartbeat, LastHeartbeat::Received(last) if round <= last + HEARTBEAT_TIMEOUT_ROUNDS);
         let (sample_size, weight) = (self.samples.current.len() as u32, self.sum_weight(is_recent));
@@ -84,7 +88,8 @@ impl OutageDetector {
         }
         self.peak_weight = self.peak_weight.min(sample_size).max(explained_weight);
         let silent_weight = self.peak_weight - explained_weight;
-        let is_outage = 2 * weight < sample_size && 4 * silent_weight > sample_size;
+        let min_silent_weight = if weight == 0 { 1 } else { sample_size / 4 + 1 };
+        let is_outage = 2 * weight < sample_size && silent_weight >= min_silent_weight;
         let expected_weight = weight + silent_weight;
         match (self.status.is_outage, is_outage) {
             (false, true) => warn!(

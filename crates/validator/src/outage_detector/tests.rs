@@ -52,8 +52,9 @@ fn outage_needs_less_than_half_of_the_sample_and_a_quarter_that_became_silent() 
         (128, 63, true),
         (96, 63, true),
         (95, 63, false),
-        (33, 0, true),
-        (32, 0, false),
+        (34, 1, true),
+        (33, 1, false),
+        (1, 0, true),
     ] {
         let mut fixture = Fixture::new(0);
         assert_eq!(fixture.run_rounds(0..before, 10), 0);
@@ -86,6 +87,28 @@ fn sample_rotation_causes_no_pause() {
     fixture.detector.set_samples(&build_samples(256..384, 128..256));
     assert_eq!(fixture.detector.heartbeats.len(), 128);
     assert_eq!(fixture.run_rounds(128..256, 150), 0);
+}
+
+#[test]
+fn only_provider_with_heartbeats_causes_no_pause_by_leaving_the_samples() {
+    let mut fixture = Fixture::new(0);
+    fixture.run_rounds(0..1, 10);
+    fixture.detector.set_samples(&build_samples(128..256, 0..128));
+    assert_eq!(fixture.run_rounds(0..1, 100), 0);
+    fixture.detector.set_samples(&build_samples(256..384, 128..256));
+    assert_eq!(fixture.run_rounds(0..0, 100) + fixture.restart().run_rounds(0..0, 10), 0);
+}
+
+#[test]
+fn outage_of_a_small_provider_is_detected_beside_stopped_ones_and_across_a_rotation() {
+    let mut fixture = Fixture::new(0);
+    fixture.run_rounds(0..128, 10);
+    fixture.stop_providers(25..128);
+    assert_eq!(fixture.run_rounds(0..25, 100) + fixture.run_rounds(0..0, 20), 0);
+    fixture.detector.set_samples(&build_samples(128..256, 0..128));
+    assert_eq!(fixture.run_rounds(0..0, 100), 80);
+    fixture.detector.set_samples(&build_samples(256..384, 128..256));
+    assert_eq!(fixture.run_rounds(0..0, 100), 100);
 }
 
 #[test]
