@@ -225,6 +225,24 @@ fn slot_that_is_released_before_or_after_a_recovery_is_not_slashed_in_the_reopen
     }
 }
 
+/// A manifest does not state whether the abandoned history went further than the base.
+#[test]
+fn known_issue_recovery_that_loses_nothing_waives_the_miss_of_a_released_slot() {
+    let is_slashed_after = |kind| {
+        let mut harness = Harness::start_near_deadlines(5);
+        harness.apply_operations(&[MarketOperation::ReleaseSlot { slot: SlotId(1) }]);
+        let round = harness.get_status().commit_round;
+        harness.restart(kind, 10);
+        harness.certify_each_round(round + 100);
+        harness.list_slashes().iter().any(|&(slot, ..)| slot == 1)
+    };
+    assert!(is_slashed_after(Migration));
+    let is_slashed = is_slashed_after(Recovery);
+    proofledger_expected_failure::expect_failure("the cheater escaped", || {
+        assert!(is_slashed, "the cheater escaped")
+    });
+}
+
 #[test]
 fn migration_keeps_the_sequence_numbers_and_their_results() {
     let mut harness = Harness::with_version(4);
