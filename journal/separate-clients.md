@@ -42,3 +42,25 @@ which has no addresses, and so they silently connected to nothing.
 Each client would verify a BLS certificate for each status: at 2,700 statuses a second, several cores by estimate. So the clients of a process share that cache, which changes no request.
 
 The RSA key is derived from the seed, because separate machines exchange nothing. A committed key would have been shorter, but alarms secret scanners.
+
+## Runs
+
+All builds had `opt-level = 1` for the project's own code, on 32 cores that eight other workloads shared. The cores are those that the run got, generator included.
+
+| Clients, validators | Cores | State of the code | Seconds until all had a status: start, restart, outage | Verdicts |
+| --- | --- | --- | --- | --- |
+| 10,000, 4 | 4 | Handshakes admitted | 95, 36, 34 | 61 slashes expected and observed |
+| 40,000, 10 | 23 | And the memory allowance | Not within 140 s: [a collapse](tls-handshake-admission.md#the-next-two-collapses) | Stopped |
+| 40,000, 10 | 15 | Final, with the SDK's rationed dials | 164, then stopped | None. The load had not started when period 0 closed, so every slot was slashed |
+| 20,000, 4 | up to 14 | Final | 32, 21, 19 | 139 slashes expected and observed; passed |
+
+**The full size is not verified.** Its validators got 0.4 to 0.7 of a core each instead of two, because the generator's threads outnumber theirs and `committee.cores` does not keep the generator
+off their cores. A refused dial costs the generator about 350 µs, and the validator about 130 µs. `population.toml` now has periods of 2,400 rounds, so that a slow start still leaves time for period 0.
+
+The first guess for the slowness was the product. It was largely the kernel's autogroups, which gave each session of the machine an equal share, so that builds at idle priority did not yield.
+
+That run also showed a gap. After 115 s about 95% of the clients were in, heartbeats arrived, and no deadline paused, while the rest needed 50 s more. Real daemons among them would have missed a deadline.
+A validator could request a pause while it refuses handshakes with a credential. That is not built: it lets many cheap accounts pause deadlines, which needs its own argument.
+
+**A period's opening**, with 1,600 clients, 50 `compact` slots each, 200 challenges a second and 40 Mbit/s per validator, which is 1/25 of the market on 1 Gbit/s. With proofs spread over 240 s, none of 144,399 challenges was refused and no round
+paused. With 120 s, 97 rounds paused about 15 s after the opening: a client whose offset has passed when it learns of the period starts at once, which doubles the rate then. The default spread is 30 minutes.
