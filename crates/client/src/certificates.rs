@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_types::{CertifiedCheckpoint, Checkpoint, Committee, Digest, ValidatorIndex};
@@ -85,7 +85,7 @@ impl Shared {
                 self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
             }
         }
-        if clock.needs_sync {
+        if self.clock_sync.lock().needs_round(&self.view.load()) {
             self.sync_request.notify_one();
         }
     }
@@ -111,7 +111,7 @@ impl Shared {
     pub async fn run_syncs(self: Arc<Self>) {
         loop {
             self.sync_request.notified().await;
-            while self.view.load().clock.needs_sync {
+            while self.clock_sync.lock().needs_round(&self.view.load()) {
                 sleep(self.start_sync_round()).await;
             }
         }
@@ -128,10 +128,13 @@ impl Shared {
                     return shared.record_error(validator, &error);
                 }
                 let view = shared.view.load();
+                let wall_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+                shared.clock_sync.lock().check_date(&view, shared.get_time(), wall_time);
                 let started_at = shared.clock_sync.lock().record_answer(&view, validator, asked_at);
                 if let Some(started_at) = started_at {
                     shared.update_view(|view| view.clock.complete_sync(started_at));
                 }
+                shared.sync_request.notify_one();
             });
         }
         pause

@@ -3,7 +3,8 @@
 //! A *check* lasts from the first query until the session holds a status that is younger than the
 //! poll interval. It asks one validator at a time until the status is overdue, and then a sample
 //! at a time, but no more than it takes to exceed 1/3 of stake. The pause between its queries doubles,
-//! except during one [sweep](NetworkView::get_sweep_interval) of a large committee.
+//! except during one [sweep](NetworkView::get_sweep_interval) of a large committee, and another once a
+//! newer checkpoint is known to exist.
 //!
 //! Copies of a large status would fill a slow link, but a faulty validator can pretend to send one. So
 //! the queries go on, and the host cancels a copy that proves large while earlier ones are arriving.
@@ -35,8 +36,8 @@ pub(super) struct StatusPoller {
     unanswered_since: Option<Duration>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorIndex>,
-    /// The running check has been through the whole committee once.
-    has_asked_all: bool,
+    /// The newest known checkpoint when the running check had been through the whole committee.
+    swept_head: Option<CheckpointPosition>,
     /// The validators whose answer is still needed, in the order of the queries.
     awaited: Vec<ValidatorIndex>,
     /// The queries of the running check.
@@ -119,7 +120,7 @@ impl StatusPoller {
     }
 
     fn end_check(&mut self) {
-        (self.asked, self.has_asked_all, self.cancelled, self.query_count) = Default::default();
+        (self.asked, self.swept_head, self.cancelled, self.query_count) = Default::default();
     }
 
     /// Returns the number of large answers that may be arriving together at `time`.
@@ -230,6 +231,15 @@ impl StatusPoller {
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
+        // A sweep that had no newer checkpoint to find says nothing about who serves the next one.
+        let position = self.position.unwrap_or_default();
+        if self.swept_head.take_if(|head| *head <= position && view.clock.head > position).is_some()
+        {
+            self.asked.clear();
+        }
+        if now < overdue_at {
+            self.swept_head = None;
+        }
         let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
         // Every cancelled copy has wasted what was in flight.
         let is_wide =
@@ -239,7 +249,7 @@ impl StatusPoller {
         };
         if view.committee().iter_validators().all(is_excluded) {
             self.asked.clear();
-            self.has_asked_all = true;
+            self.swept_head = Some(view.clock.head);
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);
         if rotated.is_none_or(|validator| view.is_failing(validator)) {
@@ -264,8 +274,9 @@ impl StatusPoller {
             + view.timing.status_batch_interval
             + view.get_hedge_delay() * self.asked.len().min(4) as u32;
         let hedge_at = hedge_at.max(now + self.get_backoff(context, Duration::MAX));
-        let is_sweep =
-            is_wide && !self.has_asked_all && !view.exceeds_one_third(targets.iter().copied());
+        let is_sweep = is_wide
+            && self.swept_head.is_none()
+            && !view.exceeds_one_third(targets.iter().copied());
         let wide_pause = if is_sweep { view.get_sweep_interval() } else { interval / 2 };
         let widen_at = if now < overdue_at { overdue_at } else { now + wide_pause };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));

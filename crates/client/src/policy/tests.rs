@@ -5,6 +5,7 @@ mod bounded_work;
 mod chain_model;
 mod confirmation;
 mod heartbeats;
+mod hidden_checkpoints;
 mod sampling;
 mod scenario;
 mod scripted;

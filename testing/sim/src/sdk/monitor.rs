@@ -28,7 +28,7 @@ impl SdkClient {
                 self.start_call(validator, Purpose::Ping, ApiRequest::Load);
             }
         }
-        if self.view.clock.needs_sync && now >= self.monitor.next_sync_at {
+        if self.monitor.sync.needs_round(&self.view) && now >= self.monitor.next_sync_at {
             let (targets, pause) = self.monitor.sync.start_round(&self.view);
             self.monitor.next_sync_at = now + pause;
             for validator in targets {

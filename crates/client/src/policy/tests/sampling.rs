@@ -16,7 +16,7 @@ use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME};
 const SAMPLE_SIZE: usize = 4;
 const FAULTY_COUNT: u16 = 33;
 
-fn iter_views() -> impl Iterator<Item = NetworkView> {
+pub(super) fn iter_views() -> impl Iterator<Item = NetworkView> {
     let parameters = Parameters { signatures: SignatureMode::Simulated, ..Parameters::default() };
     let genesis = TestnetSeed(0).build_genesis(parameters, &[Stake(1); 100], &Registry::default());
     let chain = Arc::new(Chain::new(genesis).unwrap());
@@ -106,4 +106,56 @@ fn rounds_back_off_while_one_validator_serves_an_advancing_chain() {
         now += pause;
     }
     assert!(pause > view.timing.poll_interval / 3, "{pause:?}");
+}
+
+#[test]
+fn late_certificate_needs_a_third_of_stake_which_is_asked_within_a_poll_interval() {
+    let (mut view, mut sync) = (iter_views().next().unwrap(), ClockSync::default());
+    let started_at = START_TIME + view.timing.poll_interval;
+    for time in [START_TIME, started_at] {
+        view.observe_checkpoint(time, &build_checkpoint(Round(100)));
+    }
+    let (mut now, mut answer_count) = (started_at, 0);
+    while answer_count <= FAULTY_COUNT {
+        assert!(now < started_at + view.timing.poll_interval, "{answer_count} have answered");
+        let (targets, pause) = sync.start_round(&view);
+        for validator in targets {
+            answer_count += 1;
+            let expected = (answer_count == FAULTY_COUNT + 1).then_some(started_at);
+            assert_eq!(sync.record_answer(&view, validator, now), expected);
+        }
+        now += pause;
+    }
+}
+
+#[test]
+fn status_check_sweeps_again_after_a_synchronization_or_a_newer_checkpoint() {
+    for has_newer_checkpoint in [false, true] {
+        let mut view = iter_views().next().unwrap();
+        let (mut route, poll_interval) = (Route::new(None, 0), view.timing.poll_interval);
+        let (mut poller, mut now) = (StatusPoller::default(), START_TIME);
+        let checkpoint = build_checkpoint(Round(100));
+        view.observe_checkpoint(now, &checkpoint);
+        let (context, position) = (Context { now, view: &view }, Some((&checkpoint).into()));
+        poller.record_answer(context, &mut route, ValidatorIndex(0), position);
+        let mut count_asked = |view: &NetworkView, end| {
+            let mut asked = BTreeSet::new();
+            while now < end {
+                let targets;
+                (targets, now) = poller.poll_query(Context { now, view }, &route, None);
+                asked.extend(targets);
+            }
+            asked.len()
+        };
+        let time = START_TIME + 3 * poll_interval;
+        assert_eq!(count_asked(&view, time), 100);
+        if has_newer_checkpoint {
+            view.observe_checkpoint(time, &build_checkpoint(Round(500)));
+        } else {
+            // The status stays due, so the check goes on, but it is no longer overdue.
+            view.clock.complete_sync(time - poll_interval);
+        }
+        let asked_count = count_asked(&view, time + 2 * poll_interval);
+        assert!(asked_count > 2 * usize::from(FAULTY_COUNT), "{asked_count} were asked");
+    }
 }

@@ -155,7 +155,7 @@ impl Simulation {
         if self.now >= self.timeout_at {
             self.update_session(Session::handle_timeout);
         }
-        if self.view.clock.needs_sync && self.now >= self.next_sync_at {
+        if self.sync.needs_round(&self.view) && self.now >= self.next_sync_at {
             let (asked_at, (targets, pause)) = (self.now, self.sync.start_round(&self.view));
             self.next_sync_at = asked_at + pause;
             for validator in targets {
