@@ -27,6 +27,7 @@ validators that are sending, because an agreement among 100 validators needs 34 
 | 256 kbit/s, 3,000 slots | Fails | Fails |
 
 **Still open.** At 256 kbit/s that queue holds four packets and drops about 80% of all, and single transfers stall for more than their timeout of 10 s. The command then applies nothing.
+Its expected failure is `list_is_fetched_over_a_downlink_that_stalls_competing_transfers`, whose proxy stalls lists only while they overlap.
 
 **Untried.** Ask all but one validator for a digest of the list, which would remove the copies that agreement needs.
 

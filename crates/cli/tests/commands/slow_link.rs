@@ -1,9 +1,11 @@
 //! Commands with large transfers do not fill a slow link with competing copies.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use proofledger_expected_failure::allow_failure;
 use proofledger_types::{ProofScheme, ProviderId, Stake, files};
 use tokio::runtime::Runtime;
 
@@ -89,4 +91,39 @@ fn slow_list_is_not_fetched_from_every_validator() {
     let byte_counts = links.map(|link| link.download.byte_count());
     let copy_count = byte_counts.iter().filter(|&&byte_count| byte_count > 100_000).count();
     assert!(copy_count <= 4, "too many copies: {byte_counts:?}");
+}
+
+/// With heavy loss, TCP starves competing transfers for longer than their timeout. One alone completes.
+#[test]
+fn list_is_fetched_over_a_downlink_that_stalls_competing_transfers() {
+    const TRANSFER_TIME: Duration = Duration::from_secs(2);
+    const STALL_TIME: Duration = Duration::from_secs(12);
+    let network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    let (open_transfers, stall_count) = (Arc::new(()), Arc::new(AtomicUsize::new(0)));
+    proxy.set_rewrite({
+        let stall_count = stall_count.clone();
+        move |request| {
+            if request.path.starts_with("/v1/providers/0/slots?") {
+                let transfer = open_transfers.clone();
+                std::thread::sleep(TRANSFER_TIME);
+                // The closure and this transfer hold one reference each.
+                if Arc::strong_count(&transfer) > 2 {
+                    stall_count.fetch_add(1, Relaxed);
+                    std::thread::sleep(STALL_TIME);
+                }
+            }
+            request.forward()
+        }
+    });
+    let rows = format!("provider,commitment,size_bytes\n0,{},1000\n", "ab".repeat(32));
+    network.directory.write_file("slots.csv", rows);
+    let command = "market assign --from-csv slots.csv --genesis proxied.json";
+    allow_failure("competing copies of the list time out", || {
+        if let Err(error) = network.directory.try_command(command) {
+            assert!(stall_count.load(Relaxed) > 0, "{error}");
+            panic!("competing copies of the list time out: {error}");
+        }
+    });
 }
