@@ -127,11 +127,14 @@ impl GenesisArguments {
     }
 
     fn read_registry(&self, scheme: ProofScheme) -> Result<Registry> {
-        let providers = read_records(&self.providers, Identifiers::Required, CsvRecord::parse_row)?;
-        let customers = read_records(&self.customers, Identifiers::Required, CsvRecord::parse_row)?;
+        let providers =
+            read_records(&self.providers, Identifiers::Required, &[], CsvRecord::parse_row)?;
+        let customers =
+            read_records(&self.customers, Identifiers::Required, &[], CsvRecord::parse_row)?;
         let mut unlabeled_count = 0;
-        let slots = read_records(&self.slots, Identifiers::Optional, |row| {
-            let record = parse_slot_row(row, list_commitment_columns(scheme))?;
+        let commitment_columns = list_commitment_columns(scheme);
+        let slots = read_records(&self.slots, Identifiers::Optional, commitment_columns, |row| {
+            let record = parse_slot_row(row, commitment_columns)?;
             let (provider, is_known) =
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");

@@ -55,13 +55,7 @@ impl CsvRecord for SlotRecord {
     const COLUMNS: &[&str] = &["slot", "provider", "commitment", "size_bytes"];
 
     fn parse_row(row: &Row) -> Result<Self> {
-        Ok(Self {
-            provider: ProviderId(row.parse_integer("provider")?),
-            content: SlotContent {
-                commitment: Digest(row.parse_field("commitment", parse_hex)?),
-                size_bytes: check_slot_size(row.parse_integer("size_bytes")?)?,
-            },
-        })
+        parse_slot_row(row, &[])
     }
 }
 
@@ -70,12 +64,22 @@ pub fn list_commitment_columns(scheme: ProofScheme) -> &'static [&'static str] {
     if scheme == ProofScheme::Compact { &[KEYED_COLUMN, COMPACT_COLUMN] } else { &[] }
 }
 
+/// Returns those of `columns` that a header must have. `commitment_columns` can replace `commitment`.
+pub fn list_required_columns<'a>(columns: &[&'a str], commitment_columns: &[&str]) -> Vec<&'a str> {
+    let is_required = |column: &&str| *column != "commitment" || commitment_columns.is_empty();
+    columns.iter().copied().filter(is_required).collect()
+}
+
 pub fn parse_slot_row(row: &Row, commitment_columns: &[&str]) -> Result<SlotRecord> {
-    let mut record = SlotRecord::parse_row(row)?;
-    if let Some(column) = commitment_columns.iter().find(|column| row.has_value(column)) {
-        record.content.commitment = Digest(row.parse_field(column, parse_hex)?);
+    let provider = ProviderId(row.parse_integer("provider")?);
+    // A replaced value still identifies a slot of an earlier scheme, so it must be valid.
+    if row.has_value("commitment") {
+        row.parse_field("commitment", parse_hex)?;
     }
-    Ok(record)
+    let column = commitment_columns.iter().find(|column| row.has_value(column));
+    let commitment = Digest(row.parse_field(column.unwrap_or(&"commitment"), parse_hex)?);
+    let size_bytes = check_slot_size(row.parse_integer("size_bytes")?)?;
+    Ok(SlotRecord { provider, content: SlotContent { commitment, size_bytes } })
 }
 
 pub fn check_slot_size(size_bytes: u64) -> Result<u64> {

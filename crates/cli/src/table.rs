@@ -99,7 +99,8 @@ impl Row<'_> {
         parse: impl FnOnce(&str) -> Result<T, E>,
     ) -> Result<T> {
         let mut indexes = self.iter_indexes(column);
-        let text = indexes.next().map_or("", |index| self.record.get_field(index));
+        let index = indexes.next().with_context(|| format!("the header has no column {column}"))?;
+        let text = self.record.get_field(index);
         ensure!(indexes.next().is_none(), "the header has more than one column named {column}");
         ensure!(!text.is_empty(), "{column} is empty");
         parse(text).map_err(|cause| {

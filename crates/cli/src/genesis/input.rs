@@ -10,7 +10,7 @@ use encoding_rs_io::DecodeReaderBytes;
 use proofledger_types::ValidatorEntry;
 
 use crate::keygen::{parse_api_url, parse_peer_address};
-use crate::rows::CsvRecord;
+use crate::rows::{CsvRecord, list_required_columns};
 use crate::table::{BYTE_ORDER_MARK, Row, Table};
 
 #[derive(Clone, Copy, PartialEq)]
@@ -60,13 +60,15 @@ fn read_validator_file(path: &Path) -> Result<Vec<ValidatorEntry>> {
 pub fn read_records<T: CsvRecord>(
     paths: &[PathBuf],
     identifiers: Identifiers,
+    commitment_columns: &[&str],
     mut parse_row: impl FnMut(&Row) -> Result<T>,
 ) -> Result<Vec<T>> {
     let (column, is_required) = (T::COLUMNS[0], identifiers == Identifiers::Required);
-    let required_columns = if is_required { T::COLUMNS } else { &T::COLUMNS[1..] };
+    let columns = if is_required { T::COLUMNS } else { &T::COLUMNS[1..] };
+    let required_columns = list_required_columns(columns, commitment_columns);
     let (mut numbered, mut unnumbered) = (Vec::new(), Vec::new());
     for path in paths {
-        Table::read_file(path)?.parse_rows(required_columns, |row| {
+        Table::read_file(path)?.parse_rows(&required_columns, |row| {
             let is_numbered = is_required || row.has_value(column);
             let identifier = is_numbered.then(|| row.parse_integer::<u32>(column)).transpose()?;
             let record = parse_row(row)?;

@@ -14,7 +14,7 @@ use super::results::{Outcome, RowResult, format_table};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
 use crate::error::ErrorCode;
-use crate::rows::{COPY_NUMBER_COLUMN, list_commitment_columns};
+use crate::rows::{COPY_NUMBER_COLUMN, list_commitment_columns, list_required_columns};
 use crate::table::Table;
 
 #[derive(Serialize)]
@@ -75,8 +75,9 @@ impl<T: OperationOptions> Input<T> {
             return Ok(Request::new(vec![options.build_row()], None, name));
         };
         let table = Table::read_file(path)?;
+        let columns = list_required_columns(T::COLUMNS, commitment_columns);
         let rows =
-            table.parse_rows(T::COLUMNS, |row| match T::parse_row(row, commitment_columns) {
+            table.parse_rows(&columns, |row| match T::parse_row(row, commitment_columns) {
                 Err(_) if Some(row.number) < self.first_row => Ok(None),
                 result => result.map(Some),
             })?;

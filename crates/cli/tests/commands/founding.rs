@@ -69,6 +69,18 @@ fn genesis_defaults_to_compact_and_takes_the_commitment_that_the_owner_computes(
 }
 
 #[test]
+fn keyed_commitment_replaces_the_commitment_column_only_under_compact() {
+    let (directory, command) = prepare_examples();
+    let keyed = proofledger_types::Digest([7; 32]);
+    directory.write_file("slots.csv", format!("provider,keyed_commitment,size_bytes\n0,{keyed},9"));
+    directory.assert_error(&command, "found no column named commitment");
+    directory.run_command(&command.replace("--proof-scheme merkle", ""));
+    let chain = files::read_chain(&directory.get_path("genesis.json")).unwrap();
+    let registry = files::read_registry(&directory.get_path("registry.bin"), &chain).unwrap();
+    assert_eq!(registry.slots[0].content.commitment, keyed);
+}
+
+#[test]
 fn genesis_errors_name_the_file_row_and_cause() {
     let (directory, command) = prepare_examples();
     let [zero, identity, non_point] = [0, 1, 2].map(|byte| format!("0{byte}{}", "0".repeat(62)));

@@ -336,6 +336,27 @@ fn assign_takes_the_keyed_commitment_and_recognizes_the_unkeyed_one() {
     directory.assert_output("market assign --from-csv other.csv", "Applied 0 operations");
 }
 
+#[test]
+fn assign_needs_no_commitment_beside_a_column_that_replaces_it() {
+    let network = start_network(ProofScheme::Compact);
+    let (directory, command) = (&network.directory, "market assign --from-csv slots.csv");
+    for (slot, column) in [(6, "keyed_commitment"), (7, "compact_commitment")] {
+        let commitment = Digest([slot; 32]).to_string();
+        let table = format!("provider,{column},size_bytes\n0,{commitment},9\n");
+        directory.write_file("slots.csv", table);
+        directory.assert_output(command, &format!("Assigned slot {slot}"));
+        directory.assert_output(command, "Applied 0 operations");
+        let record = directory.query_json(&format!("slot {slot}"));
+        assert_eq!(record["content"]["commitment"], commitment);
+    }
+    directory.write_file("slots.csv", "provider,size_bytes\n0,9\n");
+    directory.assert_error(command, "the header has no column commitment");
+    let keyed = Digest([8; 32]);
+    let table = format!("provider,commitment,keyed_commitment,size_bytes\n0,abc,{keyed},9\n");
+    directory.write_file("slots.csv", table);
+    directory.assert_error(command, "expected 64 hexadecimal digits");
+}
+
 /// Kills `command` once it has signed operations, which no validator receives.
 pub fn interrupt_after_signing(network: &Network, command: &str) {
     let proxy = RewritingProxy::start(network, &[0, 1, 2, 3]);
