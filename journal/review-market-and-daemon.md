@@ -44,7 +44,7 @@ One FUSE mount has 72 intact files in one directory, beside the faulty ones. A p
 | 540 challenges in 15 s to files that take 3 s | 0 of 60 | **25 of 60** | 0 of 60 |
 | 100 dead files, or 1,200 in 200 directories, without a task limit | 0 | 0 | not run |
 | 100 dead files, 80 tasks | 72 | 72 | not run |
-| 10 dead files, 30 tasks | 0 | **72** | not fixed |
+| 10 dead files, 30 tasks | 0 | **72** | 0 |
 | The same, with the mount point as the slot directory | not run | 0 | not run |
 | A dead mount beside 24 intact ones, 30 tasks | 0 | 0 | not run |
 
@@ -54,8 +54,20 @@ My first tie-break was the total time that a directory had used. That is fair, a
 **Responses** went straight to a queue in deadline order. My first test showed nothing, because it challenged the intact files after the burst, whose expired requests then made room in time. They have to be interleaved.
 Responses now pass through the same tree, with their own window. That gives up the deadline order between directories, as 0.4.0 did.
 
-**The empty volume** is open, with an expected failure. The slot directory above the mount is a volume too, and keeps 7 of 18 workers. A share of 1 for a volume without files would restore the bound,
-but such a volume is also the spare disk on which the operator restores the dead one's files, and one worker would make a response wait for a hash. A share of 3 still fails with 10 dead files. That needs a measurement of both.
+**The empty volume.** The slot directory above the mount is a volume too, and kept 7 of 18 workers. It now has no share while all of its known files are on mounts below it.
+With 10 dead files under 30 tasks, two periods missed 0 and 72 intact proofs and 8 of 15 challenges before, and nothing after. The simulation survives 11 dead files, as with a single volume.
+
+| Rejected rule (by reasoning, not measured) | Why |
+| --- | --- |
+| A share of 0 or 1 for every volume without files | Such a volume is also the spare disk on which the operator restores the dead one's files. It would drop from up to 16 workers to one for its proofs |
+| A share of 3 | It still fails with 10 dead files |
+| No share, but a slot volume may take three workers of the state directory | Two rules, and a dead mount would starve the search of intact ones after the catalog is lost |
+| A volume has files once it has had a proof job | A hung file makes its request try the name of the slot in the slot directory, which is such a job. So only the catalog and a success count |
+
+So an empty second slot directory or mount still keeps its share. Files that are restored beside a dead mount get one worker, and a second for responses, from the idle ones of the state directory.
+
+A second model read `prover/admission.rs` and found no lost wake-up and no unbounded queue. The responses of one directory start in order of arrival. And a directory without requests is forgotten, so it counts as fastest:
+a sustained overload that is spread over more than 32 sibling directories could delay an intact one with a backlog. That was not tested.
 
 Ten kills of the daemon during 60 offers for 30 files left exactly the allowed slots and no slash, by default and with `--max-slots 12`.
 

@@ -102,6 +102,11 @@ impl State {
         VolumeId { area, mount_id: self.mounts.find_mount(path) }
     }
 
+    fn is_root_volume(&self, id: VolumeId) -> bool {
+        let Area::Slots(index) = id.area else { return false };
+        self.mounts.find_mount(&self.slot_directories[index]) == id.mount_id
+    }
+
     /// Forgets the hangs of the paths that another mount now serves, and makes every queued job look
     /// its volume up again.
     fn replace_mounts(&mut self, mounts: MountTable) {
@@ -276,8 +281,9 @@ impl Scheduler {
                 if is_probe { Lane::Probe } else { Lane::new(demand.class, demand.timeout_count) };
             let rank = (demand.deadline_round, state.next_sequence);
             let volume_id = state.find_volume(path, demand.is_state);
+            let is_root = state.is_root_volume(volume_id);
             let volume = state.volumes.get_volume(volume_id);
-            volume.is_used = true;
+            (volume.is_used, volume.is_root) = (true, is_root);
             volume.get_lane(lane).queue.insert(rank, sender);
             state.next_sequence += 1;
             (volume_id, lane, rank)
@@ -341,11 +347,12 @@ impl Scheduler {
         self.state.lock().find_volume(path, false)
     }
 
-    /// Gives the volume of `path` its share before its first job.
+    /// Records that the volume of `path` has files, and gives it its share even before its first job.
     pub fn add_volume(&self, path: &Path, is_state: bool) {
         let mut state = self.state.lock();
         let volume_id = state.find_volume(path, is_state);
-        state.volumes.get_volume(volume_id).is_used = true;
+        let volume = state.volumes.get_volume(volume_id);
+        (volume.is_used, volume.has_files) = (true, true);
     }
 
     /// Returns whether the last call on `path` has timed out, or has not returned since it was killed.

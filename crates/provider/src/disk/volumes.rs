@@ -4,7 +4,8 @@
 //! worker that a volume takes may never come back, and the task limit shows only when a fork fails.
 //! So one rule admits every job: **a volume may hold n workers only while enough idle ones exist for
 //! each other volume to hold n too, or its guaranteed share if that is less.** Those workers are
-//! processes already, so no later hang or failed fork can take a share away.
+//! processes already, so no later hang or failed fork can take a share away. The volume of a slot
+//! directory has no share while all of the directory's known files are on mounts below it.
 //!
 //! Within a volume, n also includes one worker for each of responses, proofs and the remaining jobs
 //! that has none. Each *lane* has its own queue, in deadline order.
@@ -128,6 +129,10 @@ pub struct Volume {
     pub latency: Arc<MountLatency>,
     /// Whether it has had a job since the last [`Volumes::remove_unused`].
     pub is_used: bool,
+    /// Whether the catalog lists a file on it, or one has given evidence.
+    pub has_files: bool,
+    /// Whether the slot directory itself is on it.
+    pub is_root: bool,
     /// The further workers of each lane of retries.
     retry_credit: usize,
     /// The first attempts that have timed out since a call last returned.
@@ -203,6 +208,13 @@ impl Volumes {
         self.0.keys().filter(|id| id.area != Area::State).count().max(1)
     }
 
+    /// Returns whether `volume` only holds the mount points of its slot directory's files.
+    fn has_only_mounts(&self, id: VolumeId, volume: &Volume) -> bool {
+        volume.is_root
+            && !volume.has_files
+            && self.0.iter().any(|(other_id, other)| other_id.area == id.area && other.has_files)
+    }
+
     /// Returns the idle workers that must exist for a job to start, including its own.
     pub fn count_needed_workers(&self, id: VolumeId, lane: Lane) -> usize {
         let Some(volume) = self.0.get(&id).filter(|volume| volume.count_workers() > 0) else {
@@ -213,7 +225,11 @@ impl Volumes {
         let claimed_count = volume.count_workers() + own_count;
         let slot_share = (TOTAL_SHARE / self.count_slot_volumes()).clamp(MIN_SHARE, MAX_SHARE);
         let count_unused = |(id, other): (&VolumeId, &Volume)| {
-            let share = if id.area == Area::State { STATE_SHARE } else { slot_share };
+            let share = match id.area {
+                Area::State => STATE_SHARE,
+                _ if self.has_only_mounts(*id, other) => 0,
+                _ => slot_share,
+            };
             share.min(claimed_count).saturating_sub(other.count_workers())
         };
         own_count

@@ -228,6 +228,7 @@ impl Prover {
             let version = match tokio::select! { biased; it = report_block => it, it = sample => it }
             {
                 Ok(output) => {
+                    self.scheduler.add_volume(path, false);
                     self.record_success(request, path);
                     return Ok(output);
                 }

@@ -181,27 +181,49 @@ async fn burst_of_responses_beside_hung_files_overtakes_proofs_under_a_task_limi
     }
 }
 
-/// `/srv` is a slot directory that only contains the mount `/disk`, and has only been listed.
-#[test]
-fn volume_without_files_leaves_its_workers_to_one_with_dead_files() {
-    let is_proved = |roots: &[&str], dead_count| {
-        let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_all().start_paused(true).build().unwrap().block_on(async {
-            let simulation = Simulation::start_limited(30, &["/disk"]).await;
-            for root in roots {
-                simulation.start_jobs(root, 0..1, Class::Background).join_all().await;
-            }
-            let _dead_jobs = simulation.start_jobs("/disk/dead", 0..dead_count, Class::Proof);
-            sleep(Duration::from_secs(60)).await;
-            let proofs = simulation.start_jobs("/disk/intact", 0..10, Class::Proof).join_all();
-            tokio::time::timeout(Duration::from_secs(10), proofs).await.is_ok()
-        })
-    };
-    assert!(is_proved(&[], 11) && is_proved(&["/srv/listing"], 4));
-    let is_proved = is_proved(&["/srv/listing"], 10);
-    proofledger_expected_failure::expect_failure("the proofs get no worker", || {
-        assert!(is_proved, "the proofs get no worker");
-    });
+/// The slot directory `/` contains the mount `/proc`. The mock workers open neither.
+async fn start_with_mount() -> Simulation {
+    let simulation = Simulation::start_limited(30, &["/"]).await;
+    simulation.scheduler.add_volume(Path::new("/proc/file"), false);
+    simulation
+}
+
+/// 11 is the most dead files that a single slot volume survives under 30 tasks.
+#[tokio::test(start_paused = true)]
+async fn slot_directory_with_only_a_mount_leaves_its_workers_to_that_mount() {
+    for dead_count in [4, 10, 11] {
+        let simulation = start_with_mount().await;
+        let _dead_jobs = simulation.start_jobs("/proc/dead", 0..dead_count, Class::Proof);
+        sleep(Duration::from_secs(60)).await;
+        simulation.assert_jobs_run("/proc/intact", Class::Proof, 10, 1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slot_directory_without_a_share_is_searched_and_responds_beside_its_dead_mount() {
+    let simulation = start_with_mount().await;
+    let _dead_jobs =
+        CLASSES.map(|class| simulation.start_jobs(&format!("/proc/dead/{class:?}"), 0..100, class));
+    sleep(Duration::from_secs(60)).await;
+    simulation.assert_jobs_run("/search", Class::Background, 20, 1).await;
+    simulation.assert_jobs_run("/proof", Class::Proof, 20, 1).await;
+    let _hashes = simulation.start_jobs("/hash", 0..1000, Class::Hash);
+    sleep(CALL_DURATION).await;
+    simulation.assert_jobs_run("/response", Class::Response, 20, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn slot_directory_with_a_file_and_an_empty_mount_keep_their_shares() {
+    for (dead, intact) in [("/proc/dead", "/intact"), ("/dead", "/proc/intact")] {
+        let simulation = Simulation::start_limited(30, &["/"]).await;
+        simulation.start_jobs("/proc/listing", 0..1, Class::Background).join_all().await;
+        for path in ["/file", dead] {
+            simulation.scheduler.add_volume(Path::new(path), false);
+        }
+        let _dead_jobs = simulation.start_jobs(dead, 0..100, Class::Proof);
+        sleep(Duration::from_secs(60)).await;
+        simulation.assert_jobs_run(intact, Class::Proof, 200, 5).await;
+    }
 }
 
 /// The dead branch of a union file system has taken every worker that proofs can get.
