@@ -79,6 +79,7 @@ silent weight now suffices. To keep that noise out, the peak forgets providers t
 **A clean stop is announced.** Otherwise stopping the only daemon of a trial network would delay its slash by 32 windows. The daemon sends `is_stopping` on SIGTERM. We considered treating a closed
 connection the same way, which would also cover SIGKILL. But a proxy that dies in front of each validator closes the connections too, and that is an outage. The validator keeps stopped providers
 as marks instead of lowering its stored peak, because a spared provider could otherwise lower it repeatedly during an outage.
+At first the saved weight omitted stopped providers. A maintenance that stopped all daemons and restarted the validators behind a closed firewall then slashed all 18 slots, so a restart now expects them again.
 
 **Heartbeats expire by rounds.** With a timeout of 40 times `min_round_interval_ms`, a starved machine would pause although its deadlines are equally slow.
 
@@ -118,3 +119,6 @@ and a client notices that only by its keep-alive ping. The allowance is now that
 
 **Bursts get more time.** A provider that saturates the validators every 8 s moved 240 of 667 rounds in version 4. Each burst now starts a hold of 9.6 s, so the same bursts paused 639 of 672 rounds,
 and their sender could answer a challenge after three windows. The bound is `max_pause_rounds`. A hold that ends when no delayed evidence counts would be the drain rule again, and would not cover a stalled minority.
+
+**A period's opening pauses only on full links.** With [spread proofs](proof-spreading.md) and a period of 200 s, 4.2 MB/s arrived on links of 5 MB/s, and 226 rounds were paused. The same load and CPU time on
+links three times as fast gave no pause and no refusal among 24,999 challenges. The default period spreads the same proofs over 18 times as long, which we did not run.

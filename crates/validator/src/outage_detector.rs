@@ -103,9 +103,10 @@ impl OutageDetector {
         self.status = HeartbeatStatus { sample_size, weight, expected_weight, is_outage };
     }
 
-    /// Returns the expected weight if it must be saved with the own block of `round`.
+    /// Returns the weight to expect after a restart, if it must be saved with the own block of `round`.
+    /// It includes stopped providers, because they may start again while the API is unreachable.
     pub fn take_unsaved_weight(&mut self, round: Round) -> Option<u32> {
-        let weight = self.status.expected_weight;
+        let weight = self.peak_weight;
         (weight != self.saved_weight && round >= self.next_save_round).then(|| {
             (self.saved_weight, self.next_save_round) = (weight, round + SAVE_INTERVAL_ROUNDS);
             weight

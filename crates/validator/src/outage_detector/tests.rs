@@ -136,7 +136,7 @@ fn providers_that_stop_on_purpose_cause_no_pause() {
     fixture.run_rounds(0..128, 10);
     fixture.stop_providers(0..128);
     assert_eq!(fixture.run_rounds(0..0, 100), 0);
-    assert_eq!(fixture.restart().run_rounds(0..0, 100), 0);
+    assert_eq!(fixture.restart().run_rounds(0..0, 100), 100, "a restart expects them again");
     fixture.run_rounds(0..128, 10);
     assert_eq!(fixture.run_rounds(0..0, 100), 60, "a provider that has returned is expected again");
 }
