@@ -40,6 +40,8 @@ impl Session {
                 let rounds = (certified.period_opened_round, deadline_round);
                 let (view, provider) = (context.view, certified.provider);
                 self.proof_schedule.open_period(view, provider, rounds, owed_slots.len());
+                self.proof_schedule.start_trial(context, period, deadline_round, owed_slots.len());
+                self.queue_automatic_proofs(period, true);
             }
             self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
         }
@@ -55,15 +57,23 @@ impl Session {
             return Duration::MAX;
         };
         let start_at = self.sender.rounds.get_time_before(&view.timing, round, 0);
+        let start_at = start_at.min(self.proof_schedule.get_trial_timeout());
         if now < start_at && round > certified.progress.certified_round {
             return start_at;
         }
         let SessionProgress { period, owed_count, proved_count, .. } = certified.progress;
-        self.proof_schedule.record_start(now, owed_count.saturating_sub(proved_count) as usize);
-        if owed_count > 0 {
-            self.backlog.insert(period, self.owed_slot_ids.iter().copied().collect());
-        }
+        self.proof_schedule.record_start(now, owed_count as usize, proved_count as usize);
+        self.queue_automatic_proofs(period, false);
         Duration::MAX
+    }
+
+    /// Queues the owed slots of the trial, or else all others.
+    fn queue_automatic_proofs(&mut self, period: Period, is_trial: bool) {
+        for (index, &slot) in self.owed_slot_ids.iter().enumerate() {
+            if self.proof_schedule.is_in_trial(index) == is_trial {
+                self.backlog.entry(period).or_default().push_back(slot);
+            }
+        }
     }
 
     /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.

@@ -2,18 +2,23 @@
 //!
 //! If all providers proved at a period's opening, they would saturate the network once per period. So
 //! each waits for its own offset in the first half. It waits only if the previous period has shown how
-//! long its proofs take, and it keeps a multiple of that time in reserve.
+//! long its proofs take, and it keeps a multiple of that time in reserve. A disk can have slowed since,
+//! so a *trial* proves a few slots at the opening, and ends the wait if it takes too long.
 
 use std::time::Duration;
 
-use proofledger_types::{ProviderId, Round};
+use proofledger_types::{Period, ProviderId, Round};
 
-use crate::policy::NetworkView;
+use crate::policy::{Context, NetworkView};
 
 /// The time from the start of the proofs to the deadline is at least this many times their duration.
 const DURATION_FACTOR: f64 = 4.0;
 /// It is also at least this long, for the timeouts after which a host gives up on a disk or a validator.
 const MIN_RESERVE: Duration = Duration::from_secs(30);
+/// A trial proves one in this many slots.
+const TRIAL_STRIDE: usize = 16;
+/// At the trial's pace, the time from the start of the proofs to the deadline must suffice this many times.
+const TRIAL_FACTOR: f64 = 2.0;
 /// 2^32 divided by the golden ratio. Its multiples spread consecutive identifiers evenly.
 const OFFSET_MULTIPLIER: u32 = 0x9e37_79b9;
 
@@ -35,6 +40,15 @@ enum Stage {
     },
 }
 
+#[derive(Clone, Copy, Debug, Default)]
+struct Trial {
+    /// The index of its first owed slot, which differs between periods.
+    first_index: usize,
+    proof_count: usize,
+    confirmed_count: usize,
+    timeout_at: Duration,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct ProofSchedule {
     pub is_enabled: bool,
@@ -43,6 +57,7 @@ pub(super) struct ProofSchedule {
     pub start_round: Option<Round>,
     /// The evidence source has failed since the last period opened.
     has_failure: bool,
+    trial: Trial,
 }
 
 impl ProofSchedule {
@@ -73,14 +88,48 @@ impl ProofSchedule {
         self.stage = Stage::Waiting(self.start_round.unwrap_or_default());
     }
 
+    /// Plans the trial of the open `period`. It has no proofs unless the others wait.
+    pub fn start_trial(
+        &mut self,
+        Context { now, view }: Context,
+        period: Period,
+        deadline_round: Round,
+        owed_count: usize,
+    ) {
+        self.trial = self.start_round.map_or_else(Trial::default, |start_round| {
+            let reserve = view.timing.get_min_duration(deadline_round.saturating_sub(start_round));
+            let proof_count = owed_count / TRIAL_STRIDE;
+            let share = proof_count as f64 / owed_count.max(1) as f64;
+            Trial {
+                first_index: period as usize % TRIAL_STRIDE,
+                proof_count,
+                confirmed_count: 0,
+                timeout_at: now + reserve.mul_f64(share / TRIAL_FACTOR),
+            }
+        });
+    }
+
+    /// Returns whether the trial proves the owed slot at `index`.
+    pub fn is_in_trial(&self, index: usize) -> bool {
+        index % TRIAL_STRIDE == self.trial.first_index
+            && index / TRIAL_STRIDE < self.trial.proof_count
+    }
+
+    /// Returns when the wait ends unless the trial completes.
+    pub fn get_trial_timeout(&self) -> Duration {
+        let Trial { proof_count, confirmed_count, timeout_at, .. } = self.trial;
+        if confirmed_count < proof_count { timeout_at } else { Duration::MAX }
+    }
+
     /// Returns the round at which the proofs are to start, unless they have.
     pub fn get_awaited_round(&self) -> Option<Round> {
         let Stage::Waiting(round) = self.stage else { return None };
         Some(if self.is_enabled && !self.has_failure { round } else { Round(0) })
     }
 
-    /// Records the start of the `proof_count` proofs that have not counted yet.
-    pub fn record_start(&mut self, now: Duration, proof_count: usize) {
+    /// Records the start of the proofs. A certified status shows `proved_count` of `owed_count`.
+    pub fn record_start(&mut self, now: Duration, owed_count: usize, proved_count: usize) {
+        let proof_count = owed_count.saturating_sub(proved_count.max(self.trial.confirmed_count));
         self.stage = match proof_count {
             0 => Stage::Unmeasured,
             _ => Stage::Proving { started_at: now, proof_count, confirmed_count: 0 },
@@ -89,6 +138,7 @@ impl ProofSchedule {
 
     /// Records the confirmation of a proof of the open period.
     pub fn record_confirmation(&mut self, now: Duration) {
+        self.trial.confirmed_count += usize::from(matches!(self.stage, Stage::Waiting(_)));
         if let Stage::Proving { started_at, proof_count, confirmed_count } = &mut self.stage {
             *confirmed_count += 1;
             if confirmed_count == proof_count {

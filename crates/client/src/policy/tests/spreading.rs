@@ -91,3 +91,41 @@ fn failure_of_the_evidence_source_and_a_planned_stop_end_the_wait() {
         assert!(!script.session.has_deferred_proofs());
     }
 }
+
+/// Returns a session with 64 slots, which has just started its trial of period 1, and that trial.
+fn start_trial() -> (Script, Vec<Attempt>) {
+    let mut session = Session::new(Route::new(None, 0), true);
+    session.set_spreading(true);
+    let mut script = Script::with_session(session, 64);
+    script.status.provider = LATE_PROVIDER;
+    script.take_attempts().iter().for_each(|attempt| script.certify_attempt(attempt, 0));
+    assert_eq!(script.count_confirmations(), 64);
+    open_next_period(&mut script);
+    let attempts = script.take_attempts();
+    (script, attempts)
+}
+
+/// The wait leaves 50 s, so a sixteenth of the proofs may take 1.6 s.
+#[test]
+fn slow_trial_ends_the_wait() {
+    let (mut script, _) = start_trial();
+    script.advance_time(Duration::from_millis(1400));
+    assert_eq!(script.build_count, 4);
+    script.advance_time(Duration::from_millis(300));
+    assert_eq!(script.build_count, 64);
+}
+
+#[test]
+fn other_proofs_wait_after_a_quick_trial() {
+    let (mut script, attempts) = start_trial();
+    // A receipt covers a proof only if its round follows the opening.
+    script.advance_time(ROUND_INTERVAL);
+    attempts.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
+    while script.build_count == 4 {
+        script.advance_time(ROUND_INTERVAL);
+    }
+    assert!((1480..1500).contains(&script.get_round().0), "{}", script.get_round());
+    assert_eq!(script.build_count, 64);
+    script.take_attempts().iter().for_each(|attempt| script.certify_attempt(attempt, 0));
+    assert!(!script.session.has_deferred_proofs());
+}
