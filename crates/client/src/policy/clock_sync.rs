@@ -49,9 +49,7 @@ impl ClockSync {
 
     /// Returns whether rounds go on after a completion. In a small committee, each is complete by itself.
     fn is_walking(&self, view: &NetworkView) -> bool {
-        view.session_count > 0
-            && 3 * view.get_sample_size() <= view.committee().size()
-            && self.has_doubt(view)
+        view.session_count > 0 && view.is_committee_large() && self.has_doubt(view)
     }
 
     fn has_doubt(&self, view: &NetworkView) -> bool {

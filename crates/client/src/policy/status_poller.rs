@@ -234,6 +234,7 @@ impl StatusPoller {
         // A sweep that had no newer checkpoint to find says nothing about who serves the next one.
         let position = self.position.unwrap_or_default();
         if self.swept_head.take_if(|head| *head <= position && view.clock.head > position).is_some()
+            && view.is_committee_large()
         {
             self.asked.clear();
         }
