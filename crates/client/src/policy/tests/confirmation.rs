@@ -139,7 +139,14 @@ fn late_certificates_do_not_postpone_the_fallback() {
                 script.view.observe_checkpoint(script.now, &late);
             }
         }
-        script.get_round()
+        let fallback_round = script.get_round();
+        // The next poll finds the deadline near.
+        script.advance_time(ROUND_INTERVAL * 9);
+        script.serve_load_tables(|_| 0);
+        let mut recipients = collect_validators(&script.attempts);
+        recipients.insert(attempt.validator);
+        assert_eq!(recipients.len(), VALIDATOR_COUNT);
+        fallback_round
     };
     assert_eq!([None, Some(1000), Some(0)].map(find_fallback_round), [DEADLINE_ROUND - 60; 3]);
 }
@@ -149,6 +156,23 @@ fn stream_reaches_an_honest_validator_without_certificates() {
     let mut script = Script::new(0, 1);
     script.advance_time(6 * script.view.timing.poll_interval);
     assert!(script.view.exceeds_one_third(BTreeSet::from_iter(script.stream_sources)));
+}
+
+#[test]
+fn response_with_plain_receipts_reaches_an_honest_validator_without_certificates() {
+    let mut script = Script::new(0, 1);
+    stream_challenge(&mut script, build_terms(1));
+    let mut recipients = BTreeSet::new();
+    // Honest validators must admit it by this round.
+    while script.get_round() < FIRST_ROUND + 300 - 21 {
+        script.serve_load_tables(|_| 0);
+        for attempt in script.take_attempts() {
+            script.answer(&attempt, None, 0);
+            recipients.insert(attempt.validator);
+        }
+        script.advance_time(ROUND_INTERVAL);
+    }
+    assert!(script.view.exceeds_one_third(recipients));
 }
 
 /// Slot 0 has counted, slot 1 has a certified receipt, and slot 2 has no answer. Then the chain
