@@ -122,3 +122,12 @@ and their sender could answer a challenge after three windows. The bound is `max
 
 **A period's opening pauses only on full links.** With [spread proofs](proof-spreading.md) and a period of 200 s, 4.2 MB/s arrived on links of 5 MB/s, and 226 rounds were paused. The same load and CPU time on
 links three times as fast gave no pause and no refusal among 24,999 challenges. The default period spreads the same proofs over 18 times as long, which we did not run.
+
+## Second reading of the check of pauses
+
+A model that had not written it read the change to `bench`'s `late_certificate`. The allowance after a fault of over 1/3 of stake follows from the rule: the hold, and the time until a client notices a dead
+connection. The limit on a period is stricter than before. **One part is looser:** a pause that begins before the load is excused without an observed cause, through 104 rounds after the load starts.
+Only `paused_rounds` shows such a pause, so read that field too. The generator should record its sessions' waits for a connection as the cause instead.
+
+A restart of the validators beside cleanly stopped providers with most of the slots pauses a healthy network. Saving only the running providers' weight, and at least 1, would end that. It was rejected,
+because a maintenance that ends behind a firewall which spares one small provider would then slash all others.

@@ -171,3 +171,16 @@ fn expected_weight_is_saved_at_most_every_10_rounds() {
     });
     assert_eq!(Vec::from_iter(saved_weights), [&[1; 10][..], &[11; 10], &[21]].concat());
 }
+
+/// Forgetting the stopped providers instead would slash them if they had started behind a firewall.
+#[test]
+fn known_issue_restart_beside_a_stopped_majority_pauses_a_healthy_network() {
+    let mut fixture = Fixture::new(0);
+    fixture.run_rounds(0..128, 10);
+    fixture.stop_providers(51..128);
+    assert_eq!(fixture.run_rounds(0..51, 100), 0);
+    let outage_count = fixture.restart().run_rounds(0..51, 100);
+    proofledger_expected_failure::expect_failure("rounds are paused", || {
+        assert!(outage_count == 0, "{outage_count} rounds are paused")
+    });
+}
