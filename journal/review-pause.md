@@ -24,7 +24,7 @@ Two fixes had side effects, which reading their diffs suggested and a run confir
 
 | Scenario | Before the fix | After it | Result |
 | --- | --- | --- | --- |
-| A provider with 60% has stopped cleanly, another runs, and the validators restart one at a time | No pause | 535 of 650 rounds paused | Open. Storing the expected weight, but at least 1 after any heartbeat, should end it at the first heartbeat (not built) |
+| A provider with 60% has stopped cleanly, another runs, and the validators restart one at a time | No pause | 535 of 650 rounds paused | Open, in the README. Storing the expected weight, but at least 1, would end it, and was [rejected](pause-rule.md#second-reading-of-the-check-of-pauses) |
 | The only provider that sends heartbeats has 5% of the slots, and is killed | No pause | 285 of 400 rounds paused | The price of protecting that provider in an outage. Validators cannot tell the two apart |
 
 ## What held
