@@ -64,3 +64,9 @@ Not tested: power loss, a kill during `export`, `prepare` or the move to `abando
 | `postpone_without_cause` adds 276 rounds instead of 20, and `postpone_for_outage_without_quorum` is deleted | **No.** The bound follows the new rule, but takes the paused rounds from the checkpoints. Nothing in the audit now checks that a pause had a cause |
 | The scenario `upgrade` is deleted | **No.** No audit scenario has a scheduled upgrade, or Byzantine validators and a wipe at a handover. The wipe and the kill of all at round 302 of `adoption` no longer meet a handover |
 | `release` became `migration`, and its first faults moved from rounds 300, 395 and 410 to 350, 470 and 485 | Yes. The original rounds pass too, from release b134e3c |
+
+## The audit meets the waiver
+
+The audit's `local-epochs` scenario recovers from intact disks while the market releases slots. In one of three full runs, two of those slots were unproved in the reopened period, and the audit
+reported their escape. It is right to: this recovery lost nothing. The audit's checks stay as they are. Its test allows only violations about a leaving slot in the reopened period, as the known issue's failure.
+The fix belongs in the manifest, which should state that intact directories of a quorum end at the base, and then waive nothing. Delete `tools/audit/tests/known_issues.py` with it.
