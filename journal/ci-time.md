@@ -10,6 +10,8 @@ It also checked that 537 textual mutants still matched their files, without runn
 | The lint, test and release builds at once | The test build alone takes 45 CPU minutes, and 165 s on 32 cores |
 | Workspace crates at `opt-level = 1` | 13 CPU minutes for the same crates, without debug information. The mutants use it. The tests keep level 2, because their deadlines pass in real time |
 
+Together, a fresh clone takes 649 s on 32 cores: 335 s to build and lint, and 289 s for 1,748 tests, with the audit, the explorer and 59 mutants beside them. That is one run.
+
 **What went wrong.** The benchmark tests picked one of eight file locks by a counter in their process. With one process per test each picked the first, so they ran in sequence,
 and a test of an error message took 277 s while holding two cores. `threads-required` replaces the locks.
 

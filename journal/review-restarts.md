@@ -69,4 +69,5 @@ Not tested: power loss, a kill during `export`, `prepare` or the move to `abando
 
 The audit's `local-epochs` scenario recovers from intact disks while the market releases slots. In one of three full runs, two of those slots were unproved in the reopened period, and the audit
 reported their escape. It is right to: this recovery lost nothing. The audit's checks stay as they are. Its test allows only violations about a leaving slot in the reopened period, as the known issue's failure.
+A second model reviewed that filter, narrowed it, and added the challenges of earlier periods. It still excuses slots whose move was accepted after the base, because the record does not say when that was.
 The fix belongs in the manifest, which should state that intact directories of a quorum end at the base, and then waive nothing. Delete `tools/audit/tests/known_issues.py` with it.

@@ -9,7 +9,8 @@ from ..verdicts import Verdicts
 # The checks that notice an obligation which is neither counted nor slashed.
 WAIVER_CHECKS = "cheaters", "answers", "slashes", "verdicts"
 WAIVER_PATTERN = re.compile(
-    r"counted without valid evidence|was falsely rejected.*rejections=\('too_late',[ )]"
+    r"counted without valid evidence.*is_confirmed=False"
+    r"|was falsely rejected.*rejections=\(('too_late',? ?)+\), is_confirmed=False"
     r"|was not slashed|verdict='not_owed'.*expected proved"
 )
 
@@ -46,12 +47,23 @@ def list_unknown_violations(record, chain):
     """Omits the escapes of slots that a recovery waives, which depend on the market's timing."""
     verdicts = Verdicts(record, chain)
     waived_slots = list_waived_slots(verdicts)
+    # A challenge that is open at the restart can be of an earlier period.
+    waived_misses = {
+        f"the miss of slot {miss.slot} in period {miss.period} was not slashed"
+        for checkpoint in verdicts.checkpoints
+        if checkpoint.get_extension().restart
+        for miss in verdicts.history.missed_challenges
+        if checkpoint.closed_challenge_end
+        <= miss.challenge
+        < checkpoint.challenge_count
+        and (miss.slot, checkpoint.period) in waived_slots
+    }
 
     def is_known(name, violation):
         matches = [
             re.search(rf"{key}[= ](\d+)", violation) for key in ("slot", "period")
         ]
-        return (
+        return violation in waived_misses or (
             name in WAIVER_CHECKS
             and WAIVER_PATTERN.search(violation)
             and tuple(match and int(match[1]) for match in matches) in waived_slots
