@@ -64,3 +64,9 @@ A validator could request a pause while it refuses handshakes with a credential.
 
 **A period's opening**, with 1,600 clients, 50 `compact` slots each, 200 challenges a second and 40 Mbit/s per validator, which is 1/25 of the market on 1 Gbit/s. With proofs spread over 240 s, none of 144,399 challenges was refused and no round
 paused. With 120 s, 97 rounds paused about 15 s after the opening: a client whose offset has passed when it learns of the period starts at once, which doubles the rate then. The default spread is 30 minutes.
+
+## The full size
+
+`population.toml` passed once with all 40,000 clients, on 16dce53f and an otherwise idle machine: 403 slashes expected and observed. All sessions had a status after 44.8 s (first start), 26.4 s (restart)
+and 30.3 s (outage), so two of the three missed the aim of 30 s. Deadlines were paused for 1,058 rounds, and 7.8% of the challenges were refused. A validator used 0.48 core and 758 MiB, with up to 11,254 connections.
+The generator took 10.7 cores and had a lag of 53 ms. The four earlier tries, which did not finish, had shared the machine with compilers.
