@@ -10,7 +10,7 @@ mod corruption;
 use std::sync::LazyLock;
 
 use borsh::BorshDeserialize;
-use proofledger_types::{Stake, ValidatorIndex};
+use proofledger_types::{Stake, ValidatorId};
 use proofledger_validator::CatchUpRequest;
 
 use cluster::{Cluster, Network, Packet};
@@ -34,7 +34,7 @@ fn inject_messages(mut bytes: &[u8]) {
         && let Some(message) = decode_message(&EMPTY, encoding)
     {
         let cluster = cluster.get_or_insert_with(|| Cluster::start(&EMPTY, 4));
-        cluster.packets.push(Packet { from: BYZANTINE, to: ValidatorIndex(1), message });
+        cluster.packets.push(Packet { from: BYZANTINE, to: ValidatorId(1), message });
         cluster.run_step();
     }
     cluster.iter_mut().for_each(assert_progress);

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use proofledger_ledger::SharedLedger;
 use proofledger_storage::History;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
-use proofledger_types::{Chain, ProviderId, ValidatorIndex};
+use proofledger_types::{Chain, ProviderId, ValidatorId};
 use proofledger_validator::{Admission, Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
@@ -47,13 +47,13 @@ pub trait Sequencing: Send + Sync {
     fn get_consensus_status(&self) -> ConsensusStatus;
     fn get_peer_statuses(&self) -> Vec<PeerStatus>;
     /// Returns the first-ranked validator of each of the next rounds.
-    fn get_next_leaders(&self) -> Vec<ValidatorIndex>;
+    fn get_next_leaders(&self) -> Vec<ValidatorId>;
 }
 
 /// The parts of the node that the API reads or drives.
 pub struct ApiContext {
     pub chain: Arc<Chain>,
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub admission: Admission,
     pub ledger: SharedLedger,
     pub history: Arc<History>,

@@ -140,7 +140,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
     let upgrade = protocol.and_then(|status| status.scheduled_upgrade);
     let upgrade_period = upgrade.map_or(0, |upgrade| upgrade.first_period.into());
     let epoch = state.context.ledger.read().epoch().clone();
-    let committee = epoch.committee();
+    let committee = epoch.roster();
     let peers = state.context.sequencing.get_peer_statuses();
     let connected = peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.validator);
     let connected = connected.chain([validator]);

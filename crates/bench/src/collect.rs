@@ -11,7 +11,7 @@ use proofledger_client::{Client, ClientError, Pager};
 use proofledger_types::api::{
     CheckpointInfo, MAX_PAGE_ITEMS, MAX_PROVIDERS_PER_REQUEST, NodePhase,
 };
-use proofledger_types::{Checkpoint, CheckpointIndex, ValidatorIndex};
+use proofledger_types::{Checkpoint, CheckpointIndex, ValidatorId};
 use tokio::sync::Semaphore;
 
 use crate::history::{Balance, LedgerHistory, LedgerRecord};
@@ -67,7 +67,7 @@ pub(crate) async fn fetch_certified_state(
 /// Adds the history of each of `validators` to `record`, and returns it with the fetch errors.
 pub(crate) async fn fetch_histories(
     monitor: Arc<Monitor>,
-    validators: Vec<ValidatorIndex>,
+    validators: Vec<ValidatorId>,
     mut record: LedgerRecord,
     samples: SharedSamples,
 ) -> (LedgerRecord, Vec<String>) {
@@ -105,7 +105,7 @@ pub(crate) async fn fetch_histories(
 
 async fn wait_for_checkpoint(
     monitor: &Monitor,
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     index: CheckpointIndex,
 ) -> Result<()> {
     let since = Instant::now();

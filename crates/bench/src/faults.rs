@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use proofledger_devnet::{Devnet, ValidatorProcess};
 use proofledger_types::api::NodePhase;
-use proofledger_types::{CommitIndex, Round, ValidatorIndex};
+use proofledger_types::{CommitIndex, Round, ValidatorId};
 
 use conditions::Conditions;
 pub(crate) use state::{FaultSnapshot, FaultState};
@@ -40,7 +40,7 @@ pub(crate) struct FaultInjector {
     leader_source: LeaderSource,
     schedule: Vec<ScheduledFault>,
     /// Validators whose fault has ended, with the time and the network's commit index at the end.
-    catching_up: BTreeMap<ValidatorIndex, (Instant, CommitIndex)>,
+    catching_up: BTreeMap<ValidatorId, (Instant, CommitIndex)>,
     record: FaultRecord,
 }
 
@@ -68,7 +68,7 @@ impl FaultInjector {
         binary: &Path,
         leader_source: LeaderSource,
     ) -> Result<Self> {
-        let committee = monitor.client.chain().latest_epoch().committee();
+        let committee = monitor.client.chain().latest_epoch().roster();
         let schedule =
             scenario.workload.faults.iter().enumerate().map(|(index, fault)| ScheduledFault {
                 fault: fault.clone(),
@@ -136,7 +136,7 @@ impl FaultInjector {
 
     /// Returns the honest validators that run and are not cut off, or `None` while one more is
     /// due to return.
-    pub fn list_final_validators(&self) -> Option<Vec<ValidatorIndex>> {
+    pub fn list_final_validators(&self) -> Option<Vec<ValidatorId>> {
         let is_undo_awaited = |scheduled: &ScheduledFault| {
             let Stage::Active { undo_at: Some(undo_at) } = scheduled.stage else { return false };
             let kind = scheduled.fault.kind;
@@ -146,7 +146,7 @@ impl FaultInjector {
         if self.schedule.iter().any(is_undo_awaited) {
             return None;
         }
-        let committee = self.monitor.client.chain().latest_epoch().committee();
+        let committee = self.monitor.client.chain().latest_epoch().roster();
         let mut validators =
             get_conditions(&self.schedule).find_largest_component(committee, |_| true);
         validators.retain(|&validator| self.monitor.faults.is_honest(validator));
@@ -238,7 +238,7 @@ impl FaultInjector {
         let conditions = get_conditions(&self.schedule);
         self.monitor.faults.publish_conditions(&conditions, &self.record.byzantine_validators);
 
-        let committee = self.monitor.client.chain().latest_epoch().committee();
+        let committee = self.monitor.client.chain().latest_epoch().roster();
         let mut running_victims: BTreeSet<_> = iter_processes(&mut self.devnet)
             .filter(|process| process.get_pid().is_some() && conditions.is_killed(process.index()))
             .map(|process| process.index())
@@ -284,7 +284,7 @@ impl FaultInjector {
             !has_caught_up
         });
         let (committee, round) =
-            (monitor.client.chain().latest_epoch().committee(), monitor.get_round());
+            (monitor.client.chain().latest_epoch().roster(), monitor.get_round());
         get_conditions(&self.schedule).record_spans(record, committee, round, |validator| {
             !self.catching_up.contains_key(&validator)
         });

@@ -57,14 +57,14 @@ pub(crate) fn check_same_network(
 #[cfg(test)]
 mod tests {
     use proofledger_types::api::LedgerStatus;
-    use proofledger_types::{CheckpointIndex, CommitIndex, ValidatorIndex};
+    use proofledger_types::{CheckpointIndex, CommitIndex, ValidatorId};
 
     use super::*;
 
     fn build_status(ledger: LedgerStatus) -> NodeStatus {
         NodeStatus {
             chain_id: Digest::default(),
-            validator: ValidatorIndex(0),
+            validator: ValidatorId(0),
             consensus: Default::default(),
             ledger,
             certified_checkpoint_index: CheckpointIndex(0),

@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
     Amount, CertifiedCheckpoint, ChallengeId, Checkpoint, Digest, Genesis, MissedChallenge,
-    Obligation, Period, Round, Slash, SlotId, ValidatorIndex,
+    Obligation, Period, Round, Slash, SlotId, ValidatorId,
 };
 
 use crate::load::Shard;
@@ -84,13 +84,13 @@ pub(crate) struct Balance {
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LedgerRecord {
     /// Each distinct history, with the validators that served it, the most common first.
-    pub versions: Vec<(LedgerHistory, Vec<ValidatorIndex>)>,
+    pub versions: Vec<(LedgerHistory, Vec<ValidatorId>)>,
     /// The last checkpoint of the history, then the checkpoint that closes each period of the load.
     pub certified_checkpoints: Vec<CertifiedCheckpoint>,
     /// By provider.
     pub balances: Vec<Balance>,
     /// Running honest validators that did not serve the whole history.
-    pub lagging_validators: Vec<ValidatorIndex>,
+    pub lagging_validators: Vec<ValidatorId>,
 }
 
 /// An inclusive range of rounds.
@@ -105,14 +105,14 @@ pub(crate) struct RoundSpan {
 pub(crate) struct FaultRecord {
     pub fired_count: u64,
     pub events: Vec<String>,
-    pub byzantine_validators: BTreeSet<ValidatorIndex>,
+    pub byzantine_validators: BTreeSet<ValidatorId>,
     /// While a validator sent faulty blocks or votes. A censor sends correct ones.
     pub disruption_spans: Vec<RoundSpan>,
     pub no_quorum_spans: Vec<RoundSpan>,
     /// While each validator was down, cut off, catching up or sending faulty blocks or votes.
-    pub outage_spans: BTreeMap<ValidatorIndex, Vec<RoundSpan>>,
+    pub outage_spans: BTreeMap<ValidatorId, Vec<RoundSpan>>,
     /// While each validator's clients could not reach it.
-    pub api_outage_spans: BTreeMap<ValidatorIndex, Vec<RoundSpan>>,
+    pub api_outage_spans: BTreeMap<ValidatorId, Vec<RoundSpan>>,
     pub catch_up_seconds_max: f64,
 }
 

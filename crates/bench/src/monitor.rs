@@ -9,7 +9,7 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use proofledger_client::Client;
 use proofledger_types::api::{LedgerStatus, NodeStatus};
-use proofledger_types::{Chain, Digest, Period, Round, ValidatorIndex};
+use proofledger_types::{Chain, Digest, Period, Round, ValidatorId};
 use tokio::time::{Interval, MissedTickBehavior};
 
 use crate::faults::FaultState;
@@ -39,7 +39,7 @@ pub(crate) struct Monitor {
 #[derive(Default)]
 struct PolledState {
     /// Each status is stored with the time of its request.
-    statuses: BTreeMap<ValidatorIndex, (Instant, NodeStatus)>,
+    statuses: BTreeMap<ValidatorId, (Instant, NodeStatus)>,
     head: Option<NodeStatus>,
     /// The last head of each period.
     periods: BTreeMap<Period, LedgerStatus>,
@@ -84,7 +84,7 @@ impl Monitor {
         faults: FaultState,
         poll_gap: Duration,
     ) -> Arc<Self> {
-        let committee = client.chain().latest_epoch().committee().clone();
+        let committee = client.chain().latest_epoch().roster().clone();
         let monitor = Arc::new(Self {
             chain,
             client,
@@ -112,7 +112,7 @@ impl Monitor {
     }
 
     /// Returns the last status of `validator`, unless it was requested before `since`.
-    pub fn get_status(&self, validator: ValidatorIndex, since: Instant) -> Option<NodeStatus> {
+    pub fn get_status(&self, validator: ValidatorId, since: Instant) -> Option<NodeStatus> {
         let (requested_at, status) = self.state.lock().statuses.get(&validator)?.clone();
         (requested_at >= since).then_some(status)
     }
@@ -140,7 +140,7 @@ impl Monitor {
         self.get_head().is_some_and(|head| head.ledger.period >= period)
     }
 
-    async fn poll_status(self: Arc<Self>, validator: ValidatorIndex, mut timer: Interval) {
+    async fn poll_status(self: Arc<Self>, validator: ValidatorId, mut timer: Interval) {
         let client = self.client.with_validator(validator);
         loop {
             timer.tick().await;
@@ -171,7 +171,7 @@ impl Monitor {
 
 /// Creates the timer of one of `validator_count` tasks that together tick once per `gap`.
 pub(crate) fn create_staggered_timer(
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     validator_count: usize,
     gap: Duration,
 ) -> Interval {

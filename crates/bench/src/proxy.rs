@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use proofledger_devnet::OUTAGE_BYPASS_TTL;
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_types::{Chain, ValidatorId};
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -67,7 +67,7 @@ pub(crate) fn bypass_outages(chain: &Chain) -> Result<Arc<Chain>> {
 }
 
 /// Returns `chain` with the addresses of new proxies, which run until the runtime ends.
-fn start_proxies(chain: &Chain, get_route: impl Fn(ValidatorIndex) -> Route) -> Result<Arc<Chain>> {
+fn start_proxies(chain: &Chain, get_route: impl Fn(ValidatorId) -> Route) -> Result<Arc<Chain>> {
     let mut genesis = chain.genesis().clone();
     for (entry, index) in genesis.validators.iter_mut().zip(0..) {
         let socket = TcpSocket::new_v4()?;
@@ -75,7 +75,7 @@ fn start_proxies(chain: &Chain, get_route: impl Fn(ValidatorIndex) -> Route) -> 
         let listener = socket.listen(LISTEN_BACKLOG)?;
         let target = get_api_address(&entry.api_url).to_owned();
         entry.api_url = entry.api_url.replace(&target, &listener.local_addr()?.to_string());
-        tokio::spawn(run_proxy(listener, target, get_route(ValidatorIndex(index))));
+        tokio::spawn(run_proxy(listener, target, get_route(ValidatorId(index))));
     }
     Ok(Arc::new(Chain::new(genesis)?))
 }

@@ -222,7 +222,7 @@ async fn offer_load(
     supervisor.start_fault_clock();
     supervisor.report_event(format!("started the load in round {}", monitor.get_round()));
     if let Some(samples) = samples {
-        for validator in monitor.client.chain().latest_epoch().committee().iter_validators() {
+        for validator in monitor.client.chain().latest_epoch().roster().iter_validators() {
             tokio::spawn(sample_validator(monitor.clone(), validator, load_start, samples.clone()));
         }
     }

@@ -7,9 +7,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use proofledger_types::api::{CertificateTiming, CheckpointInfo};
-use proofledger_types::{
-    Certificate, CheckpointIndex, Digest, Period, Round, ValidatorIndex, encode,
-};
+use proofledger_types::{Certificate, CheckpointIndex, Digest, Period, Round, ValidatorId, encode};
 
 use crate::history::get_or_extend;
 use crate::monitor::{Monitor, create_staggered_timer};
@@ -45,10 +43,10 @@ pub(crate) struct Samples {
     /// By validator.
     pub resources: Vec<Vec<ResourceSample>>,
     /// Validators of which an honest validator held two blocks for one round.
-    pub equivocators: BTreeSet<ValidatorIndex>,
+    pub equivocators: BTreeSet<ValidatorId>,
     /// Each distinct certificate that an honest validator served, by the digest of its encoding.
     pub certificates: BTreeMap<Digest, Certificate>,
-    pub timings: BTreeMap<CheckpointIndex, BTreeMap<ValidatorIndex, CertificateTiming>>,
+    pub timings: BTreeMap<CheckpointIndex, BTreeMap<ValidatorId, CertificateTiming>>,
     /// The first sample of each distinct count, in ascending order of round.
     pub proof_counts: BTreeMap<Period, Vec<ProofCount>>,
 }
@@ -56,7 +54,7 @@ pub(crate) struct Samples {
 pub(crate) type SharedSamples = Arc<Mutex<Samples>>;
 
 impl Samples {
-    pub fn add_checkpoints(&mut self, validator: ValidatorIndex, infos: Vec<CheckpointInfo>) {
+    pub fn add_checkpoints(&mut self, validator: ValidatorId, infos: Vec<CheckpointInfo>) {
         for CheckpointInfo { checkpoint, certificate, timing } in infos {
             if let Some(certificate) = certificate {
                 self.certificates.insert(Digest::hash_bytes(&encode(&certificate)), certificate);
@@ -75,11 +73,11 @@ impl Samples {
 /// Samples `validator` until the runtime ends.
 pub(crate) async fn sample_validator(
     monitor: Arc<Monitor>,
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     load_start: Instant,
     samples: SharedSamples,
 ) {
-    let validator_count = monitor.client.chain().latest_epoch().committee().size();
+    let validator_count = monitor.client.chain().latest_epoch().roster().size();
     let gap = (SAMPLE_INTERVAL / validator_count as u32).max(MIN_SAMPLE_GAP);
     let mut timer = create_staggered_timer(validator, validator_count, gap);
     let (client, mut next_index) = (monitor.client.with_validator(validator), 1);

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail, ensure};
 use proofledger_devnet::Devnet;
 use proofledger_types::api::{LedgerStatus, NodeStatus};
-use proofledger_types::{Chain, Round, ValidatorIndex};
+use proofledger_types::{Chain, Round, ValidatorId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::faults::{FaultInjector, LeaderSource};
@@ -155,7 +155,7 @@ impl<'a> Supervisor<'a> {
 
     /// Waits until a certificate covers the slashes for every deadline of the load, cancels the
     /// faults that have not fired, and returns a validator that has this certificate.
-    pub async fn wait_for_verdicts(&mut self) -> Result<ValidatorIndex> {
+    pub async fn wait_for_verdicts(&mut self) -> Result<ValidatorId> {
         let (since, period_count) = (Instant::now(), self.scenario.workload.load.periods);
         let closing =
             self.wait_for_head("the last deadline", since, |NodeStatus { ledger, .. }| {
@@ -175,7 +175,7 @@ impl<'a> Supervisor<'a> {
     }
 
     /// Waits for the undos that are still due, and returns the honest validators that then run.
-    pub async fn wait_for_undos(&mut self) -> Result<Vec<ValidatorIndex>> {
+    pub async fn wait_for_undos(&mut self) -> Result<Vec<ValidatorId>> {
         self.wait_for("faults to end", |supervisor| supervisor.injector.list_final_validators())
             .await
     }

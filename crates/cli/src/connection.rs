@@ -15,7 +15,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::{NodePhase, NodeStatus};
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Committee, StakeTally, ValidatorIndex,
+    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Roster, StakeTally, ValidatorId,
 };
 use rand::seq::SliceRandom;
 
@@ -37,9 +37,9 @@ pub struct Connection {
     /// It requires nothing if `stale_reason` is set.
     barrier: ReadBarrier,
     /// The validators to ask, best first.
-    validators: Vec<ValidatorIndex>,
+    validators: Vec<ValidatorId>,
     /// The last status of each validator.
-    statuses: Mutex<BTreeMap<ValidatorIndex, NodeStatus>>,
+    statuses: Mutex<BTreeMap<ValidatorId, NodeStatus>>,
     /// An answer without agreement has been reported.
     has_warned: AtomicBool,
 }
@@ -62,7 +62,7 @@ impl NetworkOptions {
     /// Like [`Self::create_checked_client`], with the status that the fastest validator claims.
     pub async fn create_client_with_status(&self) -> Result<(Client, Option<NodeStatus>)> {
         let client = self.create_client()?;
-        let committee = client.chain().latest_epoch().committee();
+        let committee = client.chain().latest_epoch().roster();
         let mut answers: FuturesUnordered<_> = (committee.iter_validators())
             .map(async |validator| (validator, fetch_status(&client, validator).await))
             .collect();
@@ -87,7 +87,7 @@ impl NetworkOptions {
 /// Returns the status of `validator`, and warns with the returned reason if that is stale.
 pub async fn fetch_own_status(
     client: &Client,
-    validator: ValidatorIndex,
+    validator: ValidatorId,
 ) -> Result<(NodeStatus, Option<String>)> {
     let status = fetch_status(client, validator).await?;
     let mut stale_reason = describe_staleness(client.chain(), &status);
@@ -106,12 +106,12 @@ impl Connection {
     /// Chooses `first_choice` if that is current, or else a current or the most advanced validator.
     pub async fn open(
         client: &Client,
-        first_choice: Option<ValidatorIndex>,
+        first_choice: Option<ValidatorId>,
         timeouts: SurveyTimeouts,
     ) -> Result<Self> {
         let Survey { statuses, barrier, .. } = Survey::run(client, timeouts).await?;
         let chain = client.chain();
-        let mut validators = Vec::from_iter(chain.latest_epoch().committee().iter_validators());
+        let mut validators = Vec::from_iter(chain.latest_epoch().roster().iter_validators());
         validators.shuffle(&mut rand::rng());
         validators.retain(|validator| barrier.is_some() || statuses.contains_key(validator));
         validators.sort_by_key(|&validator| {
@@ -159,18 +159,18 @@ impl Connection {
         self.fetch_confirmed_by(is_equal, async |client| Ok(client.get_status().await?)).await
     }
 
-    fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorIndex, NodeStatus>> {
+    fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, NodeStatus>> {
         self.statuses.lock().expect("no holder of the statuses panics")
     }
 
     /// Returns a certificate that is at least as new as any that a reachable honest validator had
     /// before the connection, or `None` if none had one.
     pub async fn fetch_latest_certificate(&self) -> Result<Option<CertifiedCheckpoint>> {
-        let committee = self.client.chain().latest_epoch().committee();
+        let committee = self.client.chain().latest_epoch().roster();
         let mut claims: Vec<_> = (self.lock_statuses().values())
             .map(|status| (Reverse(status.certified_checkpoint_index), status.validator))
             .collect();
-        let threshold = committee.find_threshold(&mut claims, Committee::exceeds_one_third);
+        let threshold = committee.find_threshold(&mut claims, Roster::exceeds_one_third);
         let Reverse(agreed_index) = threshold.unwrap_or_default();
         // Without a read barrier, a single honest validator may be ahead of the others.
         claims.retain(|claim| self.stale_reason.is_some() && claim.0.0 > agreed_index);

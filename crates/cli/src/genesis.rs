@@ -161,7 +161,7 @@ fn print_warnings(chain: &Chain) {
     if chain.latest_epoch().parameters().signatures == SignatureMode::Simulated {
         print_diagnostic!("warning: under signatures=simulated anyone can forge any signature");
     }
-    let committee = chain.latest_epoch().committee();
+    let committee = chain.latest_epoch().roster();
     for entry in &chain.genesis().validators {
         if !committee.is_quorum(committee.total_stake() - entry.stake) {
             print_diagnostic!(
@@ -193,7 +193,7 @@ fn print_summary(chain: &Chain, registry: &Registry) -> Result<()> {
     print_line!("chain id {}", chain.id())?;
     let (provider_count, customer_count) = (providers.len(), customers.len());
     print_line!("{provider_count} providers, {} slots, {customer_count} customers", slots.len())?;
-    let total_stake = chain.latest_epoch().committee().total_stake();
+    let total_stake = chain.latest_epoch().roster().total_stake();
     for (index, ValidatorEntry { name, stake, .. }) in chain.genesis().validators.iter().enumerate()
     {
         print_line!("validator {index}: {name:?}, stake {stake} of {total_stake}")?;

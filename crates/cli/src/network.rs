@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_client::{Client, ClientConfig};
-use proofledger_types::{Chain, ValidatorIndex, files};
+use proofledger_types::{Chain, ValidatorId, files};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The option that names the genesis file.
@@ -32,7 +32,7 @@ pub struct NetworkOptions {
     pub genesis: GenesisOption,
     /// The validator to ask first; others are tried if it fails [default: a random one]
     #[arg(long, value_name = "INDEX", global = true)]
-    pub validator: Option<ValidatorIndex>,
+    pub validator: Option<ValidatorId>,
     /// An additional root certificate (PEM) for validators with https URLs
     #[arg(long, value_name = "FILE", env = "PROOFLEDGER_ROOT_CERTIFICATE", global = true)]
     root_certificate: Option<PathBuf>,
@@ -42,8 +42,8 @@ impl NetworkOptions {
     pub fn create_client(&self) -> Result<Client> {
         let chain = self.genesis.read_chain()?;
         if let Some(validator) = self.validator {
-            let last_index = chain.latest_epoch().committee().size() - 1;
-            let is_member = chain.latest_epoch().committee().contains(validator);
+            let last_index = chain.latest_epoch().roster().size() - 1;
+            let is_member = chain.latest_epoch().roster().contains(validator);
             ensure_coded!(
                 is_member,
                 InvalidInput,

@@ -196,8 +196,7 @@ impl SlashesArguments {
 
 /// Asks one ready validator per `POLL_INTERVAL`, in turn, until its newest checkpoint `is_expected`.
 async fn wait_for_head(client: &Client, is_expected: impl Fn(&Checkpoint) -> bool) {
-    let mut validators =
-        Vec::from_iter(client.chain().latest_epoch().committee().iter_validators());
+    let mut validators = Vec::from_iter(client.chain().latest_epoch().roster().iter_validators());
     validators.shuffle(&mut rand::rng());
     let delay = |validator| tokio::time::sleep(POLL_INTERVAL).map(move |()| validator);
     let answers = stream::iter(validators.into_iter().cycle()).then(delay).map(async |validator| {

@@ -13,7 +13,7 @@ use proofledger_types::*;
 use rustix::process::{Pid, Signal, kill_process};
 
 const SEED: TestnetSeed = TestnetSeed(1);
-const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+const VALIDATOR: ValidatorId = ValidatorId(0);
 /// `max_buffered_bytes_per_client`.
 const MAX_GROWTH_MIB: u64 = 96;
 /// The default on 32 cores. Each thread has a heap of its own, so fewer threads take less memory.

@@ -18,7 +18,7 @@ async fn censor_gives_a_plain_receipt_and_no_invalid_certified_one() {
     let (provider, slot) = (ProviderId(0), SlotId(0));
     let mut devnet = Devnet::create(config, &seed.build_registry(1, 0, [provider])).unwrap();
     let control = Control { behaviors: vec!["censor".into()], ..Control::default() };
-    let validator = devnet.get_validator(ValidatorIndex(0));
+    let validator = devnet.get_validator(ValidatorId(0));
     validator.set_binary(format!("{binary}-byzantine").into());
     validator.set_control(control).unwrap();
     devnet.start_all().unwrap();

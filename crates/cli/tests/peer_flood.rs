@@ -12,14 +12,14 @@ use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CommitIndex, Parameters, Registry, Round, Stake, ValidatorIndex, ValidatorKeys,
+    CommitIndex, Parameters, Registry, Round, Stake, ValidatorId, ValidatorIndex, ValidatorKeys,
 };
 use proofledger_validator::*;
 use tempfile::TempDir;
 
 const SEED: TestnetSeed = TestnetSeed(1);
-const FLOODER: ValidatorIndex = ValidatorIndex(0);
-const TARGET: ValidatorIndex = ValidatorIndex(1);
+const FLOODER: ValidatorId = ValidatorId(0);
+const TARGET: ValidatorId = ValidatorId(1);
 
 struct Flood {
     devnet: Devnet,
@@ -40,7 +40,7 @@ impl Flood {
         runtime.block_on(devnet.wait_until_ready(Duration::from_secs(60))).unwrap();
         let mut transport = Transport::bind(TransportConfig {
             chain: devnet.chain().clone(),
-            own_index: FLOODER,
+            own_id: FLOODER,
             transport_seed: derive_keys(FLOODER).transport_seed,
             listen_address: devnet.chain().genesis().validators[0].peer_address.parse().unwrap(),
             protocol_version: PEER_PROTOCOL_VERSION,
@@ -67,7 +67,7 @@ impl Flood {
         Arc::new(Block::sign(
             self.devnet.chain().genesis_epoch(),
             &key,
-            FLOODER,
+            ValidatorIndex(FLOODER.0),
             Round(1),
             0,
             &[],
@@ -87,7 +87,7 @@ impl Flood {
             Vec::new().into(),
         );
         let forged = BlockEnvelope::from(Arc::new(forged));
-        let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
+        let query = BlockQuery { round: Round(1), author: ValidatorIndex(FLOODER.0), digest: None };
         let encode_consensus = |message| encode_frame(PeerMessage::Consensus(message));
         let encode_request = |request| encode_frame(PeerMessage::CatchUpRequest(request));
         let duplicate = Message::Block(self.sign_block(MAX_PAYLOAD_BYTES));
@@ -140,7 +140,7 @@ impl Flood {
     }
 }
 
-fn derive_keys(validator: ValidatorIndex) -> ValidatorKeys {
+fn derive_keys(validator: ValidatorId) -> ValidatorKeys {
     ValidatorKeys::from_seed(&SEED.derive_validator_seed(validator))
 }
 

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use tokio_util::sync::CancellationToken;
 
 type ReservationId = u64;
@@ -15,7 +15,7 @@ type ReservationId = u64;
 struct Holdings {
     next_id: ReservationId,
     total_bytes: usize,
-    reservations: BTreeMap<(ValidatorIndex, ReservationId), (usize, CancellationToken)>,
+    reservations: BTreeMap<(ValidatorId, ReservationId), (usize, CancellationToken)>,
 }
 
 impl Holdings {
@@ -32,7 +32,7 @@ impl Holdings {
 
     fn remove_reservation(
         &mut self,
-        key: (ValidatorIndex, ReservationId),
+        key: (ValidatorId, ReservationId),
     ) -> Option<CancellationToken> {
         let (byte_count, eviction) = self.reservations.remove(&key)?;
         self.total_bytes -= byte_count;
@@ -51,14 +51,14 @@ impl ByteBudget {
     }
 
     /// Returns an empty reservation for an answer of `validator`.
-    pub fn create_reservation(&self, validator: ValidatorIndex) -> Reservation<'_> {
+    pub fn create_reservation(&self, validator: ValidatorId) -> Reservation<'_> {
         Reservation { budget: self, validator, entry: None }
     }
 }
 
 pub(crate) struct Reservation<'a> {
     budget: &'a ByteBudget,
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     entry: Option<(ReservationId, CancellationToken)>,
 }
 
@@ -102,7 +102,7 @@ impl Drop for Reservation<'_> {
 async fn full_budget_evicts_from_the_validator_that_holds_the_most() {
     let budget = ByteBudget::new(100);
     let reservations = [(0, 25), (0, 35), (0, 20), (1, 40)].map(|(validator, byte_count)| {
-        let mut reservation = budget.create_reservation(ValidatorIndex(validator));
+        let mut reservation = budget.create_reservation(ValidatorId(validator));
         reservation.set_size(byte_count);
         reservation
     });

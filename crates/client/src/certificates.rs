@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{CertifiedCheckpoint, Checkpoint, Committee, Digest, ValidatorIndex};
+use proofledger_types::{CertifiedCheckpoint, Checkpoint, Digest, Roster, ValidatorId};
 use tokio::time::sleep;
 
 use crate::ClientError;
@@ -159,7 +159,7 @@ impl Shared {
 
     /// Asks every validator for its round, until a quorum has answered.
     async fn bound_round(&self) {
-        let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().committee());
+        let (started_at, committee) = (self.get_time(), self.chain.latest_epoch().roster());
         let fetch_round = async |validator| {
             let endpoint = self.get_link(validator).endpoint.for_background();
             Some((endpoint.fetch_load_table().await.ok()?.round, validator))
@@ -169,7 +169,7 @@ impl Shared {
         let mut rounds = Vec::new();
         while let Some(answer) = requests.next().await {
             rounds.extend(answer);
-            if let Some(round) = committee.find_threshold(&mut rounds, Committee::is_quorum) {
+            if let Some(round) = committee.find_threshold(&mut rounds, Roster::is_quorum) {
                 return self.update_view(|view| view.clock.record_quorum_round(started_at, round));
             }
         }
@@ -177,7 +177,7 @@ impl Shared {
 
     async fn observe_validator(
         self: &Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
     ) -> Result<(), ClientError> {
         let endpoint = &self.get_link(validator).endpoint.for_background();
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    CustomerId, PublicKey, Round, SigningKey, SlotId, SubmissionBody, ValidatorIndex,
+    CustomerId, PublicKey, Round, SigningKey, SlotId, SubmissionBody, ValidatorId,
 };
 use tokio::sync::oneshot;
 
@@ -17,7 +17,7 @@ use crate::{Client, ClientError};
 type Filing = (Result<ItemResult, ClientError>, Round);
 
 /// Only calls with the same signer and the same route share a batch.
-type BatchKey = (CustomerId, PublicKey, Option<ValidatorIndex>, bool);
+type BatchKey = (CustomerId, PublicKey, Option<ValidatorId>, bool);
 
 /// Holds a queue only while its task drains it.
 pub(crate) type ChallengeQueues = Mutex<HashMap<BatchKey, Arc<BatchQueue<QueuedChallenge>>>>;

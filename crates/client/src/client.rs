@@ -9,7 +9,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use proofledger_resolver::NameService;
 use proofledger_types::api::Account;
-use proofledger_types::{Chain, SigningKey, ValidatorIndex};
+use proofledger_types::{Chain, SigningKey, ValidatorId};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
@@ -39,7 +39,7 @@ const MAX_PROOF_THREADS: usize = 16;
 pub struct ClientConfig {
     /// The validator to ask first. With `None`, each session and customer draws one of those with
     /// the lowest pings.
-    pub first_choice: Option<ValidatorIndex>,
+    pub first_choice: Option<ValidatorId>,
     /// Roots or servers' own certificates, trusted for `https://` in addition to Mozilla's roots.
     pub root_certificate_pem: Option<Vec<u8>>,
     /// The local address of every connection. With `None`, the operating system chooses it.
@@ -144,7 +144,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn get_link(&self, validator: ValidatorIndex) -> &Link {
+    pub fn get_link(&self, validator: ValidatorId) -> &Link {
         &self.links[validator.to_usize()]
     }
 
@@ -186,7 +186,7 @@ impl Shared {
 #[derive(Clone)]
 pub struct Client {
     pub(crate) shared: Arc<Shared>,
-    pub(crate) first_choice: Option<ValidatorIndex>,
+    pub(crate) first_choice: Option<ValidatorId>,
     /// Seeds the choice of validator, so that consecutive calls use the same one.
     pub(crate) salt: u32,
     /// Only `first_choice` is asked, once.
@@ -225,7 +225,7 @@ impl Client {
         let credentials = Arc::new(Credentials::new(chain.clone(), network_time.clone()));
         let created_at = Instant::now();
         let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));
-        let validators = chain.latest_epoch().committee().iter_validators();
+        let validators = chain.latest_epoch().roster().iter_validators();
         let links = validators.map(|index| Link {
             endpoint: Endpoint::new(
                 ConnectionPool::new(
@@ -297,7 +297,7 @@ impl Client {
     ///
     /// # Panics
     /// If `validator` is not in genesis.
-    pub fn with_first_choice(&self, validator: ValidatorIndex) -> Self {
+    pub fn with_first_choice(&self, validator: ValidatorId) -> Self {
         check_member(self.chain(), validator).unwrap_or_else(|error| panic!("{error}"));
         Self { first_choice: Some(validator), is_pinned: false, ..self.clone() }
     }
@@ -306,7 +306,7 @@ impl Client {
     ///
     /// # Panics
     /// If `validator` is not in genesis.
-    pub fn with_validator(&self, validator: ValidatorIndex) -> Self {
+    pub fn with_validator(&self, validator: ValidatorId) -> Self {
         Self { is_pinned: true, ..self.with_first_choice(validator) }
     }
 
@@ -329,7 +329,7 @@ impl Client {
     pub fn update_addresses(
         &self,
         chain: &Chain,
-    ) -> Result<Vec<(ValidatorIndex, String)>, ClientError> {
+    ) -> Result<Vec<(ValidatorId, String)>, ClientError> {
         let (expected, actual) = (self.chain().id(), chain.id());
         if actual != expected {
             let message = format!("the genesis describes chain {actual}, not chain {expected}");
@@ -338,8 +338,7 @@ impl Client {
         let mut changes = Vec::new();
         for Link { endpoint, probe_request, .. } in &self.shared.links {
             let validator = endpoint.validator;
-            let id = self.chain().latest_epoch().get_member(validator).id;
-            if endpoint.pool.set_api_url(&chain.address_book().get_addresses(id).api_url) {
+            if endpoint.pool.set_api_url(&chain.get_addresses(validator).api_url) {
                 self.shared.update_view(|view| view.remove_ping(validator));
                 self.shared.ping_queue.add_validator(validator);
                 probe_request.notify_waiters();
@@ -349,7 +348,7 @@ impl Client {
         Ok(changes)
     }
 
-    pub(crate) fn get_endpoint(&self, validator: ValidatorIndex) -> &Endpoint {
+    pub(crate) fn get_endpoint(&self, validator: ValidatorId) -> &Endpoint {
         let Link { endpoint, current_endpoint, .. } = self.shared.get_link(validator);
         match self.refuses_stale_answers {
             true => current_endpoint.get_or_init(|| endpoint.refuse_stale_answers()),
@@ -361,7 +360,7 @@ impl Client {
     ///
     /// # Panics
     /// If `validator` is not in genesis.
-    pub fn count_received_bytes(&self, validator: ValidatorIndex) -> u64 {
+    pub fn count_received_bytes(&self, validator: ValidatorId) -> u64 {
         self.shared.get_link(validator).endpoint.pool.count_received_bytes()
     }
 
@@ -375,7 +374,7 @@ impl Client {
     }
 
     /// Returns the validators that a query may use, best first.
-    pub(crate) fn list_candidates(&self) -> Vec<ValidatorIndex> {
+    pub(crate) fn list_candidates(&self) -> Vec<ValidatorId> {
         match self.is_pinned {
             true => self.first_choice.into_iter().collect(),
             false => self.create_route().iter_candidates(&self.shared.view.load()).collect(),
@@ -383,9 +382,9 @@ impl Client {
     }
 }
 
-fn check_member(chain: &Chain, validator: ValidatorIndex) -> Result<(), ClientError> {
-    let size = chain.latest_epoch().committee().size();
-    chain.latest_epoch().committee().contains(validator).then_some(()).ok_or_else(|| {
+fn check_member(chain: &Chain, validator: ValidatorId) -> Result<(), ClientError> {
+    let size = chain.latest_epoch().roster().size();
+    chain.latest_epoch().roster().contains(validator).then_some(()).ok_or_else(|| {
         ClientError::InvalidArgument(format!(
             "validator {validator} is not in genesis, which has {size} validators"
         ))

@@ -17,7 +17,7 @@ use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
 use parking_lot::Mutex;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_types::api::{CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -65,7 +65,7 @@ struct PoolState {
 }
 
 pub(crate) struct ConnectionPool {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub credentials: Arc<Credentials>,
     settings: ConnectionSettings,
     state: Mutex<PoolState>,
@@ -84,7 +84,7 @@ struct PoolSignals {
 
 impl ConnectionPool {
     pub fn new(
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         api_url: &str,
         settings: ConnectionSettings,
         credentials: Arc<Credentials>,

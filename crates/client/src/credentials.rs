@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use proofledger_types::api::{
     Account, CREDENTIAL_LIFETIME, Credential, MAX_CREDENTIALS_PER_REQUEST,
 };
-use proofledger_types::{Chain, ProviderId, SigningKey, ValidatorIndex};
+use proofledger_types::{Chain, ProviderId, SigningKey, ValidatorId};
 
 use crate::network_time::NetworkTime;
 
@@ -62,7 +62,7 @@ struct ValidatorState {
 struct State {
     /// The providers, or the customers if there is no provider. A connection is in only one pool.
     keys: IndexMap<Account, SigningKey>,
-    validators: HashMap<ValidatorIndex, ValidatorState>,
+    validators: HashMap<ValidatorId, ValidatorState>,
 }
 
 pub(crate) struct Credentials {
@@ -96,7 +96,7 @@ impl Credentials {
     }
 
     /// Records that `validator` has refused a request because of the client's share.
-    pub fn record_refusal(&self, validator: ValidatorIndex) {
+    pub fn record_refusal(&self, validator: ValidatorId) {
         let State { keys, validators } = &mut *self.state.lock();
         let state = validators.entry(validator).or_default();
         state.urgent_count = keys.len().saturating_sub(1);
@@ -111,7 +111,7 @@ impl Credentials {
     }
 
     /// Makes the next request to `validator` show new credentials of the first of `providers`.
-    pub fn request_credentials(&self, validator: ValidatorIndex, providers: &[ProviderId]) {
+    pub fn request_credentials(&self, validator: ValidatorId, providers: &[ProviderId]) {
         let State { keys, validators } = &mut *self.state.lock();
         let state = validators.entry(validator).or_default();
         let indexes = providers.iter().filter_map(|&id| keys.get_index_of(&Account::Provider(id)));
@@ -124,23 +124,24 @@ impl Credentials {
     }
 
     /// Records a new connection to `validator`, and returns its handshake credential.
-    pub fn start_connection(&self, validator: ValidatorIndex) -> Option<Vec<u8>> {
+    pub fn start_connection(&self, validator: ValidatorId) -> Option<Vec<u8>> {
         let State { keys, validators } = &mut *self.state.lock();
         let ((&account, key), state) = (keys.first()?, validators.entry(validator).or_default());
         (state.first_header, state.further_index) = (None, 0);
         let now = state.handshake_time.advance(self.network_time.get_credential_time());
-        let id = self.chain.latest_epoch().get_member(validator).id;
-        Some(Credential::sign_for_handshake(&self.chain, id, account, key, now).to_protocol_name())
+        Some(
+            Credential::sign_for_handshake(&self.chain, validator, account, key, now)
+                .to_protocol_name(),
+        )
     }
 
     /// Returns the credential headers of the next request to `validator`.
-    pub fn build_headers(&self, validator: ValidatorIndex) -> Vec<HeaderValue> {
+    pub fn build_headers(&self, validator: ValidatorId) -> Vec<HeaderValue> {
         let State { keys, validators } = &mut *self.state.lock();
         let Some(further_key_count) = keys.len().checked_sub(1) else { return Vec::new() };
         let sign_header = |index: usize, time| -> HeaderValue {
             let (&account, key) = keys.get_index(index).expect("the index is below the length");
-            let id = self.chain.latest_epoch().get_member(validator).id;
-            let credential = Credential::sign(&self.chain, id, account, key, time);
+            let credential = Credential::sign(&self.chain, validator, account, key, time);
             credential.to_header().try_into().expect("hexadecimal is a valid header")
         };
         let (state, now) =
@@ -173,12 +174,12 @@ mod tests {
 
     use super::*;
 
-    fn create_credentials() -> (Credentials, SigningKey, ValidatorIndex) {
+    fn create_credentials() -> (Credentials, SigningKey, ValidatorId) {
         let seed = TestnetSeed(1);
         let registry = seed.build_registry(1, 1, []);
         let genesis = seed.build_genesis(Parameters::default(), &[Stake(1)], &registry);
         let credentials = Credentials::new(Chain::new(genesis).unwrap().into(), Arc::default());
-        (credentials, seed.derive_market_seed().to_signing_key(), ValidatorIndex(0))
+        (credentials, seed.derive_market_seed().to_signing_key(), ValidatorId(0))
     }
 
     #[test]

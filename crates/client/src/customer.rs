@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use proofledger_types::api::{Account, ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
-    ChallengeId, Committee, CustomerId, Digest, MarketOperation, ProtocolConfig, Round, SigningKey,
+    ChallengeId, CustomerId, Digest, MarketOperation, ProtocolConfig, Roster, Round, SigningKey,
     SlotId, SubmissionBody,
 };
 use tokio::time::{Instant, sleep};
@@ -232,7 +232,7 @@ impl Client {
     async fn fetch_market_state(&self) -> Result<(MarketStatus, ProtocolConfig), ClientError> {
         let deadline = Instant::now() + self.shared.config.request_timeout;
         loop {
-            let agreed = self.fetch_agreed(Committee::is_quorum, |endpoint| async move {
+            let agreed = self.fetch_agreed(Roster::is_quorum, |endpoint| async move {
                 let status: NodeStatus = endpoint.fetch_json("/v1/status").await?;
                 let LedgerStatus {
                     provider_count,

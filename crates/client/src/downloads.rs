@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use tokio::time::Instant;
 
 use crate::byte_budget::ByteBudget;
@@ -42,7 +42,7 @@ pub(crate) struct Downloads {
     pub responses: ByteBudget,
     pub lists: ByteBudget,
     /// The number of answers to queries whose bodies are being read from each validator.
-    open_answers: Mutex<BTreeMap<ValidatorIndex, usize>>,
+    open_answers: Mutex<BTreeMap<ValidatorId, usize>>,
     rates: Arc<DownloadRates>,
     /// The instant of `START_TIME`.
     created_at: Instant,
@@ -56,7 +56,7 @@ impl Downloads {
     }
 
     /// Counts `validator` as a sender until the result is dropped.
-    pub fn open_answer(&self, validator: ValidatorIndex) -> OpenAnswer<'_> {
+    pub fn open_answer(&self, validator: ValidatorId) -> OpenAnswer<'_> {
         *self.open_answers.lock().entry(validator).or_default() += 1;
         OpenAnswer(self, validator)
     }
@@ -68,7 +68,7 @@ impl Downloads {
     }
 
     /// Records a part of the answer to a query, or of a stream.
-    pub fn record_bytes(&self, validator: ValidatorIndex, byte_count: usize) {
+    pub fn record_bytes(&self, validator: ValidatorId, byte_count: usize) {
         let now = Instant::now();
         self.rates.record_bytes(START_TIME + (now - self.created_at), validator, byte_count);
         _ = PROGRESS.try_with(|progress| {
@@ -78,7 +78,7 @@ impl Downloads {
     }
 }
 
-pub(crate) struct OpenAnswer<'a>(&'a Downloads, ValidatorIndex);
+pub(crate) struct OpenAnswer<'a>(&'a Downloads, ValidatorId);
 
 impl Drop for OpenAnswer<'_> {
     fn drop(&mut self) {

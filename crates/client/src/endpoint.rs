@@ -15,7 +15,7 @@ use proofledger_types::api::{
     BINARY_CONTENT_TYPE, CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus,
     PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions,
 };
-use proofledger_types::{DecodeError, LATEST_PROTOCOL_VERSION, MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{DecodeError, LATEST_PROTOCOL_VERSION, MAX_VALIDATORS, ValidatorId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -37,7 +37,7 @@ const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     request_timeout: Duration,
     refuses_stale_answers: bool,
     usage: ConnectionUse,

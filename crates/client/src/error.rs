@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_types::api::Rejection;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -14,11 +14,11 @@ pub enum ClientError {
     #[error("the result is unknown ({cause}); {instruction}")]
     UnknownResult { cause: String, instruction: String },
     #[error("validator {validator} answered {status} ({code}): {message}")]
-    Api { validator: ValidatorIndex, status: u16, code: String, message: String },
+    Api { validator: ValidatorId, status: u16, code: String, message: String },
     #[error("the request to validator {validator} at {url} failed: {message}")]
-    Transport { validator: ValidatorIndex, url: String, message: String },
+    Transport { validator: ValidatorId, url: String, message: String },
     #[error("validator {validator} sent an invalid response: {message}")]
-    InvalidResponse { validator: ValidatorIndex, message: String },
+    InvalidResponse { validator: ValidatorId, message: String },
     #[error("the list is not valid: {0}")]
     InvalidList(String),
     #[error("no {subject} within {timeout:?}")]

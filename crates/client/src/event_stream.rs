@@ -26,7 +26,7 @@ const IDLE_TIMEOUT_FACTOR: u32 = 3;
 const MAX_OTHER_LINES: u64 = 8;
 
 struct Connection {
-    validator: proofledger_types::ValidatorIndex,
+    validator: proofledger_types::ValidatorId,
     lines: BoxStream<'static, Result<String, LinesCodecError>>,
     opened_at: Instant,
     received_at: Instant,

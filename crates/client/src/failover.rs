@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{Committee, Stake, StakeTally, ValidatorIndex};
+use proofledger_types::{Roster, Stake, StakeTally, ValidatorId};
 use tokio::time::Instant;
 
 use crate::downloads::{PROGRESS, Progress};
@@ -37,7 +37,7 @@ const MAX_BROKEN_ANSWERS: u32 = 3;
 const MAX_LIMITED_FAILURES: usize = 8;
 
 struct Attempt {
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     progress: Arc<Progress>,
     started_at: Instant,
     is_retry: bool,
@@ -46,10 +46,10 @@ struct Attempt {
 
 /// The attempts of one query.
 struct Race {
-    untried: VecDeque<ValidatorIndex>,
+    untried: VecDeque<ValidatorId>,
     /// The validators whose attempt has failed or was cancelled, oldest first.
-    failed: VecDeque<ValidatorIndex>,
-    broken_counts: BTreeMap<ValidatorIndex, u32>,
+    failed: VecDeque<ValidatorId>,
+    broken_counts: BTreeMap<ValidatorId, u32>,
     open: Vec<Attempt>,
     max_receiving_count: usize,
     copy_interval: Duration,
@@ -66,7 +66,7 @@ impl Race {
         view: &NetworkView,
         count: usize,
         may_retry: bool,
-    ) -> Vec<(ValidatorIndex, bool)> {
+    ) -> Vec<(ValidatorId, bool)> {
         if self.open.iter().any(|attempt| attempt.progress.is_receiving()) {
             // A draw among the untried validators alone could have only faulty ones.
             let mut order =
@@ -81,7 +81,7 @@ impl Race {
         std::iter::from_fn(take_validator).take(count).collect()
     }
 
-    fn take_validator(&mut self, validator: ValidatorIndex) -> Option<(ValidatorIndex, bool)> {
+    fn take_validator(&mut self, validator: ValidatorId) -> Option<(ValidatorId, bool)> {
         let is_retry = self.failed.contains(&validator);
         let queue = if is_retry { &mut self.failed } else { &mut self.untried };
         let index = queue.iter().position(|&other| other == validator)?;
@@ -89,7 +89,7 @@ impl Race {
     }
 
     /// Returns the bytes that the failed attempt at `validator` has received.
-    fn record_failure(&mut self, validator: ValidatorIndex) -> usize {
+    fn record_failure(&mut self, validator: ValidatorId) -> usize {
         let byte_count = self.end_attempt(validator);
         let broken_count = self.broken_counts.entry(validator).or_default();
         *broken_count += u32::from(byte_count > 0);
@@ -100,13 +100,13 @@ impl Race {
     }
 
     /// Returns the bytes that the attempt at `validator` has received.
-    fn end_attempt(&mut self, validator: ValidatorIndex) -> usize {
+    fn end_attempt(&mut self, validator: ValidatorId) -> usize {
         self.failed.push_back(validator);
         let ended = self.open.extract_if(.., |attempt| attempt.validator == validator).next();
         ended.inspect(|attempt| attempt.abort.abort()).map_or(0, |it| it.progress.get_byte_count())
     }
 
-    fn find_expired(&mut self, timeout: Duration, sharing_factor: u32) -> Option<ValidatorIndex> {
+    fn find_expired(&mut self, timeout: Duration, sharing_factor: u32) -> Option<ValidatorId> {
         self.sharing_factor = self.sharing_factor.max(sharing_factor);
         let is_expired = |attempt: &&Attempt| {
             let transfer_time = compute_transfer_time(attempt.progress.get_byte_count());
@@ -144,7 +144,7 @@ impl Client {
         &'a self,
         fetch: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, ClientError> {
-        let committee = self.chain().latest_epoch().committee();
+        let committee = self.chain().latest_epoch().roster();
         let timeout = self.shared.config.request_timeout * ATTEMPT_TIMEOUT_FACTOR;
         let copy_interval = self.shared.timing.poll_interval.min(timeout) / 8;
         let mut race = Race {
@@ -221,13 +221,13 @@ impl Client {
     /// give that stake, and others after a failure, a disagreement or a hedge delay.
     pub(crate) async fn fetch_agreed<'a, T: PartialEq, F>(
         &'a self,
-        is_enough: fn(&Committee, Stake) -> bool,
+        is_enough: fn(&Roster, Stake) -> bool,
         fetch: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let committee = self.chain().latest_epoch().committee();
+        let committee = self.chain().latest_epoch().roster();
         let (mut candidates, mut attempts) =
             (self.list_candidates().into_iter(), FuturesUnordered::new());
         let timeout = self.shared.config.request_timeout;

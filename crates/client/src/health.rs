@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_types::api::NodePhase;
 use tokio::time::sleep;
 
@@ -32,7 +32,7 @@ const PROBES_PER_POLL: u32 = 8;
 #[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct ValidatorFailure {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     /// The last error, such as a refused connection or a rejected TLS certificate.
     pub cause: String,
     /// The time since the first error.
@@ -80,7 +80,7 @@ impl Client {
 }
 
 impl Shared {
-    pub fn record_error(self: &Arc<Self>, validator: ValidatorIndex, error: &ClientError) {
+    pub fn record_error(self: &Arc<Self>, validator: ValidatorId, error: &ClientError) {
         match error {
             ClientError::Api { .. } if error.is_validator_failure() => {
                 self.mark_not_ready(validator, error)
@@ -91,20 +91,20 @@ impl Shared {
     }
 
     /// Like [`Self::mark_failing`], for a condition that a probe detects.
-    pub fn mark_not_ready(self: &Arc<Self>, validator: ValidatorIndex, cause: &dyn Display) {
+    pub fn mark_not_ready(self: &Arc<Self>, validator: ValidatorId, cause: &dyn Display) {
         self.get_link(validator).checks.lock().probe_delay = Duration::ZERO;
         self.mark_failing(validator, cause);
     }
 
     /// Records an answer that suggests that `validator` works. Its next probe is then due.
-    pub fn record_success(&self, validator: ValidatorIndex) {
+    pub fn record_success(&self, validator: ValidatorId) {
         if self.view.load().is_failing(validator) {
             self.get_link(validator).probe_request.notify_waiters();
         }
     }
 
     /// Makes `validator` the last choice of every call and session until a probe succeeds.
-    pub fn mark_failing(self: &Arc<Self>, validator: ValidatorIndex, cause: &dyn Display) {
+    pub fn mark_failing(self: &Arc<Self>, validator: ValidatorId, cause: &dyn Display) {
         let mut checks = self.get_link(validator).checks.lock();
         if checks.failure.is_none() {
             let cause = escape_foreign_text(cause);
@@ -121,7 +121,7 @@ impl Shared {
 
     /// Marks `validator`, which a later copy has overtaken. Honest validators answer at the same
     /// commit, in any order, so one that has recently accepted a submission gets time to do so again.
-    pub fn mark_failing_if_silent(self: &Arc<Self>, validator: ValidatorIndex) {
+    pub fn mark_failing_if_silent(self: &Arc<Self>, validator: ValidatorId) {
         const CAUSE: &str = "another validator answered a later copy";
         let (shared, overtaken_at) = (self.clone(), self.get_time());
         let accepted_at = self.get_link(validator).checks.lock().accepted_at;
@@ -138,7 +138,7 @@ impl Shared {
     }
 
     /// While `validator` refuses handshakes, leaves them to the clients that have no other validator.
-    async fn yield_handshakes(&self, validator: ValidatorIndex) {
+    async fn yield_handshakes(&self, validator: ValidatorId) {
         let end = self.get_time()
             + self.timing.poll_interval.mul_f64(rand::random_range(BUSY_PROBE_POLLS));
         let has_alternative = || {
@@ -153,7 +153,7 @@ impl Shared {
         }
     }
 
-    async fn probe_validator(self: Arc<Self>, validator: ValidatorIndex, first_delay: Duration) {
+    async fn probe_validator(self: Arc<Self>, validator: ValidatorId, first_delay: Duration) {
         let link = self.get_link(validator);
         let endpoint = link.endpoint.for_background();
         self.wake_subscribers(validator);

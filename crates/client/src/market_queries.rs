@@ -3,7 +3,7 @@
 use proofledger_types::api::{
     CertifiedOffers, DepositQuery, DepositState, KeyRegistration, ProviderAccount,
 };
-use proofledger_types::{Committee, Offer, ProviderId, PublicKey};
+use proofledger_types::{Offer, ProviderId, PublicKey, Roster};
 
 use crate::policy::CheckpointPosition;
 use crate::{Client, ClientError, Pager};
@@ -70,7 +70,7 @@ impl Client {
     /// Returns the key of `provider`, which more than 1/3 of stake confirms.
     pub async fn get_provider_key(&self, provider: ProviderId) -> Result<PublicKey, ClientError> {
         let path = &format!("/v1/providers/{provider}");
-        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+        self.fetch_agreed(Roster::exceeds_one_third, |endpoint| async move {
             Ok(endpoint.fetch_json::<ProviderAccount>(path).await?.public_key)
         })
         .await
@@ -84,6 +84,6 @@ impl Client {
         if claimed == KeyRegistration::default() {
             return Ok(claimed);
         }
-        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| endpoint.fetch_json(path)).await
+        self.fetch_agreed(Roster::exceeds_one_third, |endpoint| endpoint.fetch_json(path)).await
     }
 }

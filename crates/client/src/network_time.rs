@@ -83,7 +83,7 @@ impl Shared {
     async fn fetch_commit_time(&self) -> Option<u64> {
         let settings = &self.connection_settings.ignore_validity_periods(&self.config).ok()?;
         let credentials = &Arc::new(Credentials::new(self.chain.clone(), Arc::default()));
-        let committee = self.chain.latest_epoch().committee();
+        let committee = self.chain.latest_epoch().roster();
         let fetch_checkpoint = async |validator| {
             let Endpoint { pool, downloads, .. } = &self.get_link(validator).endpoint;
             let url = pool.get_api_url();

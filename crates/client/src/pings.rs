@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -22,16 +22,16 @@ const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 1500];
 const MAX_WAVE_POLLS: u32 = 32;
 
 pub(crate) struct PingQueue {
-    validators: Mutex<VecDeque<ValidatorIndex>>,
+    validators: Mutex<VecDeque<ValidatorId>>,
     wave_request: Notify,
 }
 
 impl PingQueue {
-    pub fn new(order: &[ValidatorIndex]) -> Self {
+    pub fn new(order: &[ValidatorId]) -> Self {
         Self { validators: VecDeque::from(order.to_vec()).into(), wave_request: Notify::new() }
     }
 
-    pub fn add_validator(&self, validator: ValidatorIndex) {
+    pub fn add_validator(&self, validator: ValidatorId) {
         let mut validators = self.validators.lock();
         if !validators.contains(&validator) {
             validators.push_back(validator);
@@ -43,7 +43,7 @@ impl PingQueue {
         self.wave_request.notify_waiters();
     }
 
-    fn take_validators(&self, max_count: usize) -> Vec<ValidatorIndex> {
+    fn take_validators(&self, max_count: usize) -> Vec<ValidatorId> {
         let mut validators = self.validators.lock();
         std::iter::from_fn(|| validators.pop_front()).take(max_count).collect()
     }
@@ -74,7 +74,7 @@ impl Shared {
         }
     }
 
-    async fn ping_validator(self: Arc<Self>, validator: ValidatorIndex) {
+    async fn ping_validator(self: Arc<Self>, validator: ValidatorId) {
         let endpoint = self.get_link(validator).endpoint.for_background();
         for delay_ms in PING_DELAYS_MS {
             sleep(Duration::from_millis(delay_ms)).await;
@@ -88,7 +88,7 @@ impl Shared {
         }
     }
 
-    pub fn record_ping(&self, validator: ValidatorIndex, sent_at: Duration) {
+    pub fn record_ping(&self, validator: ValidatorId, sent_at: Duration) {
         let round_trip_time = self.get_time() - sent_at;
         self.update_view(|view| view.record_ping(validator, round_trip_time));
     }

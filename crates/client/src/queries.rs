@@ -6,7 +6,7 @@ use proofledger_types::api::{
 };
 use proofledger_types::{
     CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CustomerId, MissedChallenge,
-    Obligation, Period, ProviderId, Slash, SlotId, StakeTally, ValidatorIndex, Verdict,
+    Obligation, Period, ProviderId, Slash, SlotId, StakeTally, ValidatorId, Verdict,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -54,7 +54,7 @@ impl Client {
     }
 
     /// Returns the first-ranked validator of each upcoming round.
-    pub async fn get_leaders(&self) -> Result<Vec<ValidatorIndex>, ClientError> {
+    pub async fn get_leaders(&self) -> Result<Vec<ValidatorId>, ClientError> {
         self.fetch_path("/v1/leaders").await
     }
 
@@ -142,7 +142,7 @@ impl Client {
     /// more than 1/3 of stake has omitted it.
     pub async fn get_verdict(&self, obligation: Obligation) -> Result<VerdictInfo, ClientError> {
         let mut info = self.fetch_verdict(obligation).await?;
-        let committee = self.chain().latest_epoch().committee();
+        let committee = self.chain().latest_epoch().roster();
         let mut asked = StakeTally::new(committee);
         for validator in committee.iter_validators() {
             let lacks_slot =

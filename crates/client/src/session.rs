@@ -15,8 +15,7 @@ use std::sync::Arc;
 
 use proofledger_types::api::Account;
 use proofledger_types::{
-    CertifiedSubmission, Evidence, Period, ProviderId, SigningKey, SlotId, Statement,
-    ValidatorIndex,
+    CertifiedSubmission, Evidence, Period, ProviderId, SigningKey, SlotId, Statement, ValidatorId,
 };
 use tokio::time::{sleep, timeout};
 
@@ -124,7 +123,7 @@ pub struct SessionConfig {
     pub observer: Arc<dyn SessionObserver>,
     /// The validator that is used while it works. `None` is the client's first choice, or else a
     /// draw among the validators with the lowest pings.
-    pub first_choice: Option<ValidatorIndex>,
+    pub first_choice: Option<ValidatorId>,
     /// The most proofs under one signature, from 1 to 4,096. Submissions are also split at 32 KiB.
     pub proofs_per_submission: usize,
     /// Prove every owed slot in every period.
@@ -213,7 +212,7 @@ impl ProviderSession {
     }
 
     /// Returns the validator that the session asks first.
-    pub fn get_validator(&self) -> ValidatorIndex {
+    pub fn get_validator(&self) -> ValidatorId {
         self.0.read_session(|session, context| session.route().get_preferred(context.view))
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use proofledger_types::api::{ItemResult, Rejection, SubmitOptions, SubmitResponse};
-use proofledger_types::{Submission, SubmissionBody, ValidatorIndex};
+use proofledger_types::{Submission, SubmissionBody, ValidatorId};
 use tokio::sync::mpsc;
 
 use crate::local_delay::await_answer;
@@ -87,7 +87,7 @@ impl Call<'_> {
     }
 
     /// Returns whether validators with more than 1/3 of stake are refusing challenges.
-    fn record_overload(&self, context: Context, validator: ValidatorIndex) -> bool {
+    fn record_overload(&self, context: Context, validator: ValidatorId) -> bool {
         let shared = &self.client.shared;
         shared.get_link(validator).checks.lock().refusing_until = context.now + REFUSAL_LIFETIME;
         self.is_refusing(context)
@@ -117,7 +117,7 @@ impl Call<'_> {
             && answer.as_ref().is_ok_and(|answer| answer.results.iter().copied().any(is_accepted));
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
-                context.view.chain.latest_epoch().committee(),
+                context.view.chain.latest_epoch().roster(),
                 self.trust,
                 validator,
                 answer,
@@ -182,7 +182,7 @@ impl Call<'_> {
     fn audit_result(
         &mut self,
         context: Context,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         result: ItemResult,
     ) -> bool {
         let shared = &self.client.shared;

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{ChallengeId, Committee, Digest, Receipt, ValidatorIndex, encode};
+use proofledger_types::{ChallengeId, Digest, Receipt, Roster, ValidatorId, encode};
 
 use crate::policy::{Answer, is_conclusive};
 
 /// One validator's result for one item.
 #[derive(Clone, Debug)]
 pub struct ItemOutcome {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub result: ItemResult,
     /// The verified receipt, if the result is `Receipted`. It may list other obligations too.
     pub receipt: Option<Arc<Receipt>>,
@@ -46,7 +46,7 @@ fn digest_results(results: &[ItemResult]) -> ItemResult {
 #[derive(Default)]
 pub(crate) struct GroupOutcomes {
     /// The last answer of each validator.
-    answers: BTreeMap<ValidatorIndex, Answer>,
+    answers: BTreeMap<ValidatorId, Answer>,
     /// Per item, the last outcome, and whether it is settled, so that no answer replaces it.
     items: Vec<(ItemOutcome, bool)>,
 }
@@ -57,9 +57,9 @@ impl GroupOutcomes {
     /// validators support each other only if they agree on every identifier.
     pub fn add_answer(
         &mut self,
-        committee: &Committee,
+        committee: &Roster,
         trust: Trust,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         answer: Answer,
     ) -> ItemResult {
         let is_settled = |index: usize| self.items.get(index).is_some_and(|item| item.1);

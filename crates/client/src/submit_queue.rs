@@ -8,7 +8,7 @@ use proofledger_types::api::{
     SubmitResponse,
 };
 use proofledger_types::{
-    CertifiedReceipt, CertifiedSubmission, Obligation, Submission, SubmissionBody, ValidatorIndex,
+    CertifiedReceipt, CertifiedSubmission, Obligation, Submission, SubmissionBody, ValidatorId,
     encode,
 };
 use smallvec::SmallVec;
@@ -64,7 +64,7 @@ pub(crate) struct SubmitQueue {
 
 pub(crate) type SubmitQueues = [SubmitQueue; 7];
 
-pub(crate) type Reply = (ValidatorIndex, Result<Answer, ClientError>);
+pub(crate) type Reply = (ValidatorId, Result<Answer, ClientError>);
 
 /// Returns the weight of `submission` in a request, or an error if no request can hold it.
 pub(crate) fn measure_submission(submission: &Submission) -> Result<usize, ClientError> {
@@ -203,7 +203,7 @@ pub(crate) fn to_rejection(error: &ClientError) -> Rejection {
 
 impl Shared {
     /// Sends `outgoing` to `validator`. Its recipient gets exactly one reply, if it still waits.
-    pub fn enqueue_submission(self: &Arc<Self>, validator: ValidatorIndex, outgoing: Outgoing) {
+    pub fn enqueue_submission(self: &Arc<Self>, validator: ValidatorId, outgoing: Outgoing) {
         let lane = outgoing.get_lane();
         match self.get_link(validator).submit_queues[lane.to_index()].entries.push_entry(outgoing) {
             Ok(false) => {}
@@ -217,7 +217,7 @@ impl Shared {
     }
 
     /// Shows the sessions how long proofs wait in this queue. Call it after each change of the queue.
-    fn publish_backlog(&self, validator: ValidatorIndex, lane: Lane) {
+    fn publish_backlog(&self, validator: ValidatorId, lane: Lane) {
         let Lane::Evidence { expects_certified_receipt, is_proof: true } = lane else { return };
         self.get_link(validator).submit_queues[lane.to_index()].entries.inspect_front(|front| {
             let oldest = front.and_then(Outgoing::get_attempt);
@@ -225,7 +225,7 @@ impl Shared {
         });
     }
 
-    async fn drain_submissions(self: Arc<Self>, validator: ValidatorIndex, lane: Lane) {
+    async fn drain_submissions(self: Arc<Self>, validator: ValidatorId, lane: Lane) {
         let (link, interval) = (self.get_link(validator), self.config.batch_interval);
         let SubmitQueue { entries, window } = &link.submit_queues[lane.to_index()];
         let send = |batch: Vec<Outgoing>| {
@@ -255,7 +255,7 @@ impl Shared {
     /// Returns the time to the answer, if that has a receipt.
     async fn send_submissions(
         self: &Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         lane: Lane,
         mut batch: Vec<Outgoing>,
     ) -> Option<Duration> {
@@ -305,7 +305,7 @@ impl Shared {
     /// certified receipt.
     async fn post_submissions(
         self: &Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         lane: Lane,
         options: SubmitOptions,
         submissions: &[&Submission],
@@ -363,15 +363,14 @@ impl Shared {
 
     fn verify_response(
         &self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         submissions: &[&Submission],
         response: &SubmitResponse,
     ) -> Result<(), String> {
         let receipted = list_receipted(submissions, &response.results)?;
-        let signer = self.chain.latest_epoch().get_member(validator).id;
         match &response.receipt {
             None if receipted.is_empty() => Ok(()),
-            Some(receipt) if receipt.validator == signer && receipt.obligations == receipted => {
+            Some(receipt) if receipt.validator == validator && receipt.obligations == receipted => {
                 receipt.verify(&self.chain).map_err(|error| error.to_string())
             }
             _ => Err(format!("no receipt of its own for the {} receipted items", receipted.len())),

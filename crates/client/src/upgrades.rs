@@ -2,7 +2,7 @@
 
 use proofledger_types::api::{NodeStatus, ProtocolStatus};
 use proofledger_types::{
-    Committee, CompactAdoption, ProtocolVersion, ScheduledUpgrade, UnsupportedVersion,
+    CompactAdoption, ProtocolVersion, Roster, ScheduledUpgrade, UnsupportedVersion,
 };
 use tokio::time::{Instant, sleep};
 
@@ -52,7 +52,7 @@ impl Client {
         let timeout = self.shared.config.retry_timeout;
         let deadline = Instant::now() + timeout;
         while Instant::now() < deadline {
-            let agreed = self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+            let agreed = self.fetch_agreed(Roster::exceeds_one_third, |endpoint| async move {
                 let NodeStatus { ledger, protocol, .. } = endpoint.fetch_json("/v1/status").await?;
                 Ok((ledger.market_sequence, protocol.and_then(select)))
             });

@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use proofledger_client::{Client, ClientConfig};
 use proofledger_types::api::NodePhase;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, files};
+use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorId, files};
 use rayon::prelude::*;
 
 pub use placement::{HostLayout, Placement};
@@ -138,7 +138,7 @@ impl Devnet {
     }
 
     /// Returns `validator`, which must be local.
-    pub fn get_validator(&mut self, validator: ValidatorIndex) -> &mut ValidatorProcess {
+    pub fn get_validator(&mut self, validator: ValidatorId) -> &mut ValidatorProcess {
         let process = self.validators.iter_mut().find(|process| process.index() == validator);
         process.unwrap_or_else(|| panic!("validator {validator} is not local"))
     }

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use anyhow::{Context, Result};
-use proofledger_types::{Genesis, ValidatorEntry, ValidatorIndex};
+use proofledger_types::{Genesis, ValidatorEntry, ValidatorId};
 use tokio::net::TcpSocket;
 
 /// Where the validators of a network run.
@@ -26,7 +26,7 @@ pub struct HostLayout {
 
 /// The addresses on which a local validator listens.
 pub(crate) struct Listeners {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub peer: PortReservation,
     pub api: PortReservation,
 }
@@ -94,7 +94,7 @@ impl Placement {
 
 fn reserve_ports(index: usize, ip: IpAddr, ports: [u16; 2]) -> Result<Listeners> {
     let [peer, api] = ports.map(|port| PortReservation::new(SocketAddr::new(ip, port)));
-    Ok(Listeners { validator: ValidatorIndex(index as u16), peer: peer?, api: api? })
+    Ok(Listeners { validator: ValidatorId(index as u16), peer: peer?, api: api? })
 }
 
 fn set_addresses(entry: &mut ValidatorEntry, host: &str, [peer_port, api_port]: [u16; 2]) {

@@ -9,7 +9,7 @@ use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use proofledger_node::NodeConfig;
-use proofledger_types::{ValidatorIndex, files};
+use proofledger_types::{ValidatorId, files};
 use rustix::process::{
     Pid, Signal, WaitId, WaitIdOptions, getpriority_process, kill_process, setpriority_pgrp, waitid,
 };
@@ -91,7 +91,7 @@ impl ValidatorProcess {
         Ok(process)
     }
 
-    pub fn index(&self) -> ValidatorIndex {
+    pub fn index(&self) -> ValidatorId {
         self.listeners.validator
     }
 

@@ -80,7 +80,13 @@ impl Ledger {
             epoch: self.epoch.index(),
             version: self.epoch.config().version,
             scheduled_upgrade: self.get_scheduled_upgrade(),
-            supporting_validators: self.state.upgrades.supporters.keys().copied().collect(),
+            supporting_validators: self
+                .state
+                .upgrades
+                .supporters
+                .keys()
+                .map(|&index| self.epoch.get_id(index))
+                .collect(),
             supporting_stake: self.sum_supporting_stake(),
             total_stake: self.epoch.committee().total_stake(),
             proof_scheme: Some(self.epoch.parameters().proof_scheme),

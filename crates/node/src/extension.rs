@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::Router;
 use proofledger_api::Sequencing;
-use proofledger_types::{Epoch, LATEST_PROTOCOL_VERSION, ProtocolVersion, ValidatorIndex};
+use proofledger_types::{Epoch, LATEST_PROTOCOL_VERSION, ProtocolVersion, ValidatorId};
 use proofledger_validator::{Config, EvaluatorEffect, PeerMessage};
 
 /// Every default leaves the node unchanged.
@@ -35,7 +35,7 @@ pub trait Extension: Send + Sync + 'static {
     /// Returns what to send to `peer` instead of `message`, and after what extra delay.
     fn rewrite_message(
         &self,
-        _peer: ValidatorIndex,
+        _peer: ValidatorId,
         message: &PeerMessage,
     ) -> Option<(PeerMessage, Duration)> {
         Some((message.clone(), Duration::ZERO))

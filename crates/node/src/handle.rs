@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{ProviderId, ValidatorId};
 use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
 
@@ -36,7 +36,7 @@ pub(crate) enum Completion {
 pub(crate) struct PublishedStatus {
     pub consensus: ConsensusStatus,
     pub peers: Vec<PeerStatus>,
-    pub leaders: Vec<ValidatorIndex>,
+    pub leaders: Vec<ValidatorId>,
     /// When the sequencer last found this to be its status.
     pub published_at: Option<Instant>,
 }
@@ -125,7 +125,7 @@ impl Sequencing for SequencerHandle {
         self.status.read().peers.clone()
     }
 
-    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+    fn get_next_leaders(&self) -> Vec<ValidatorId> {
         self.status.read().leaders.clone()
     }
 }

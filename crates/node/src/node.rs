@@ -9,7 +9,7 @@ use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{Chain, Registry, ValidatorIndex, ValidatorKeys, files};
+use proofledger_types::{Chain, Registry, ValidatorKeys, files};
 use proofledger_validator::{
     Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer,
     restore,
@@ -78,9 +78,8 @@ pub(crate) fn run<E: Extension>(
     }
     let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
     sequencer.set_lost_history_ranges(lost_ranges.collect());
-    let own_index = identity.find_own_index(sequencer.epoch())?;
     extension.start_epoch(sequencer.epoch());
-    let mut transport = bind_transport(config, &identity, own_index)?;
+    let mut transport = bind_transport(config, &identity)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
 
     if let Some(links) = first_links {
@@ -97,7 +96,7 @@ pub(crate) fn run<E: Extension>(
 
     let api_context = ApiContext {
         chain: chain.clone(),
-        validator: own_index,
+        validator: own_id,
         admission: sequencer.admission().expect("a validator has keys").clone(),
         ledger: evaluator.ledger().clone(),
         history: storage.history().clone(),
@@ -138,7 +137,7 @@ pub(crate) fn run<E: Extension>(
         workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
         log_commands: Vec::new(),
         peer_metrics,
-        serving_bytes: vec![0; sequencer.epoch().committee().size()],
+        serving_bytes: vec![0; sequencer.epoch().roster().size()],
         epoch: sequencer.epoch().clone(),
         sequencer,
         transport,
@@ -183,7 +182,7 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
     })?;
     Ok(Config {
         chain,
-        own_id: epoch.get_member(own_index).id,
+        own_id: epoch.get_id(own_index),
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
         snapshot_threshold_commits: config.snapshot_threshold_commits,
@@ -222,15 +221,11 @@ pub(crate) fn restore_state(
     Ok((sequencer, evaluator))
 }
 
-fn bind_transport(
-    config: &NodeConfig,
-    identity: &Config,
-    own_index: ValidatorIndex,
-) -> anyhow::Result<Transport> {
+fn bind_transport(config: &NodeConfig, identity: &Config) -> anyhow::Result<Transport> {
     let listen_address = config.peer_listen_address;
     Transport::bind(TransportConfig {
         chain: identity.chain.clone(),
-        own_index,
+        own_id: identity.own_id,
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,

@@ -6,7 +6,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_validator::PeerUsage;
 
 type PerPeer<Metric> = Family<[(&'static str, u16); 1], Metric>;
@@ -32,7 +32,7 @@ impl PeerMetrics {
         metrics
     }
 
-    pub fn update_peer(&self, peer: ValidatorIndex, usage: PeerUsage, has_duplicate_key: bool) {
+    pub fn update_peer(&self, peer: ValidatorId, usage: PeerUsage, has_duplicate_key: bool) {
         let labels = [("peer", peer.0)];
         for (family, time) in
             [(&self.cpu_seconds, usage.cpu_time), (&self.throttled_seconds, usage.throttled_time)]

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
 use proofledger_transport::{Transport, TransportEvent};
-use proofledger_types::{Epoch, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Round, ValidatorId};
 use proofledger_validator::{
     Effect, EpochTag, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
@@ -122,7 +122,7 @@ impl<E: Extension> SequencerLoop<E> {
             match effect {
                 Effect::Send { to, envelope } => self.send_message([to], &envelope, &mut frames),
                 Effect::Broadcast(envelope) => {
-                    let peers = self.epoch.committee().iter_validators();
+                    let peers = self.epoch.roster().iter_validators();
                     self.send_message(peers, &envelope, &mut frames);
                 }
                 Effect::StartEpoch(epoch) => {
@@ -170,7 +170,7 @@ impl<E: Extension> SequencerLoop<E> {
 
     fn send_message(
         &mut self,
-        peers: impl IntoIterator<Item = ValidatorIndex>,
+        peers: impl IntoIterator<Item = ValidatorId>,
         envelope: &PeerEnvelope,
         frames: &mut FrameCache,
     ) {
@@ -191,12 +191,13 @@ impl<E: Extension> SequencerLoop<E> {
         let consensus = self.sequencer.get_serving_status();
         let state = self.sequencer.consensus().commit_state();
         let rounds = Round::iter(consensus.round + 1..).take(PUBLISHED_LEADER_COUNT);
-        let leaders = rounds.map(|round| state.get_first_leader(&self.epoch, round)).collect();
+        let leaders = rounds
+            .map(|round| self.epoch.get_id(state.get_first_leader(&self.epoch, round)))
+            .collect();
         let peers = self.sequencer.get_peer_statuses();
         *self.handle.status.write() =
             PublishedStatus { consensus, peers, leaders, published_at: Some(now) };
-        let usages = self.sequencer.iter_peer_usages();
-        for (peer, usage) in self.epoch.committee().iter_validators().zip(usages) {
+        for (peer, usage) in self.sequencer.iter_peer_usages() {
             self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));
         }
     }

@@ -11,7 +11,7 @@ use proofledger_api::Feeds;
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Limits, ValidatorIndex};
+use proofledger_types::{Limits, ValidatorId};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, EpochTag, Evaluator, EvaluatorEffect, EvaluatorInput,
     EvaluatorReport, LogCommand, PromiseCheck, SignatureCheck, serve_request,
@@ -39,11 +39,11 @@ pub(crate) struct Workers {
     pub promise_checker: Sender<PromiseCheck>,
     pub archive: Arc<ArchiveQueue>,
     pub history: Arc<History>,
-    pub server: Sender<(ValidatorIndex, CatchUpRequest, EpochTag)>,
+    pub server: Sender<(ValidatorId, CatchUpRequest, EpochTag)>,
 }
 
 pub(crate) struct ServedRequest {
-    pub peer: ValidatorIndex,
+    pub peer: ValidatorId,
     pub request: CatchUpRequest,
     pub answer: Frame,
     pub cpu_time: Duration,
@@ -182,7 +182,7 @@ impl WorkerContext {
 
     fn run_server(
         &self,
-        requests: &Receiver<(ValidatorIndex, CatchUpRequest, EpochTag)>,
+        requests: &Receiver<(ValidatorId, CatchUpRequest, EpochTag)>,
     ) -> anyhow::Result<()> {
         let read_cpu_time = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime));
         for (peer, request, epoch) in requests {

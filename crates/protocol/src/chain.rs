@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use crate::{
     AddressBook, Addresses, ChainIdentity, Checkpoint, CheckpointIndex, Digest, Epoch,
     EpochDescriptor, EpochIdentity, EpochIndex, Genesis, GenesisError, Handover, LimitError,
-    Limits, ValidatorIndex, VerificationError,
+    Limits, ValidatorId, VerificationError,
 };
 
 /// Each epoch after genesis with the handover that leads to it.
@@ -77,9 +77,9 @@ impl Chain {
         &self.address_book
     }
 
-    /// Returns the addresses of `validator`, which is an index in the latest epoch.
-    pub fn get_addresses(&self, validator: ValidatorIndex) -> &Addresses {
-        self.address_book.get_addresses(self.latest_epoch().get_member(validator).id)
+    /// Returns the addresses of `validator`, which are empty if unknown.
+    pub fn get_addresses(&self, validator: ValidatorId) -> &Addresses {
+        self.address_book.get_addresses(validator)
     }
 
     pub fn genesis_epoch(&self) -> &Arc<Epoch> {

@@ -1,39 +1,93 @@
 //! Stake and its thresholds.
 
-use crate::{Bitmap, Stake, ValidatorIndex};
+use std::sync::Arc;
+
+use crate::{Bitmap, Stake, ValidatorId, ValidatorIndex};
+
+/// Names a member of a [`Committee`].
+pub trait MemberKey: Copy + Ord {
+    fn to_offset(self) -> usize;
+}
+
+impl MemberKey for ValidatorIndex {
+    fn to_offset(self) -> usize {
+        self.to_usize()
+    }
+}
+
+impl MemberKey for ValidatorId {
+    fn to_offset(self) -> usize {
+        self.to_usize()
+    }
+}
 
 /// The stake of every validator.
 #[derive(Clone, Debug)]
-pub struct Committee {
+pub struct Committee<Key = ValidatorIndex> {
+    members: Arc<[Key]>,
+    /// By key. A key that is no member has 0.
     stakes: Vec<Stake>,
     total_stake: Stake,
 }
 
+/// A committee by [`ValidatorId`], for everything that outlives an epoch.
+pub type Roster = Committee<ValidatorId>;
+
 impl Committee {
     /// Creates a committee. The sum of `stakes` must fit in a [`Stake`].
     pub fn new(stakes: Vec<Stake>) -> Self {
-        Self { total_stake: stakes.iter().sum(), stakes }
+        Self::from_members((0..).map(ValidatorIndex).zip(stakes))
+    }
+
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
+        (0..self.size() as u16).map(ValidatorIndex)
+    }
+}
+
+impl Roster {
+    /// Numbers the validators from 0, like genesis.
+    pub fn from_stakes(stakes: Vec<Stake>) -> Self {
+        Self::from_members((0..).map(ValidatorId).zip(stakes))
+    }
+
+    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
+        let members = self.members.clone();
+        (0..members.len()).map(move |index| members[index])
+    }
+}
+
+impl<Key: MemberKey> Committee<Key> {
+    /// The keys must be distinct, each stake positive, and their sum must fit in a [`Stake`].
+    pub fn from_members(entries: impl IntoIterator<Item = (Key, Stake)>) -> Self {
+        let (mut members, mut stakes) = (Vec::new(), Vec::new());
+        for (key, stake) in entries {
+            stakes.resize(stakes.len().max(key.to_offset() + 1), Stake(0));
+            stakes[key.to_offset()] = stake;
+            members.push(key);
+        }
+        Self { total_stake: stakes.iter().sum(), members: members.into(), stakes }
     }
 
     pub fn size(&self) -> usize {
-        self.stakes.len()
+        self.members.len()
     }
 
     pub fn total_stake(&self) -> Stake {
         self.total_stake
     }
 
-    pub fn contains(&self, validator: ValidatorIndex) -> bool {
-        validator.to_usize() < self.size()
+    pub fn contains(&self, validator: Key) -> bool {
+        self.get_stake(validator) > Stake(0)
     }
 
-    /// Returns the stake of `validator`, which must be a member.
-    pub fn get_stake(&self, validator: ValidatorIndex) -> Stake {
-        self.stakes[validator.to_usize()]
+    /// Returns the stake of `validator`, which is 0 unless it is a member.
+    pub fn get_stake(&self, validator: Key) -> Stake {
+        self.stakes.get(validator.to_offset()).copied().unwrap_or_default()
     }
 
-    pub fn iter_validators(&self) -> impl Iterator<Item = ValidatorIndex> + Clone + use<> {
-        (0..self.size() as u16).map(ValidatorIndex)
+    /// The members, in the order of their [`ValidatorIndex`].
+    pub fn members(&self) -> &[Key] {
+        &self.members
     }
 
     /// Strictly more than 2/3 of stake, so that any two quorums share an honest validator.
@@ -50,7 +104,7 @@ impl Committee {
     /// `values` has at most one entry per validator.
     pub fn find_threshold<T: Copy + Ord>(
         &self,
-        values: &mut [(T, ValidatorIndex)],
+        values: &mut [(T, Key)],
         is_enough: fn(&Self, Stake) -> bool,
     ) -> Option<T> {
         values.sort_unstable();
@@ -71,14 +125,14 @@ pub struct StakeTally {
 }
 
 impl StakeTally {
-    pub fn new(committee: &Committee) -> Self {
-        Self { members: Bitmap::new(committee.size()), stake: Stake(0) }
+    pub fn new<Key>(committee: &Committee<Key>) -> Self {
+        Self { members: Bitmap::new(committee.stakes.len()), stake: Stake(0) }
     }
 
     /// Tallies `validators`, counting repeated ones once.
-    pub fn from_validators(
-        committee: &Committee,
-        validators: impl IntoIterator<Item = ValidatorIndex>,
+    pub fn from_validators<Key: MemberKey>(
+        committee: &Committee<Key>,
+        validators: impl IntoIterator<Item = Key>,
     ) -> Self {
         let mut tally = Self::new(committee);
         for validator in validators {
@@ -87,17 +141,17 @@ impl StakeTally {
         tally
     }
 
-    /// Adds `validator`, which must be a member, and returns whether it was absent.
-    pub fn insert(&mut self, committee: &Committee, validator: ValidatorIndex) -> bool {
-        let is_new = self.members.insert(validator.to_usize());
+    /// Adds `validator`, and returns whether it is a member that was absent.
+    pub fn insert<Key: MemberKey>(&mut self, committee: &Committee<Key>, validator: Key) -> bool {
+        let is_new = committee.contains(validator) && self.members.insert(validator.to_offset());
         if is_new {
             self.stake += committee.get_stake(validator);
         }
         is_new
     }
 
-    pub fn contains(&self, validator: ValidatorIndex) -> bool {
-        self.members.contains(validator.to_usize())
+    pub fn contains(&self, validator: impl MemberKey) -> bool {
+        self.members.contains(validator.to_offset())
     }
 
     pub fn stake(&self) -> Stake {

@@ -8,7 +8,7 @@ use crate::genesis::validate_validators;
 use crate::{
     CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIdentity,
     EpochIndex, Genesis, GenesisError, Incarnation, Limits, Parameters, ProtocolConfig,
-    ProtocolVersion, PublicKey, Restart, Round, SchemeRange, SignatureMode, ValidatorEntry,
+    ProtocolVersion, PublicKey, Restart, Roster, Round, SchemeRange, SignatureMode, ValidatorEntry,
     ValidatorId, ValidatorIndex, VerificationError,
 };
 
@@ -102,6 +102,9 @@ pub struct Epoch {
     genesis_committee_digest: Digest,
     descriptor: EpochDescriptor,
     committee: Committee,
+    roster: Roster,
+    /// By [`ValidatorId`].
+    indexes: Vec<Option<ValidatorIndex>>,
     config: ProtocolConfig,
     /// Empty under [`SignatureMode::Simulated`].
     bls_keys: Vec<blst::min_sig::PublicKey>,
@@ -124,6 +127,12 @@ impl Epoch {
                 && !verified.iter().any(|member| member.entry.bls_public_key == *key)
         })?;
         let committee = Committee::new(entries.clone().map(|entry| entry.stake).collect());
+        let roster = Roster::from_members(validators.iter().map(|it| (it.id, it.entry.stake)));
+        let mut indexes = Vec::new();
+        for (index, Member { id, .. }) in committee.iter_validators().zip(validators) {
+            indexes.resize(indexes.len().max(id.to_usize() + 1), None);
+            indexes[id.to_usize()] = Some(index);
+        }
         let bls_keys = entries
             .filter(|_| identity.signature_mode() == SignatureMode::Real)
             .map(|entry| entry.bls_public_key.decompress().expect("validation checked the key"))
@@ -139,6 +148,8 @@ impl Epoch {
             genesis_committee_digest,
             descriptor,
             committee,
+            roster,
+            indexes,
             config,
             bls_keys,
         })
@@ -216,6 +227,20 @@ impl Epoch {
 
     pub fn committee(&self) -> &Committee {
         &self.committee
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    /// Returns the identifier of `validator`, which must be in the committee.
+    pub fn get_id(&self, validator: ValidatorIndex) -> ValidatorId {
+        self.roster.members()[validator.to_usize()]
+    }
+
+    /// Returns the index of validator `id`, if it is a member.
+    pub fn find_index(&self, id: ValidatorId) -> Option<ValidatorIndex> {
+        *self.indexes.get(id.to_usize())?
     }
 
     pub fn config(&self) -> &ProtocolConfig {

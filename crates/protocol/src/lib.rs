@@ -50,7 +50,7 @@ pub use certified_receipt::*;
 pub use chain::Chain;
 pub use challenge::*;
 pub use checkpoint::*;
-pub use committee::{Committee, StakeTally};
+pub use committee::{Committee, MemberKey, Roster, StakeTally};
 pub use config::*;
 pub use digest::Digest;
 pub use ed25519::{Domain, PublicKey, Signature, SignedMessage, SigningKey};

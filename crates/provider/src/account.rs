@@ -79,7 +79,7 @@ impl<'a> AccountMonitor<'a> {
     pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
         self.read_state().await;
         let validators: Vec<_> =
-            self.client.chain().latest_epoch().committee().iter_validators().collect();
+            self.client.chain().latest_epoch().roster().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
         let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());

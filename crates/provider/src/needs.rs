@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::CertifiedOffers;
-use proofledger_types::{Offer, OwedSlot, ProviderId, Round, ValidatorIndex};
+use proofledger_types::{Offer, OwedSlot, ProviderId, Round, ValidatorId};
 
 /// The list and the status differ for a few rounds after a period opens with other slots.
 const MAX_LIST_ATTEMPTS: usize = 8;
@@ -51,7 +51,7 @@ impl ProviderNeeds {
                 return Ok(Self { commit_round, owed_slots, offers, challenged_slots });
             }
             tokio::time::sleep(epoch.parameters().compute_min_duration(RETRY_DELAY_ROUNDS)).await;
-            let validator = ValidatorIndex(rand::random_range(0..epoch.committee().size() as u16));
+            let validator = ValidatorId(rand::random_range(0..epoch.roster().size() as u16));
             client = client.with_first_choice(validator);
         }
         bail!(
@@ -69,7 +69,7 @@ impl ProviderNeeds {
         let epoch = client.chain().latest_epoch();
         let parameters = epoch.parameters();
         let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
-        let (size, started_at) = (epoch.committee().size() as u16, Instant::now());
+        let (size, started_at) = (epoch.roster().size() as u16, Instant::now());
         let (mut client, mut index) = (client.clone(), rand::random_range(0..size));
         loop {
             let error = match Self::fetch(&client, provider).await {
@@ -82,7 +82,7 @@ impl ProviderNeeds {
             }
             tokio::time::sleep(interval / 2).await;
             index = (index + 1) % size;
-            client = client.with_first_choice(ValidatorIndex(index));
+            client = client.with_first_choice(ValidatorId(index));
         }
     }
 

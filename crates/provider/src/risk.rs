@@ -90,7 +90,7 @@ pub async fn monitor_chain(client: &Client, metrics: &Metrics) -> Infallible {
     let (expected, log_limit) = (client.chain().id(), LogLimit::default());
     let mut backoff = create_report_backoff(CHAIN_CHECK_INTERVAL);
     loop {
-        for validator in client.chain().latest_epoch().committee().iter_validators() {
+        for validator in client.chain().latest_epoch().roster().iter_validators() {
             wait_for_poll(CHAIN_CHECK_INTERVAL).await;
             if metrics.status_stale.get() == 0 {
                 metrics.wrong_chain.set(0);

@@ -10,7 +10,6 @@ use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, CheckpointRecord,
     CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
-    ValidatorIndex,
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart,
@@ -325,7 +324,7 @@ impl Store for Storage {
         Ok(self.snapshots.read_bytes(index, offset, max_bytes)?)
     }
 
-    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
+    fn set_snapshot_pin(&self, peer: ValidatorId, index: Option<CheckpointIndex>) {
         self.snapshots.pins.lock().set_pin(peer, index);
     }
 

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_resolver::NameService;
-use proofledger_types::{Chain, SecretSeed, ValidatorIndex};
+use proofledger_types::{Chain, SecretSeed, ValidatorId};
 
 pub struct TransportConfig {
     pub chain: Arc<Chain>,
-    pub own_index: ValidatorIndex,
+    pub own_id: ValidatorId,
     pub transport_seed: SecretSeed,
     pub listen_address: SocketAddr,
     pub protocol_version: u32,

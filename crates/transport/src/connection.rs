@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpStream;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use crate::Frame;
 use crate::congestion::RestartTimer;
@@ -19,7 +19,7 @@ pub(crate) struct Connection {
     pub address: SocketAddr,
     pub session: rustls::Connection,
     /// The validator that was dialed or, after the handshake, authenticated.
-    pub peer: Option<ValidatorIndex>,
+    pub peer: Option<ValidatorId>,
     /// `None` until the connection is established.
     pub handshake_duration: Option<Duration>,
     /// When the connection opened or, once established, last received bytes.
@@ -47,7 +47,7 @@ impl Connection {
         socket: TcpStream,
         address: SocketAddr,
         mut session: rustls::Connection,
-        peer: Option<ValidatorIndex>,
+        peer: Option<ValidatorId>,
     ) -> Self {
         // The session gets a batch only when it has written the previous one.
         session.set_buffer_limit(None);
@@ -67,7 +67,7 @@ impl Connection {
         }
     }
 
-    pub fn get_established_peer(&self) -> Option<ValidatorIndex> {
+    pub fn get_established_peer(&self) -> Option<ValidatorId> {
         self.handshake_duration.and(self.peer)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use serde::{Deserialize, Serialize};
 
 use crate::Frame;
@@ -26,7 +26,7 @@ const BURST_DURATION: Duration = Duration::from_millis(1);
 /// Frames that wait for their emulated delay. It holds what is sent during the longest delay.
 pub(crate) struct DelayQueue {
     /// Keyed by due time and then by arrival number.
-    frames: BTreeMap<(Instant, u64), (ValidatorIndex, Frame)>,
+    frames: BTreeMap<(Instant, u64), (ValidatorId, Frame)>,
     arrival_count: u64,
     last_due_at: Vec<Instant>,
     /// For each peer, the start and the jitter of the latest burst.
@@ -45,7 +45,7 @@ impl DelayQueue {
 
     pub fn push_frame(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         frame: Frame,
         link: LinkConditions,
         extra_delay: Duration,
@@ -61,7 +61,7 @@ impl DelayQueue {
         self.frames.insert((*due_at, self.arrival_count), (peer, frame));
     }
 
-    pub fn pop_due_frame(&mut self, now: Instant) -> Option<(ValidatorIndex, Frame)> {
+    pub fn pop_due_frame(&mut self, now: Instant) -> Option<(ValidatorId, Frame)> {
         self.frames.first_entry().filter(|entry| entry.key().0 <= now).map(|entry| entry.remove())
     }
 
@@ -69,7 +69,7 @@ impl DelayQueue {
         self.frames.keys().next().map(|&(due_at, _)| due_at)
     }
 
-    pub fn discard_frames(&mut self, peer: ValidatorIndex) {
+    pub fn discard_frames(&mut self, peer: ValidatorId) {
         self.frames.retain(|_, (recipient, _)| *recipient != peer);
     }
 }

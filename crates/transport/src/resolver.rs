@@ -7,9 +7,9 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use mio::Waker;
 use proofledger_resolver::{Host, NameService};
-use proofledger_types::{Chain, ValidatorIndex};
+use proofledger_types::{Chain, ValidatorId};
 
-type Lookup = (ValidatorIndex, io::Result<Vec<SocketAddr>>);
+type Lookup = (ValidatorId, io::Result<Vec<SocketAddr>>);
 
 struct Entry {
     host: Host,
@@ -27,7 +27,7 @@ pub(crate) struct Resolver {
 
 impl Resolver {
     pub fn new(chain: &Chain, name_service: NameService, waker: Arc<Waker>) -> Self {
-        let entries = (chain.latest_epoch().committee().iter_validators())
+        let entries = (chain.latest_epoch().roster().iter_validators())
             .map(|validator| chain.get_addresses(validator).peer_address.clone())
             .map(|name| Entry { host: Host::new(name), is_resolving: false })
             .collect();
@@ -35,12 +35,12 @@ impl Resolver {
         Self { entries, name_service, waker, sender, results }
     }
 
-    pub fn get_host(&mut self, peer: ValidatorIndex) -> &mut Host {
+    pub fn get_host(&mut self, peer: ValidatorId) -> &mut Host {
         &mut self.entries[peer.to_usize()].host
     }
 
     /// Refreshes the addresses of `peer` in the background, so only the first dial waits for a lookup.
-    pub fn start_lookup(&mut self, peer: ValidatorIndex) -> io::Result<()> {
+    pub fn start_lookup(&mut self, peer: ValidatorId) -> io::Result<()> {
         let entry = &mut self.entries[peer.to_usize()];
         if !entry.is_resolving && !entry.host.is_literal() {
             let (name, name_service) = (entry.host.name().to_owned(), self.name_service.clone());
@@ -56,7 +56,7 @@ impl Resolver {
     }
 
     /// Returns a finished lookup, with whether it found the peer's first addresses.
-    pub fn poll_lookup(&mut self) -> Option<(ValidatorIndex, io::Result<bool>)> {
+    pub fn poll_lookup(&mut self) -> Option<(ValidatorId, io::Result<bool>)> {
         let (peer, result) = self.results.try_recv().ok()?;
         let Entry { host, is_resolving } = &mut self.entries[peer.to_usize()];
         *is_resolving = false;

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use proofledger_types::{Chain, PublicKey, SecretSeed, ValidatorIndex};
+use proofledger_types::{Chain, PublicKey, SecretSeed, ValidatorId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -103,7 +103,7 @@ impl TlsContext {
     }
 
     /// Returns the validator at the other end of a completed handshake.
-    pub fn identify_peer(&self, session: &Connection) -> Option<ValidatorIndex> {
+    pub fn identify_peer(&self, session: &Connection) -> Option<ValidatorId> {
         session.alpn_protocol().filter(|_| !session.is_handshaking())?;
         self.verifier.find_validator(session.peer_certificates()?.first()?).ok()
     }
@@ -116,12 +116,12 @@ struct CommitteeVerifier {
 }
 
 impl CommitteeVerifier {
-    fn find_validator(&self, der: &CertificateDer) -> Result<ValidatorIndex, Error> {
+    fn find_validator(&self, der: &CertificateDer) -> Result<ValidatorId, Error> {
         let key =
             der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok()).map(PublicKey);
-        self.chain
-            .latest_epoch()
-            .find_member(|member| Some(member.entry.transport_public_key) == key)
+        (self.chain.latest_epoch().descriptor().validators.iter())
+            .find(|member| Some(member.entry.transport_public_key) == key)
+            .map(|member| member.id)
             .ok_or_else(|| Error::General("the peer's transport key is not in genesis".into()))
     }
 }

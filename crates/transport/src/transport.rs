@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
-use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{MAX_VALIDATORS, ValidatorId};
 use socket2::SockRef;
 use tracing::{debug, warn};
 
@@ -44,13 +44,13 @@ const READ_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum TransportEvent<'a> {
-    Connected(ValidatorIndex),
+    Connected(ValidatorId),
     /// Messages sent before this event may have been lost.
-    Disconnected(ValidatorIndex),
-    Message(ValidatorIndex, &'a [u8]),
+    Disconnected(ValidatorId),
+    Message(ValidatorId, &'a [u8]),
     /// One read from the socket, whether or not it completed a message.
     Read {
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         byte_count: usize,
         /// The part that is TLS framing, length prefixes and heartbeats.
         overhead_bytes: usize,
@@ -95,7 +95,7 @@ impl Peer {
 
 /// The connections of one validator.
 pub struct Transport {
-    own_index: ValidatorIndex,
+    own_id: ValidatorId,
     instance_id: InstanceId,
     /// Where the probe of the own address found another process with the own key.
     original_address: Option<SocketAddr>,
@@ -112,12 +112,12 @@ pub struct Transport {
     last_token: Token,
     peers: Vec<Peer>,
     /// The peers whose connections are not read.
-    paused: BTreeSet<ValidatorIndex>,
+    paused: BTreeSet<ValidatorId>,
     delayed: DelayQueue,
     /// Connections with bytes to read, each with whether the peer has closed it.
     readable: Vec<(Token, bool)>,
     writable: Vec<Token>,
-    unreported_disconnects: Vec<ValidatorIndex>,
+    unreported_disconnects: Vec<ValidatorId>,
     read_buffer: Vec<u8>,
     write_buffer: Vec<u8>,
     /// The kernel allows BBR.
@@ -151,12 +151,12 @@ impl Transport {
                  and add bbr to net.ipv4.tcp_allowed_congestion_control"
             );
         }
-        let validator_count = config.chain.latest_epoch().committee().size();
+        let validator_count = config.chain.latest_epoch().roster().size();
         let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
         let mut peers = vec![Peer::new(first_dial_at); validator_count];
-        peers[config.own_index.to_usize()].next_dial_at = Instant::now();
+        peers[config.own_id.to_usize()].next_dial_at = Instant::now();
         Ok(Self {
-            own_index: config.own_index,
+            own_id: config.own_id,
             instance_id: rand::random(),
             original_address: None,
             idle_timeout: options.idle_timeout,
@@ -203,19 +203,19 @@ impl Transport {
     }
 
     /// Returns the memory that the send queue of `peer` takes, without fragments.
-    pub fn count_unsent_bytes(&self, peer: ValidatorIndex) -> usize {
+    pub fn count_unsent_bytes(&self, peer: ValidatorId) -> usize {
         let token = self.peers[peer.to_usize()].token;
         token.map_or(0, |token| self.connections[&token].queue.count_unsent_bytes())
     }
 
     /// Returns whether two processes have recently connected with the key of `validator`.
-    pub fn has_duplicate_key(&self, validator: ValidatorIndex) -> bool {
+    pub fn has_duplicate_key(&self, validator: ValidatorId) -> bool {
         self.peers[validator.to_usize()].instances.get_status(Instant::now()) != KeyStatus::Unique
     }
 
     /// Stops reading from exactly `peers`, so that TCP slows them and no message is lost. A paused
     /// peer does not time out, and gets no new connection.
-    pub fn set_paused_peers(&mut self, peers: BTreeSet<ValidatorIndex>) {
+    pub fn set_paused_peers(&mut self, peers: BTreeSet<ValidatorId>) {
         let resumed = self.paused.difference(&peers);
         for token in resumed.filter_map(|peer| self.peers[peer.to_usize()].token) {
             if self.readable.iter().all(|&(other, _)| other != token) {
@@ -244,7 +244,7 @@ impl Transport {
     }
 
     /// Queues `frame` for the next [`Self::poll`], or drops it if `peer` is not connected.
-    pub fn send_frame(&mut self, peer: ValidatorIndex, frame: Frame, extra_delay: Duration) {
+    pub fn send_frame(&mut self, peer: ValidatorId, frame: Frame, extra_delay: Duration) {
         let Peer { token: Some(token), link, .. } = self.peers[peer.to_usize()] else { return };
         if link == LinkConditions::default()
             && extra_delay.is_zero()
@@ -307,7 +307,7 @@ impl Transport {
         let cause = format!(
             "another process with the key of validator {} answers at its peer_address {address}; \
              two nodes with the same key would sign conflicting blocks",
-            self.own_index
+            self.own_id
         );
         Err(io::Error::new(ErrorKind::AlreadyExists, cause))
     }
@@ -454,7 +454,7 @@ impl Transport {
 
     /// Anyone can fail a handshake, so all addresses share one log interval.
     fn record_inbound_failure(&mut self, address: SocketAddr, error: &io::Error) {
-        let state = &mut self.peers[self.own_index.to_usize()];
+        let state = &mut self.peers[self.own_id.to_usize()];
         if error.kind() == ErrorKind::Unsupported
             && state.try_log(Instant::now(), LogTopic::Failure(error.kind()))
         {
@@ -464,9 +464,9 @@ impl Transport {
         }
     }
 
-    fn record_failure(&mut self, peer: ValidatorIndex, error: &io::Error) {
+    fn record_failure(&mut self, peer: ValidatorId, error: &io::Error) {
         let now = Instant::now();
-        if peer == self.own_index {
+        if peer == self.own_id {
             // Many networks do not route a host's public address back to it.
             debug!(%error, "cannot probe the own peer_address");
             return self.finish_probe(now);

@@ -1,9 +1,9 @@
 //! Reproducible keys and genesis for test networks. Anyone who knows the seed has every secret.
 
 use crate::{
-    Amount, CustomerId, CustomerRecord, Digest, Genesis, LATEST_PROTOCOL_VERSION, Parameters,
-    ProviderId, ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord, Stake,
-    ValidatorIndex, ValidatorKeys,
+    Amount, CustomerId, CustomerRecord, Digest, Genesis, LATEST_PROTOCOL_VERSION, MemberKey,
+    Parameters, ProviderId, ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord,
+    Stake, ValidatorId, ValidatorKeys,
 };
 
 /// The collateral that each provider of a test network starts with.
@@ -18,8 +18,8 @@ impl TestnetSeed {
         Digest::hash_value("proofledger/v1/testnet", &(self.0, role, index)).0
     }
 
-    pub fn derive_validator_seed(self, validator: ValidatorIndex) -> SecretSeed {
-        SecretSeed(self.derive_bytes("validator", validator.0.into()))
+    pub fn derive_validator_seed(self, validator: impl MemberKey) -> SecretSeed {
+        SecretSeed(self.derive_bytes("validator", validator.to_offset() as u32))
     }
 
     pub fn derive_provider_seed(self, provider: ProviderId) -> SecretSeed {
@@ -73,7 +73,7 @@ impl TestnetSeed {
         registry: &Registry,
     ) -> Genesis {
         let validators = stakes.iter().zip(0..).map(|(&stake, index)| {
-            ValidatorKeys::from_seed(&self.derive_validator_seed(ValidatorIndex(index)))
+            ValidatorKeys::from_seed(&self.derive_validator_seed(ValidatorId(index)))
                 .build_entry(format!("validator-{index}"), stake)
         });
         Genesis {

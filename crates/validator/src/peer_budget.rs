@@ -8,11 +8,11 @@
 mod account;
 pub(crate) mod cost;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Epoch, Round, ValidatorIndex};
+use proofledger_types::{Epoch, Round, ValidatorId};
 use tracing::warn;
 
 use crate::PeerEnvelope;
@@ -30,9 +30,9 @@ pub(crate) struct PeerBudgets {
     epoch: Arc<Epoch>,
     /// The limit of each balance.
     capacity: Cost,
-    accounts: Vec<Account>,
+    accounts: BTreeMap<ValidatorId, Account>,
     /// Includes every peer that is throttled or has queued requests.
-    backlogged: BTreeSet<ValidatorIndex>,
+    backlogged: BTreeSet<ValidatorId>,
     refilled_at: Duration,
     refilled_round: Round,
     next_log_at: Duration,
@@ -41,11 +41,10 @@ pub(crate) struct PeerBudgets {
 impl PeerBudgets {
     pub fn new(epoch: Arc<Epoch>, now: Duration) -> Self {
         let capacity = 1000 * epoch.limits().peer_burst_us as Cost;
-        let account =
-            Account { message_balance: capacity, answer_balance: capacity, ..Account::default() };
+        let members = epoch.roster().iter_validators();
         Self {
             capacity,
-            accounts: vec![account; epoch.committee().size()],
+            accounts: members.map(|peer| (peer, Account::new(capacity))).collect(),
             backlogged: BTreeSet::new(),
             refilled_at: now,
             refilled_round: epoch.descriptor().first_round - 1,
@@ -54,28 +53,30 @@ impl PeerBudgets {
         }
     }
 
-    /// Moves the balances and queues of `peer` from `previous`, where it has `previous_index`.
-    pub fn inherit_account(
-        &mut self,
-        peer: ValidatorIndex,
-        previous: &mut Self,
-        previous_index: ValidatorIndex,
-    ) {
-        self.accounts[peer.to_usize()] =
-            std::mem::take(&mut previous.accounts[previous_index.to_usize()]);
-        self.backlogged.extend(previous.backlogged.contains(&previous_index).then_some(peer));
+    /// Takes the balances and queues of the members from `previous`, and those of the other peers
+    /// that are `connected`.
+    pub fn inherit_accounts(&mut self, mut previous: Self, connected: &BTreeSet<ValidatorId>) {
+        let roster = self.epoch.roster();
+        previous.accounts.retain(|&peer, _| roster.contains(peer) || connected.contains(&peer));
+        previous.backlogged.retain(|peer| previous.accounts.contains_key(peer));
+        self.accounts.append(&mut previous.accounts);
+        self.backlogged = previous.backlogged;
     }
 
-    pub fn iter_usages(&self) -> impl Iterator<Item = PeerUsage> {
-        self.accounts.iter().map(|account| account.usage)
+    fn edit_account(&mut self, peer: ValidatorId) -> &mut Account {
+        self.accounts.entry(peer).or_insert_with(|| Account::new(self.capacity))
     }
 
-    pub fn iter_backlogged_peers(&self) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_usages(&self) -> impl Iterator<Item = (ValidatorId, PeerUsage)> {
+        self.accounts.iter().map(|(&peer, account)| (peer, account.usage))
+    }
+
+    pub fn iter_backlogged_peers(&self) -> impl Iterator<Item = ValidatorId> {
         self.backlogged.iter().copied()
     }
 
-    pub fn is_throttled(&self, peer: ValidatorIndex) -> bool {
-        self.accounts[peer.to_usize()].is_throttled()
+    pub fn is_throttled(&self, peer: ValidatorId) -> bool {
+        self.accounts.get(&peer).is_some_and(Account::is_throttled)
     }
 
     pub fn get_next_timeout(&self) -> Option<Duration> {
@@ -85,15 +86,14 @@ impl PeerBudgets {
     /// Returns `envelope` if it is to be handled now, and otherwise queues it.
     pub fn admit_message(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         envelope: PeerEnvelope,
     ) -> Option<PeerEnvelope> {
-        let (account, byte_count) =
-            (&mut self.accounts[peer.to_usize()], cost::count_bytes(&envelope.message));
+        let max_bytes = self.epoch.limits().peer_deferred_bytes;
+        let (account, byte_count) = (self.edit_account(peer), cost::count_bytes(&envelope.message));
         if !account.is_throttled() {
             return self.charge_message(peer, envelope, byte_count);
         }
-        let max_bytes = self.epoch.limits().peer_deferred_bytes;
         account.usage.dropped_count +=
             account.deferred.push_message(envelope, byte_count, max_bytes);
         None
@@ -102,7 +102,7 @@ impl PeerBudgets {
     /// Returns `envelope` unless it is a request, which is queued.
     fn charge_message(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         envelope: PeerEnvelope,
         byte_count: usize,
     ) -> Option<PeerEnvelope> {
@@ -110,8 +110,8 @@ impl PeerBudgets {
         if !cost::is_request(&envelope.message) {
             return Some(envelope);
         }
-        let account = &mut self.accounts[peer.to_usize()];
         let max_bytes = self.epoch.limits().peer_request_bytes;
+        let account = self.edit_account(peer);
         account.usage.dropped_count +=
             account.requests.push_message(envelope, byte_count, max_bytes);
         self.backlogged.insert(peer);
@@ -119,19 +119,18 @@ impl PeerBudgets {
     }
 
     /// Returns the next queued message or request that `peer` can afford.
-    pub fn poll_message(&mut self, peer: ValidatorIndex) -> Option<PeerEnvelope> {
-        let index = peer.to_usize();
-        while self.accounts[index].message_balance > 0
-            && let Some((envelope, byte_count)) = self.accounts[index].deferred.pop_message()
+    pub fn poll_message(&mut self, peer: ValidatorId) -> Option<PeerEnvelope> {
+        while self.edit_account(peer).message_balance > 0
+            && let Some((envelope, byte_count)) = self.edit_account(peer).deferred.pop_message()
         {
             if let Some(envelope) = self.charge_message(peer, envelope, byte_count) {
                 return Some(envelope);
             }
         }
-        let account = &mut self.accounts[index];
+        let max_unsent_bytes = self.epoch.limits().peer_unsent_bytes;
+        let account = self.edit_account(peer);
         if account.answer_balance > 0
-            && account.unsent_bytes + account.new_answer_bytes
-                < self.epoch.limits().peer_unsent_bytes
+            && account.unsent_bytes + account.new_answer_bytes < max_unsent_bytes
             && let Some((request, _)) = account.requests.pop_message()
         {
             return Some(request);
@@ -144,13 +143,13 @@ impl PeerBudgets {
     }
 
     /// Messages never outlive their connection. A debt does.
-    pub fn clear_queues(&mut self, peer: ValidatorIndex) {
-        let account = &mut self.accounts[peer.to_usize()];
+    pub fn clear_queues(&mut self, peer: ValidatorId) {
+        let account = self.edit_account(peer);
         (account.deferred, account.requests) = Default::default();
     }
 
-    pub fn charge_input(&mut self, peer: ValidatorIndex, cost: Cost) {
-        let account = &mut self.accounts[peer.to_usize()];
+    pub fn charge_input(&mut self, peer: ValidatorId, cost: Cost) {
+        let account = self.edit_account(peer);
         account.message_balance -= cost;
         account.usage.cpu_time += Duration::from_nanos(cost as u64);
         if account.is_throttled() {
@@ -158,8 +157,8 @@ impl PeerBudgets {
         }
     }
 
-    pub fn charge_answer(&mut self, peer: ValidatorIndex, cost: Cost, byte_count: usize) {
-        let account = &mut self.accounts[peer.to_usize()];
+    pub fn charge_answer(&mut self, peer: ValidatorId, cost: Cost, byte_count: usize) {
+        let account = self.edit_account(peer);
         account.answer_balance -= cost;
         account.usage.cpu_time += Duration::from_nanos(cost as u64);
         account.new_answer_bytes += byte_count;
@@ -167,13 +166,15 @@ impl PeerBudgets {
     }
 
     /// Returns to `peer` the cost of data that this validator needed.
-    pub fn refund_cost(&mut self, peer: ValidatorIndex, cost: Cost) {
-        self.accounts[peer.to_usize()].add_credit(cost, self.capacity);
+    pub fn refund_cost(&mut self, peer: ValidatorId, cost: Cost) {
+        let capacity = self.capacity;
+        self.edit_account(peer).add_credit(cost, capacity);
     }
 
-    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorIndex) -> usize) {
-        for &peer in &self.backlogged {
-            self.accounts[peer.to_usize()].unsent_bytes = count_bytes(peer);
+    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorId) -> usize) {
+        for peer in &self.backlogged {
+            let account = self.accounts.get_mut(peer).expect("a backlogged peer has an account");
+            account.unsent_bytes = count_bytes(*peer);
         }
     }
 
@@ -191,7 +192,7 @@ impl PeerBudgets {
             compute_credit(limits.peer_us_per_second + cost::estimate_stream_rate(&self.epoch))
                 + round_count * cost::estimate_round(&self.epoch);
         (self.refilled_at, self.refilled_round) = (now, round);
-        for account in &mut self.accounts {
+        for account in self.accounts.values_mut() {
             if account.is_throttled() || account.answer_balance <= 0 && !account.requests.is_empty()
             {
                 account.usage.throttled_time += elapsed;
@@ -201,8 +202,11 @@ impl PeerBudgets {
 
         // Max-min fairness: what a peer with a small deficit leaves goes to the others.
         let mut pool = compute_credit(limits.peer_pool_us_per_second);
-        let mut recipients: Vec<_> =
-            self.accounts.iter_mut().filter(|account| account.get_deficit(capacity) > 0).collect();
+        let mut recipients: Vec<_> = self
+            .accounts
+            .values_mut()
+            .filter(|account| account.get_deficit(capacity) > 0)
+            .collect();
         recipients.sort_by_key(|account| -account.get_deficit(capacity));
         while let Some(account) = recipients.pop() {
             let credit = account.get_deficit(capacity).min(pool / (recipients.len() as Cost + 1));
@@ -217,11 +221,11 @@ impl PeerBudgets {
 
     fn log_throttled_peers(&mut self) {
         let mut peers = Vec::new();
-        for (index, Account { usage, logged_usage, .. }) in self.accounts.iter_mut().enumerate() {
+        for (peer, Account { usage, logged_usage, .. }) in &mut self.accounts {
             if usage.throttled_time >= logged_usage.throttled_time + MIN_LOGGED_TIME
                 || usage.dropped_count > logged_usage.dropped_count
             {
-                peers.push(index);
+                peers.push(peer.0);
             }
             *logged_usage = *usage;
         }

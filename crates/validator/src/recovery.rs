@@ -249,7 +249,7 @@ impl Recovery {
         } else if let Some(validator) = self.find_expected_peer(is_connected)
             && now < quorum_at + ANSWER_TIMEOUT
         {
-            return Err(RecoveryWait::Answer { validator });
+            return Err(RecoveryWait::Answer { validator: self.epoch.get_id(validator) });
         }
         Ok(self.known_round)
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Epoch, Handover, ProviderId, QueueDelay, ValidatorIndex};
+use proofledger_types::{Epoch, Handover, ProviderId, QueueDelay, ValidatorId};
 
 use crate::follower::Follower;
 use crate::proposer::Proposer;
@@ -32,22 +32,21 @@ const STARVED_INPUT_INTERVAL: Duration = Duration::from_millis(12);
 #[derive(Debug)]
 pub enum Effect<Ticket> {
     Send {
-        to: ValidatorIndex,
+        to: ValidatorId,
         envelope: PeerEnvelope,
     },
-    /// Send to every other validator.
+    /// Send to every connected peer.
     Broadcast(PeerEnvelope),
     Log(LogCommand),
     Archive(ArchiveCommand),
     Evaluate(EvaluatorInput),
     /// Send `peer` the result of [`crate::serve_request`].
     Serve {
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         request: CatchUpRequest,
     },
     Resolve(Ticket, BatchOutcome),
-    /// Every [`ValidatorIndex`] in a later effect or call is one of this epoch. Only
-    /// [`Sequencer::advance`] causes it.
+    /// Every later effect belongs to this epoch. Only [`Sequencer::advance`] causes it.
     StartEpoch(Arc<Epoch>),
     /// End the process.
     Stop(FatalError),
@@ -312,7 +311,7 @@ impl<Ticket> Sequencer<Ticket> {
     pub(crate) fn handle_handovers(
         &mut self,
         now: Duration,
-        source: Option<ValidatorIndex>,
+        source: Option<ValidatorId>,
         handovers: &[Handover],
     ) {
         if self.follower.handle_handovers(now, source, handovers) && self.follower.is_stopping() {

@@ -9,7 +9,7 @@ use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
     CommitIndex, CustomerId, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
-    ValidatorIndex,
+    ValidatorId,
 };
 
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
@@ -216,7 +216,7 @@ pub trait Store {
     ) -> StoreResult<Option<Vec<u8>>>;
 
     /// Keeps snapshot `index` readable while `peer` downloads it, as [`crate::SnapshotPins`] specifies.
-    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>);
+    fn set_snapshot_pin(&self, peer: ValidatorId, index: Option<CheckpointIndex>);
 
     /// Returns the checkpoint of a record, and its own certificate if one is stored.
     fn read_checkpoint(

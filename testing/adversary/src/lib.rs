@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Message};
 use proofledger_types::{
-    BlsSignature, Digest, Epoch, Round, ValidatorIndex, ValidatorKeys, Vote, encode,
+    BlsSignature, Digest, Epoch, Round, ValidatorId, ValidatorIndex, ValidatorKeys, Vote, encode,
 };
 use proofledger_validator::{PeerMessage, StreamMessage, decode_stream_header};
 
@@ -25,7 +25,8 @@ pub struct Behaviors {
 
 pub struct Adversary {
     epoch: Arc<Epoch>,
-    own_index: ValidatorIndex,
+    /// `None` while the validator is no member.
+    own_index: Option<ValidatorIndex>,
     keys: ValidatorKeys,
     pub behaviors: Behaviors,
     /// The block that conflicts with the latest own block.
@@ -33,27 +34,25 @@ pub struct Adversary {
 }
 
 impl Adversary {
-    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, keys: ValidatorKeys) -> Self {
+    pub fn new(epoch: Arc<Epoch>, keys: ValidatorKeys) -> Self {
+        let own_index = epoch.find_validator(&keys.signing_key.public_key());
         Self { epoch, own_index, keys, behaviors: Behaviors::default(), conflicting: None }
     }
 
     pub fn start_epoch(&mut self, epoch: Arc<Epoch>) {
-        let own_index = epoch.find_validator(&self.keys.signing_key.public_key());
-        let own_index = own_index.expect("a validator enters only an epoch that it belongs to");
-        *self =
-            Self { behaviors: self.behaviors, ..Self::new(epoch, own_index, self.keys.clone()) };
+        *self = Self { behaviors: self.behaviors, ..Self::new(epoch, self.keys.clone()) };
     }
 
     /// Returns what to send to `peer` instead of `message`, and after what extra delay.
     pub fn rewrite_message(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         message: &PeerMessage,
     ) -> Option<(PeerMessage, Duration)> {
         let mut message = message.clone();
         let round = match &mut message {
             PeerMessage::Consensus(Message::Block(envelope))
-                if envelope.block.author() == self.own_index =>
+                if Some(envelope.block.author()) == self.own_index =>
             {
                 let round = envelope.block.round();
                 if self.behaviors.equivocate && self.is_in_second_half(peer, round) {
@@ -81,7 +80,7 @@ impl Adversary {
         if self.behaviors.bad_votes {
             let wrong_digest = Digest::hash_bytes(&vote.digest.0);
             let wrong_vote = Vote::sign(&self.epoch, &self.keys.bls_key, vote.index, wrong_digest);
-            match (vote.index + u64::from(self.own_index.0)) % 3 {
+            match (vote.index + u64::from(self.own_index.unwrap_or_default().0)) % 3 {
                 0 => *vote = wrong_vote,
                 1 => vote.share = wrong_vote.share,
                 _ => vote.share = BlsSignature([0xff; 48]),
@@ -90,13 +89,15 @@ impl Adversary {
     }
 
     /// Splits the committee into halves of about equal stake, differently every four rounds.
-    fn is_in_second_half(&self, peer: ValidatorIndex, round: Round) -> bool {
+    fn is_in_second_half(&self, peer: ValidatorId, round: Round) -> bool {
         let committee = self.epoch.committee();
         let total = u128::from(committee.total_stake().0);
-        let earlier = committee.iter_validators().take(peer.to_usize());
+        let earlier =
+            committee.iter_validators().take_while(|&index| self.epoch.get_id(index) != peer);
         let start: u128 =
             earlier.map(|validator| u128::from(committee.get_stake(validator).0)).sum();
-        let rotation = u128::from(round / 4 + u64::from(self.own_index.0)) * total * 3 / 8;
+        let rotation =
+            u128::from(round / 4 + u64::from(self.own_index.unwrap_or_default().0)) * total * 3 / 8;
         (start + rotation) % total >= total / 2
     }
 

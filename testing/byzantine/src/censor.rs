@@ -6,7 +6,7 @@ use axum::extract::{Request, State};
 use axum::http::Uri;
 use proofledger_api::{SUBMIT_PATH, Sequencing};
 use proofledger_types::api::{ConsensusStatus, PeerStatus};
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{ProviderId, ValidatorId};
 use proofledger_validator::{Batch, BatchOutcome};
 use tokio::sync::oneshot;
 
@@ -45,7 +45,7 @@ impl Sequencing for CensoringSequencer {
         self.inner.get_peer_statuses()
     }
 
-    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+    fn get_next_leaders(&self) -> Vec<ValidatorId> {
         self.inner.get_next_leaders()
     }
 }

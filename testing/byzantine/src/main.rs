@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_api::Sequencing;
 use proofledger_node::{Extension, NodeArguments};
-use proofledger_types::{Epoch, ValidatorIndex};
+use proofledger_types::{Epoch, ValidatorId};
 use proofledger_validator::{Config, EvaluatorEffect, EvaluatorReport, PeerMessage};
 
 #[global_allocator]
@@ -38,8 +38,7 @@ impl Extension for Byzantine {
 
     fn new(config: &Config) -> Self {
         let epoch = config.chain.genesis_epoch().clone();
-        let own_index = config.find_own_index(&epoch).expect("the node found its key in genesis");
-        Self(Mutex::new(Adversary::new(epoch, own_index, config.keys.clone())))
+        Self(Mutex::new(Adversary::new(epoch, config.keys.clone())))
     }
 
     fn start_epoch(&self, epoch: &Arc<Epoch>) {
@@ -68,7 +67,7 @@ impl Extension for Byzantine {
 
     fn rewrite_message(
         &self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         message: &PeerMessage,
     ) -> Option<(PeerMessage, Duration)> {
         self.0.lock().rewrite_message(peer, message)

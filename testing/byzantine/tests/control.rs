@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::process::Command;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Parameters, Registry, Stake, ValidatorIndex, files};
+use proofledger_types::{Parameters, Registry, Stake, ValidatorId, files};
 
 #[test]
 fn unknown_behavior_stops_the_validator() {
@@ -15,7 +15,7 @@ fn unknown_behavior_stops_the_validator() {
     let genesis = seed.build_genesis(Parameters::default(), &[Stake(1)], &registry);
     files::write_json(&get_path("genesis.json"), &genesis).unwrap();
     files::write_registry(&get_path("registry.bin"), &registry).unwrap();
-    let validator_seed = seed.derive_validator_seed(ValidatorIndex(0));
+    let validator_seed = seed.derive_validator_seed(ValidatorId(0));
     files::write_key_file(&get_path("validator.key"), &validator_seed).unwrap();
     let config = "peer_listen_address = '127.0.0.1:0'\napi_listen_address = '127.0.0.1:0'";
     fs::write(get_path("node.toml"), config).unwrap();

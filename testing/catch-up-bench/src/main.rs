@@ -16,7 +16,7 @@ use clap::Parser;
 use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::{Devnet, DevnetConfig};
 use proofledger_node::{NodeArguments, NodeConfig};
-use proofledger_types::Stake;
+use proofledger_types::{Stake, ValidatorId};
 
 use crate::generator::open_history;
 use crate::measurement::{Limits, Observer};
@@ -132,7 +132,8 @@ async fn run_benchmark(arguments: Arguments) -> Result<()> {
         let (peers, block, sender) = (peers.clone(), block.clone(), outcome_sender.clone());
         std::thread::spawn(move || sender.send(peers.run_peer(block)));
     }
-    let client = Client::new(chain, ClientConfig::default())?.with_validator(ABSENT_VALIDATOR);
+    let client = Client::new(chain, ClientConfig::default())?
+        .with_validator(ValidatorId(ABSENT_VALIDATOR.0));
     let observer = Observer { client, expected: history, limits };
     tokio::select! {
         outcome = measure_catch_up(&observer, &peers, &mut devnet, snapshot_only) => outcome,
@@ -146,7 +147,7 @@ async fn measure_catch_up(
     devnet: &mut Devnet,
     snapshot_only: bool,
 ) -> Result<()> {
-    let node = devnet.get_validator(ABSENT_VALIDATOR);
+    let node = devnet.get_validator(ValidatorId(ABSENT_VALIDATOR.0));
     if !snapshot_only {
         observer.measure_start("replay", node).await?;
         node.wipe_data()?;

@@ -8,7 +8,7 @@ use anyhow::Result;
 use proofledger_consensus::{Block, BlockEnvelope, Message};
 use proofledger_storage::Storage;
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent};
-use proofledger_types::{Chain, CommitIndex, decode};
+use proofledger_types::{Chain, CommitIndex, ValidatorId, decode};
 use proofledger_validator::{
     CatchUpResponse, EpochTag, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, PeerEnvelope,
     PeerMessage, serve_request,
@@ -34,7 +34,7 @@ impl Peers {
         let entry = &self.chain.genesis().validators[own_index.to_usize()];
         let mut transport = Transport::bind(TransportConfig {
             chain: self.chain.clone(),
-            own_index,
+            own_id: self.chain.genesis_epoch().get_id(own_index),
             transport_seed: derive_keys(own_index).transport_seed,
             listen_address: entry.peer_address.parse()?,
             protocol_version: PEER_PROTOCOL_VERSION,
@@ -67,7 +67,7 @@ impl Peers {
         };
         let mut reply = serve_request(
             &*self.storage,
-            crate::scenario::ABSENT_VALIDATOR,
+            ValidatorId(crate::scenario::ABSENT_VALIDATOR.0),
             &request,
             self.chain.genesis_epoch().limits(),
         )?;

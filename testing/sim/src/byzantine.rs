@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use proofledger_adversary::{Adversary, Behaviors};
 use proofledger_consensus::Message;
-use proofledger_types::{Chain, Epoch, EpochIndex, Submission, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, Epoch, EpochIndex, Submission, ValidatorKeys};
 use proofledger_validator::{PeerMessage, StreamMessage};
 
 use crate::disk::Disk;
@@ -30,12 +30,12 @@ pub struct Attacker {
 }
 
 impl Attacker {
-    pub fn new(chain: Arc<Chain>, validator: ValidatorIndex, keys: ValidatorKeys) -> Self {
+    pub fn new(chain: Arc<Chain>, keys: ValidatorKeys) -> Self {
         Self {
             attacks: Vec::new(),
             replayer: Replayer::default(),
             forger: BlockForger::new(chain.genesis_epoch().clone(), keys.clone()),
-            adversary: Adversary::new(chain.genesis_epoch().clone(), validator, keys),
+            adversary: Adversary::new(chain.genesis_epoch().clone(), keys),
         }
     }
 

@@ -48,11 +48,11 @@ pub struct Checker<'a> {
     commits: BTreeMap<CommitIndex, Arc<Commit>>,
     commit_digests: BTreeMap<CommitIndex, Digest>,
     /// The author of each block, and then of each fragment, of each commit.
-    commit_authors: BTreeMap<CommitIndex, Vec<ValidatorIndex>>,
+    commit_authors: BTreeMap<CommitIndex, Vec<ValidatorId>>,
     payloads: BTreeMap<CommitIndex, ReferencePayload>,
     summaries: BTreeMap<CommitIndex, CommitSummary>,
     last_commit_indexes: BTreeMap<EpochIndex, CommitIndex>,
-    ordered_positions: BTreeSet<(Round, ValidatorIndex)>,
+    ordered_positions: BTreeSet<(Round, ValidatorId)>,
     /// The encodings of the certificates that have passed verification.
     valid_certificates: BTreeSet<Vec<u8>>,
     penalties: PenaltyChecker,
@@ -70,7 +70,7 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
-        let validators = chain.genesis_epoch().committee().iter_validators();
+        let validators = chain.genesis_epoch().roster().iter_validators();
         let byzantine = validators.filter(|&validator| !schedule.is_honest(validator));
         let mut checker = Self {
             schedule,
@@ -104,7 +104,7 @@ impl<'a> Checker<'a> {
     /// Byzantine validators falsify only what they send, so their commits are checked too.
     pub fn check_commit(
         &mut self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         commit: &Arc<Commit>,
         epoch: EpochIndex,
     ) -> Checked {
@@ -117,7 +117,7 @@ impl<'a> Checker<'a> {
         );
         if self.schedule.is_honest(validator) {
             self.lag.record_commit(
-                self.chain.genesis_epoch().committee(),
+                self.chain.genesis_epoch().roster(),
                 validator,
                 index,
                 self.blocks.get_epoch_round(epoch),
@@ -141,15 +141,17 @@ impl<'a> Checker<'a> {
             (self.order.apply_commit(epoch, commit)?, &mut self.report.counters);
         self.leader_round = commit.leader().round();
         for block in &commit.blocks {
-            let is_conflicting = !self.ordered_positions.insert((block.round(), block.author()));
+            let is_conflicting =
+                !self.ordered_positions.insert((block.round(), ValidatorId(block.author().0)));
             counters.add(Counter::OrderedEquivocations, is_conflicting.into());
         }
         counters.add(Counter::OrderedFragments, payload.fragments.len() as u64);
-        let is_saturated = epoch.committee().exceeds_one_third(payload.saturated_stake);
+        let is_saturated = epoch.roster().exceeds_one_third(payload.saturated_stake);
         counters.add(Counter::SaturatedCommits, is_saturated.into());
         let authors = commit.blocks.iter().map(|block| block.author());
         let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
-        self.commit_authors.insert(commit.index, authors.collect());
+        self.commit_authors
+            .insert(commit.index, authors.map(|author| ValidatorId(author.0)).collect());
         self.ledger.unapplied_commits.push_back((commit.clone(), payload.clone()));
         self.evidence.record_commit(epoch.index(), commit.index, &payload);
         self.payloads.insert(commit.index, payload);
@@ -170,7 +172,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks a promise that has left `witness`.
-    pub fn check_promise(&mut self, witness: ValidatorIndex, digest: Digest) -> Checked {
+    pub fn check_promise(&mut self, witness: ValidatorId, digest: Digest) -> Checked {
         let Some(fragment) = self.order.find_fragment(digest) else {
             let is_honest = self.schedule.is_honest(witness);
             ensure!(Coverage, !is_honest, "validator {witness} promises the unlogged {digest}");
@@ -182,7 +184,7 @@ impl<'a> Checker<'a> {
     /// Records what a block that its author logs has cleared.
     pub fn record_own_block(&mut self, epoch: &Epoch, block: &Block) {
         let cleared_round = order::read_stream_header(epoch, block).cleared_round;
-        self.evidence.record_cleared(block.author(), (epoch.index(), cleared_round));
+        self.evidence.record_cleared(ValidatorId(block.author().0), (epoch.index(), cleared_round));
     }
 
     pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {
@@ -326,7 +328,7 @@ impl<'a> Checker<'a> {
     /// leave an item undecided, before that item's own deadline.
     pub fn check_response(
         &mut self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         response: &SubmitResponse,
         must_decide: bool,
     ) -> Checked {
@@ -367,7 +369,7 @@ impl<'a> Checker<'a> {
     /// take about 1.4 times that.
     pub fn check_heap(
         &mut self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         heap_bytes: u64,
         fetched_bytes: u64,
     ) -> Checked {

@@ -24,7 +24,7 @@ const CHALLENGE_INTERVAL_ROUNDS: u64 = 4;
 /// A submission with its remaining attempts.
 struct Task {
     submission: Submission,
-    target: ValidatorIndex,
+    target: ValidatorId,
     attempt_count: usize,
     /// The positions of the valid proofs in `ProviderStatus::proved`.
     status_bits: Vec<usize>,
@@ -185,7 +185,7 @@ impl Clients {
             }
             false => (
                 self.round + lead_rounds.abs_diff(min_lead_rounds).min(late_rounds + 1),
-                self.chain.genesis_epoch().committee().size() + 1,
+                self.chain.genesis_epoch().roster().size() + 1,
             ),
         };
         self.add_task(round, body, attempt_count, status_bits);
@@ -220,14 +220,14 @@ impl Clients {
         });
     }
 
-    fn draw_validator(&mut self, submission: &Submission) -> ValidatorIndex {
+    fn draw_validator(&mut self, submission: &Submission) -> ValidatorId {
         let target_count = self.count_targets(submission);
-        ValidatorIndex(self.random.random_range(0..target_count))
+        ValidatorId(self.random.random_range(0..target_count))
     }
 
     fn count_targets(&self, submission: &Submission) -> u16 {
         let target_count = submission.body.get_obligation(0).and(self.load.target_count);
-        target_count.unwrap_or(self.chain.genesis_epoch().committee().size() as u16)
+        target_count.unwrap_or(self.chain.genesis_epoch().roster().size() as u16)
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -235,8 +235,8 @@ impl Clients {
         &mut self,
         round: Round,
         ledger: &ReferenceLedger,
-        get_view: impl Fn(ValidatorIndex) -> Option<&'a CertifiedView>,
-    ) -> Vec<(ValidatorIndex, SubmitRequest)> {
+        get_view: impl Fn(ValidatorId) -> Option<&'a CertifiedView>,
+    ) -> Vec<(ValidatorId, SubmitRequest)> {
         // The rounds of a closed epoch pass no deadline, so they must not use up the attempts.
         let next_epoch = ledger.upgrades.next_epoch.as_ref();
         let round = next_epoch.map_or(round, |next| round.min(next.first_round + RETRY_ROUNDS));
@@ -272,8 +272,8 @@ impl Clients {
     /// Sometimes joins `submission` to another request, so that batches mix kinds and deadlines.
     fn append_submission(
         &mut self,
-        requests: &mut Vec<(ValidatorIndex, SubmitRequest)>,
-        target: ValidatorIndex,
+        requests: &mut Vec<(ValidatorId, SubmitRequest)>,
+        target: ValidatorId,
         submission: Submission,
     ) {
         let joinable = requests.iter_mut().find(|(validator, request)| {
@@ -330,10 +330,7 @@ impl Clients {
     }
 
     /// Returns the request with the deposits of `Load::deposit_count`, once all validators are ready.
-    fn take_deposits(
-        &mut self,
-        ledger: &ReferenceLedger,
-    ) -> Option<(ValidatorIndex, SubmitRequest)> {
+    fn take_deposits(&mut self, ledger: &ReferenceLedger) -> Option<(ValidatorId, SubmitRequest)> {
         if self.round < RETRY_ROUNDS || self.load.deposit_count == 0 {
             return None;
         }
@@ -344,7 +341,7 @@ impl Clients {
         let bodies = sequences
             .map(|sequence| SubmissionBody::Market { sequence, operation: operation.clone() });
         let submissions = bodies.map(|body| body.sign(&self.chain, &self.market_key)).collect();
-        Some((ValidatorIndex(0), SubmitRequest { submissions, wait_for_commit: false }))
+        Some((ValidatorId(0), SubmitRequest { submissions, wait_for_commit: false }))
     }
 
     /// Plans an operation that is valid if no other takes its sequence number first.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use proofledger_consensus::{BlockEnvelope, BlockQuery, BlockRef, Consensus, Message};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, Epoch, EpochIndex, ProviderId, Round, Stake, StakeTally, ValidatorIndex, ValidatorKeys,
+    Chain, Epoch, EpochIndex, ProviderId, Round, Stake, StakeTally, ValidatorId, ValidatorKeys,
     Vote,
 };
 use proofledger_validator::{EpochTag, PeerEnvelope, PeerMessage};
@@ -30,7 +30,7 @@ use streams::{HeaderFactory, build_filler};
 const RESHUFFLE_PROBABILITY: f64 = 0.05;
 
 /// The consensus state of each running validator in the selected epoch.
-pub type States<'a> = BTreeMap<ValidatorIndex, &'a Consensus>;
+pub type States<'a> = BTreeMap<ValidatorId, &'a Consensus>;
 
 /// What a member does to its connection with another validator.
 pub enum LinkAction {
@@ -44,11 +44,11 @@ pub struct Coalition {
     seed: TestnetSeed,
     pub strategy: Strategy,
     random: Random,
-    pub members: Vec<ValidatorIndex>,
+    pub members: Vec<ValidatorId>,
     /// The other validators. An audience is a prefix.
-    recipients: Vec<ValidatorIndex>,
+    recipients: Vec<ValidatorId>,
     /// Pairs of a member and a recipient.
-    connections: BTreeSet<(ValidatorIndex, ValidatorIndex)>,
+    connections: BTreeSet<(ValidatorId, ValidatorId)>,
     /// The state of the selected epoch.
     pub dag: EpochState,
     other_dags: BTreeMap<EpochIndex, EpochState>,
@@ -56,7 +56,7 @@ pub struct Coalition {
     evidence: Vec<Vec<u8>>,
     filler: Vec<u8>,
     /// Each with its member and its recipient.
-    actions: Vec<(ValidatorIndex, ValidatorIndex, LinkAction)>,
+    actions: Vec<(ValidatorId, ValidatorId, LinkAction)>,
 }
 
 /// What the coalition has seen and signed in the DAG of one epoch.
@@ -90,7 +90,7 @@ impl Coalition {
     pub fn new(
         chain: Arc<Chain>,
         seed: TestnetSeed,
-        members: Vec<ValidatorIndex>,
+        members: Vec<ValidatorId>,
         strategy: Strategy,
         random: Random,
     ) -> Self {
@@ -98,7 +98,7 @@ impl Coalition {
         let keys = members.iter().map(|&member| (member, derive_keys(member).signing_key));
         let headers = HeaderFactory::new(strategy.streams.clone());
         let epoch = chain.genesis_epoch();
-        let validators = epoch.committee().iter_validators();
+        let validators = epoch.roster().iter_validators();
         Self {
             recipients: validators.filter(|validator| !members.contains(validator)).collect(),
             connections: BTreeSet::new(),
@@ -118,11 +118,11 @@ impl Coalition {
         }
     }
 
-    pub fn is_connected(&self, member: ValidatorIndex, recipient: ValidatorIndex) -> bool {
+    pub fn is_connected(&self, member: ValidatorId, recipient: ValidatorId) -> bool {
         self.connections.contains(&(member, recipient))
     }
 
-    pub fn take_actions(&mut self) -> Vec<(ValidatorIndex, ValidatorIndex, LinkAction)> {
+    pub fn take_actions(&mut self) -> Vec<(ValidatorId, ValidatorId, LinkAction)> {
         if self.strategy.is_disconnecting {
             let audience = self.list_audience(Audience::BareQuorum);
             self.disconnect_all_except(&audience);
@@ -130,7 +130,7 @@ impl Coalition {
         std::mem::take(&mut self.actions)
     }
 
-    pub fn disconnect_all_except(&mut self, kept: &[ValidatorIndex]) {
+    pub fn disconnect_all_except(&mut self, kept: &[ValidatorId]) {
         let closed = self.connections.extract_if(.., |(_, recipient)| !kept.contains(recipient));
         self.actions.extend(closed.map(|(from, to)| (from, to, LinkAction::Disconnect)));
     }
@@ -139,7 +139,7 @@ impl Coalition {
     pub fn handle_occasion(
         &mut self,
         states: &States,
-        victim: ValidatorIndex,
+        victim: ValidatorId,
         mut occasion: Occasion,
     ) -> usize {
         let Some(&state) = states.get(&victim) else { return 0 };
@@ -188,7 +188,12 @@ impl Coalition {
         }
         let is_led_by_member = |age: &usize| {
             let round = self.dag.round.saturating_sub(*age as u64);
-            self.members.contains(&state.commit_state().get_first_leader(&self.dag.epoch, round))
+            self.members.contains(
+                &self
+                    .dag
+                    .epoch
+                    .get_id(state.commit_state().get_first_leader(&self.dag.epoch, round)),
+            )
         };
         let audiences = &self.strategy.audiences[(0..3).find(is_led_by_member).unwrap_or(3)];
         let audience = choose_item(audiences, &mut self.random);
@@ -210,8 +215,8 @@ impl Coalition {
     /// Handles a message that the validator `from` sent to `member`.
     pub fn handle_message(
         &mut self,
-        from: ValidatorIndex,
-        member: ValidatorIndex,
+        from: ValidatorId,
+        member: ValidatorId,
         message: &PeerMessage,
     ) {
         let reply = match message {
@@ -230,12 +235,7 @@ impl Coalition {
     }
 
     /// Any member may supply a block, so that the coalition uses the allowances of all of them.
-    fn answer_queries(
-        &mut self,
-        to: ValidatorIndex,
-        member: ValidatorIndex,
-        queries: &[BlockQuery],
-    ) {
+    fn answer_queries(&mut self, to: ValidatorId, member: ValidatorId, queries: &[BlockQuery]) {
         if !self.random.random_ratio(self.strategy.answer_percent, 100) {
             return;
         }
@@ -244,7 +244,9 @@ impl Coalition {
                 Some(digest) => {
                     self.dag.factory.find_signed(BlockRef { round, author, digest }).cloned()
                 }
-                None if self.dag.pause.is_none() => self.sign_block(round, author, &[]),
+                None if self.dag.pause.is_none() => {
+                    self.sign_block(round, ValidatorId(author.0), &[])
+                }
                 None => None,
             };
             if let Some(envelope) = envelope {
@@ -255,8 +257,8 @@ impl Coalition {
         }
     }
 
-    fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorIndex> {
-        let committee = self.dag.epoch.committee();
+    fn list_audience(&mut self, audience: Audience) -> Vec<ValidatorId> {
+        let committee = self.dag.epoch.roster();
         let member_stake = StakeTally::from_validators(committee, self.members.clone()).stake();
         let (mut recipients, mut stake) = (self.recipients.clone(), Stake(0));
         recipients.retain(|&recipient| {
@@ -273,11 +275,11 @@ impl Coalition {
         recipients
     }
 
-    fn choose_member(&mut self) -> ValidatorIndex {
+    fn choose_member(&mut self) -> ValidatorId {
         choose_item(&self.members, &mut self.random)
     }
 
-    fn may_sign(&self, round: Round, author: ValidatorIndex) -> bool {
+    fn may_sign(&self, round: Round, author: ValidatorId) -> bool {
         self.strategy.may_equivocate || !self.dag.factory.is_position_used(round, author)
     }
 
@@ -285,7 +287,7 @@ impl Coalition {
     fn sign_block(
         &mut self,
         round: Round,
-        author: ValidatorIndex,
+        author: ValidatorId,
         required: &[BlockRef],
     ) -> Option<BlockEnvelope> {
         let selection = choose_item(&self.strategy.parent_selections, &mut self.random);
@@ -293,15 +295,20 @@ impl Coalition {
         self.dag.factory.sign_block(position, required, selection, &mut self.random)
     }
 
-    fn send_block(&mut self, to: ValidatorIndex, envelope: BlockEnvelope) {
+    fn send_block(&mut self, to: ValidatorId, envelope: BlockEnvelope) {
         let author = envelope.block.author();
-        self.send_copies(author, to, PeerMessage::Consensus(Message::Block(envelope)), 1);
+        self.send_copies(
+            ValidatorId(author.0),
+            to,
+            PeerMessage::Consensus(Message::Block(envelope)),
+            1,
+        );
     }
 
     fn send_copies(
         &mut self,
-        from: ValidatorIndex,
-        to: ValidatorIndex,
+        from: ValidatorId,
+        to: ValidatorId,
         message: PeerMessage,
         copy_count: usize,
     ) {
@@ -315,8 +322,8 @@ impl Coalition {
 
     fn send_envelopes(
         &mut self,
-        from: ValidatorIndex,
-        to: ValidatorIndex,
+        from: ValidatorId,
+        to: ValidatorId,
         envelope: PeerEnvelope,
         copy_count: usize,
     ) {

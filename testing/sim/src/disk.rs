@@ -10,7 +10,7 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockEnvelope, Commit};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    Digest, EpochIndex, Fragment, FragmentRef, Handover, ProtocolConfig, Round, ValidatorIndex,
+    Digest, EpochIndex, Fragment, FragmentRef, Handover, ProtocolConfig, Round, ValidatorId,
     decode, encode,
 };
 use proofledger_validator::{
@@ -442,7 +442,7 @@ impl Store for Disk {
         }))
     }
 
-    fn set_snapshot_pin(&self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
+    fn set_snapshot_pin(&self, peer: ValidatorId, index: Option<CheckpointIndex>) {
         self.snapshot_pins.borrow_mut().set_pin(peer, index);
     }
 

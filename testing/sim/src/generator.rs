@@ -9,7 +9,7 @@ mod upgrades;
 use std::time::Duration;
 
 use proofledger_types::{
-    Committee, Limits, Parameters, Round, SignatureMode, Stake, StakeTally, ValidatorIndex,
+    Limits, Parameters, Roster, Round, SignatureMode, Stake, StakeTally, ValidatorId,
 };
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -83,7 +83,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
             schedule.max_heap_bytes += strategy.compute_heap_allowance(fault.validators.len());
         }
     }
-    let mut validators = (0..schedule.stakes.len() as u16).map(ValidatorIndex);
+    let mut validators = (0..schedule.stakes.len() as u16).map(ValidatorId);
     let censor = validators.find(|&validator| !schedule.is_honest(validator));
     if let Some(sdk) = &mut schedule.load.sdk {
         sdk.first_choice = censor.filter(|_| generator.0.random_bool(0.7));
@@ -204,7 +204,7 @@ impl Generator {
 
     fn draw_faults(&mut self, schedule: &Schedule, profile: Profile) -> Vec<Fault> {
         let has_coalition = profile != Profile::NoCoalition;
-        let committee = Committee::new(schedule.stakes.clone());
+        let committee = Roster::from_stakes(schedule.stakes.clone());
         let everyone: Vec<_> = committee.iter_validators().collect();
         let mut faulty = self.draw_minority(&committee, has_coalition);
         let mut faults = Vec::new();
@@ -261,8 +261,8 @@ impl Generator {
     fn draw_successive_wipes(
         &mut self,
         schedule: &Schedule,
-        committee: &Committee,
-        faulty: &[ValidatorIndex],
+        committee: &Roster,
+        faulty: &[ValidatorId],
     ) -> Vec<Fault> {
         let correct = committee.iter_validators().filter(|validator| !faulty.contains(validator));
         let correct_stake = StakeTally::from_validators(committee, correct.clone()).stake();
@@ -277,7 +277,7 @@ impl Generator {
     }
 
     /// Draws a maximal set with less than 1/3 of stake. `prefers_small` maximizes its size.
-    fn draw_minority(&mut self, committee: &Committee, prefers_small: bool) -> Vec<ValidatorIndex> {
+    fn draw_minority(&mut self, committee: &Roster, prefers_small: bool) -> Vec<ValidatorId> {
         let mut validators: Vec<_> = committee.iter_validators().collect();
         validators.shuffle(&mut self.0);
         if prefers_small {
@@ -294,7 +294,7 @@ impl Generator {
     }
 
     /// Draws a non-empty subset. The extreme sizes are the most likely.
-    fn draw_subset(&mut self, validators: &[ValidatorIndex]) -> Vec<ValidatorIndex> {
+    fn draw_subset(&mut self, validators: &[ValidatorId]) -> Vec<ValidatorId> {
         let size = self.0.random_range(1..=validators.len());
         let size = self.choose_value([1, size, size, validators.len()]);
         validators.sample(&mut self.0, size).copied().collect()
@@ -323,7 +323,7 @@ impl Generator {
         }
     }
 
-    fn draw_attack(&mut self, everyone: &[ValidatorIndex]) -> Attack {
+    fn draw_attack(&mut self, everyone: &[ValidatorId]) -> Attack {
         match self.0.random_range(0..18) {
             0 => Attack::Censor,
             1 => Attack::Equivocate,
@@ -359,7 +359,7 @@ impl Generator {
         &mut self,
         schedule: &Schedule,
         kind: FaultKind,
-        validators: Vec<ValidatorIndex>,
+        validators: Vec<ValidatorId>,
     ) -> Fault {
         // False answers matter only during another fault's recovery, so they last the whole run.
         if let FaultKind::Byzantine(Attack::FalseAnswers(_)) = kind {

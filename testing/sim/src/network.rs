@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_validator::SendClass;
 
 use crate::time::draw_delay;
@@ -20,12 +20,12 @@ use send_queue::SendQueue;
 /// One running copy of a validator. Only `Attack::Fork` creates a second one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct HostId {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub is_fork: bool,
 }
 
 impl HostId {
-    pub fn list_instances(validator: ValidatorIndex) -> [Self; 2] {
+    pub fn list_instances(validator: ValidatorId) -> [Self; 2] {
         [false, true].map(|is_fork| Self { validator, is_fork })
     }
 
@@ -34,8 +34,8 @@ impl HostId {
     }
 }
 
-impl From<ValidatorIndex> for HostId {
-    fn from(validator: ValidatorIndex) -> Self {
+impl From<ValidatorId> for HostId {
+    fn from(validator: ValidatorId) -> Self {
         Self { validator, is_fork: false }
     }
 }
@@ -45,7 +45,7 @@ pub type ConnectionId = u64;
 /// An encoded message in flight.
 pub struct Packet {
     pub from: HostId,
-    pub to: ValidatorIndex,
+    pub to: ValidatorId,
     pub connection: ConnectionId,
     pub bytes: Rc<[u8]>,
     pub class: SendClass,
@@ -79,7 +79,7 @@ impl Link {
 #[derive(Default)]
 pub struct Interface {
     /// The peers with queued packets, in the order of their next chunks.
-    pub waiting_peers: VecDeque<ValidatorIndex>,
+    pub waiting_peers: VecDeque<ValidatorId>,
     pub uplink: Line,
     pub downlink: Line,
 }
@@ -105,21 +105,21 @@ impl Network {
         }
     }
 
-    pub fn get_interface(&mut self, validator: ValidatorIndex) -> &mut Interface {
+    pub fn get_interface(&mut self, validator: ValidatorId) -> &mut Interface {
         &mut self.interfaces[validator.to_usize()]
     }
 
-    pub fn count_unsent_bytes(&self, from: ValidatorIndex, to: ValidatorIndex) -> usize {
+    pub fn count_unsent_bytes(&self, from: ValidatorId, to: ValidatorId) -> usize {
         let link = &self.links[from.to_usize()][to.to_usize()];
         link.connection.map_or(0, |_| link.queue.count_unsent_bytes())
     }
 
-    pub fn get_link(&mut self, from: ValidatorIndex, to: ValidatorIndex) -> &mut Link {
+    pub fn get_link(&mut self, from: ValidatorId, to: ValidatorId) -> &mut Link {
         &mut self.links[from.to_usize()][to.to_usize()]
     }
 
     /// Opens a connection and returns true, unless one is open or a direction is cut.
-    pub fn connect_pair(&mut self, first: ValidatorIndex, second: ValidatorIndex) -> bool {
+    pub fn connect_pair(&mut self, first: ValidatorId, second: ValidatorId) -> bool {
         let directions = [(first, second), (second, first)];
         let [forward, backward] =
             directions.map(|(from, to)| &self.links[from.to_usize()][to.to_usize()]);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
-    ProviderId, Registry, RestartKind, Round, SignatureMode, SlotId, Stake, ValidatorIndex,
+    ProviderId, Registry, RestartKind, Round, SignatureMode, SlotId, Stake, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -111,7 +111,7 @@ pub struct SdkLoad {
     /// They are the providers with the lowest identifiers.
     pub provider_count: u32,
     /// The validator that every session tries first. With `None`, each draws its own.
-    pub first_choice: Option<ValidatorIndex>,
+    pub first_choice: Option<ValidatorId>,
     /// Every proof starts this many rounds before its deadline, instead of 100 or more.
     pub lead_rounds: Option<u64>,
 }
@@ -126,7 +126,7 @@ impl Load {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fault {
     pub kind: FaultKind,
-    pub validators: Vec<ValidatorIndex>,
+    pub validators: Vec<ValidatorId>,
     pub round: Round,
     /// Replaces `round`.
     pub anchor: Option<Anchor>,
@@ -172,14 +172,14 @@ pub const RESTART_STEPS: [Trigger; 6] = [
 pub struct RestartPlan {
     pub kind: RestartKind,
     /// The validators whose disks are wiped at the stop, whatever their stake.
-    pub lost_disks: Vec<ValidatorIndex>,
+    pub lost_disks: Vec<ValidatorId>,
     /// The validators that get a backup from `backup_age_rounds` before the stop.
-    pub restored_backups: Vec<ValidatorIndex>,
+    pub restored_backups: Vec<ValidatorId>,
     pub backup_age_rounds: u64,
     /// Those whose exports the first bundle has. If it fails, the next one has all.
-    pub exporters: Vec<ValidatorIndex>,
+    pub exporters: Vec<ValidatorId>,
     /// They miss the manifest, as long as the other correct validators are a quorum.
-    pub absent: Vec<ValidatorIndex>,
+    pub absent: Vec<ValidatorId>,
     /// Less than a quorum applies the first bundle, even if more accept it.
     pub has_split_votes: bool,
     /// `apply` can record the manifest beside the key.
@@ -196,7 +196,7 @@ impl RestartPlan {
             lost_disks: Vec::new(),
             restored_backups: Vec::new(),
             backup_age_rounds: 0,
-            exporters: exporters.into_iter().map(ValidatorIndex).collect(),
+            exporters: exporters.into_iter().map(ValidatorId).collect(),
             absent: Vec::new(),
             has_split_votes: false,
             has_key_records: true,
@@ -314,7 +314,7 @@ pub enum Attack {
     /// conflicting blocks cite each other. With `is_isolated`, the other validators hear nothing
     /// from `audience`.
     Fork {
-        audience: Vec<ValidatorIndex>,
+        audience: Vec<ValidatorId>,
         is_isolated: bool,
     },
     /// Adds far-future blocks, conflicting blocks with invented parents and blocks in the name of
@@ -451,25 +451,25 @@ impl Schedule {
     }
 
     /// Returns whether no Byzantine fault names `validator` at any time.
-    pub(crate) fn is_honest(&self, validator: ValidatorIndex) -> bool {
+    pub(crate) fn is_honest(&self, validator: ValidatorId) -> bool {
         !self.iter_fault_kinds(validator).any(|kind| matches!(kind, FaultKind::Byzantine(_)))
     }
 
     /// Returns whether the disk of `validator` is wiped or rolled back at any time.
-    pub(crate) fn loses_disk(&self, validator: ValidatorIndex) -> bool {
+    pub(crate) fn loses_disk(&self, validator: ValidatorId) -> bool {
         self.iter_fault_kinds(validator)
             .any(|kind| matches!(kind, FaultKind::Crash(disk) if *disk != DiskFault::PowerCut))
     }
 
     /// Returns whether `validator` is honest and is never rolled back.
-    pub(crate) fn keeps_promises(&self, validator: ValidatorIndex) -> bool {
+    pub(crate) fn keeps_promises(&self, validator: ValidatorId) -> bool {
         !self.iter_fault_kinds(validator).any(|kind| {
             matches!(kind, FaultKind::Byzantine(_) | FaultKind::Crash(DiskFault::Rollback { .. }))
         })
     }
 
     /// Returns whether `validator` is Byzantine, is rolled back or never restarts.
-    pub(crate) fn is_always_faulty(&self, validator: ValidatorIndex) -> bool {
+    pub(crate) fn is_always_faulty(&self, validator: ValidatorId) -> bool {
         let mut faults = self.faults.iter().filter(|fault| fault.validators.contains(&validator));
         faults.any(|fault| match fault.kind {
             FaultKind::Byzantine(_) | FaultKind::Crash(DiskFault::Rollback { .. }) => true,
@@ -477,7 +477,7 @@ impl Schedule {
         })
     }
 
-    fn iter_fault_kinds(&self, validator: ValidatorIndex) -> impl Iterator<Item = &FaultKind> {
+    fn iter_fault_kinds(&self, validator: ValidatorId) -> impl Iterator<Item = &FaultKind> {
         let faults = self.faults.iter().filter(move |fault| fault.validators.contains(&validator));
         faults.map(|fault| &fault.kind)
     }
@@ -486,7 +486,7 @@ impl Schedule {
 impl Fault {
     /// Returns a permanent fault that starts with `round`.
     pub fn new(kind: FaultKind, validators: impl IntoIterator<Item = u16>, round: Round) -> Self {
-        let validators = validators.into_iter().map(ValidatorIndex).collect();
+        let validators = validators.into_iter().map(ValidatorId).collect();
         let (trigger, delay, duration) = (Trigger::RoundStart, Duration::ZERO, None);
         Self {
             kind,

@@ -66,7 +66,7 @@ enum Purpose {
 }
 
 struct Call {
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     sent_at: Duration,
     purpose: Purpose,
 }
@@ -94,7 +94,7 @@ pub struct SdkClient {
     /// When each call fails, if it is still open.
     timeouts: BTreeSet<(Duration, CallId)>,
     call_count: CallId,
-    pub outgoing: Vec<(CallId, ValidatorIndex, ApiRequest)>,
+    pub outgoing: Vec<(CallId, ValidatorId, ApiRequest)>,
     /// The headers of the certified receipts that sessions have accepted as covering.
     pub confirming_headers: Vec<FragmentHeader>,
 }
@@ -175,7 +175,7 @@ impl SdkClient {
         }
     }
 
-    pub fn handle_streamed_challenge(&mut self, validator: ValidatorIndex, info: &ChallengeInfo) {
+    pub fn handle_streamed_challenge(&mut self, validator: ValidatorId, info: &ChallengeInfo) {
         if self.providers[info.provider.to_usize()].session.is_subscribed(validator) {
             self.update_session(info.provider, |session, context| {
                 session.handle_streamed_challenge(context, &info.terms)
@@ -184,12 +184,12 @@ impl SdkClient {
     }
 
     /// Returns the validator of a call that is still open.
-    pub fn get_callee(&self, call_id: CallId) -> Option<ValidatorIndex> {
+    pub fn get_callee(&self, call_id: CallId) -> Option<ValidatorId> {
         Some(self.calls.get(&call_id)?.validator)
     }
 
     /// A restarted validator resets the connection, which fails its calls.
-    pub fn handle_reset(&mut self, validator: ValidatorIndex) {
+    pub fn handle_reset(&mut self, validator: ValidatorId) {
         let calls = self.calls.iter().filter(|(_, call)| call.validator == validator);
         for call_id in Vec::from_iter(calls.map(|(&call_id, _)| call_id)) {
             self.handle_response(call_id, ApiResponse::Failure);
@@ -387,7 +387,7 @@ impl SdkClient {
         }
     }
 
-    fn start_call(&mut self, validator: ValidatorIndex, purpose: Purpose, request: ApiRequest) {
+    fn start_call(&mut self, validator: ValidatorId, purpose: Purpose, request: ApiRequest) {
         self.call_count += 1;
         let is_submit = matches!(purpose, Purpose::Submit(..));
         let timeout = if is_submit { SUBMIT_TIMEOUT } else { QUERY_TIMEOUT };

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use proofledger_types::api::SubmitRequest;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Handover, Incarnation, Registry, Round, ValidatorIndex};
+use proofledger_types::{Chain, Handover, Incarnation, Registry, Round, ValidatorId};
 use rand::SeedableRng;
 use tracing::info_span;
 
@@ -52,20 +52,20 @@ pub fn run_schedule(schedule: &Schedule) -> Result<Report, Violation> {
 
 enum Event {
     Wake(HostId),
-    ServeUplink(ValidatorIndex),
-    ServeDownlink(ValidatorIndex),
+    ServeUplink(ValidatorId),
+    ServeDownlink(ValidatorId),
     /// A chunk has reached the downlink of its recipient.
     Arrive(Chunk),
     Deliver(Packet),
-    Connect(ValidatorIndex, ValidatorIndex),
+    Connect(ValidatorId, ValidatorId),
     /// `validator` notices that `connection` has ended.
     Disconnect {
-        validator: ValidatorIndex,
-        peer: ValidatorIndex,
+        validator: ValidatorId,
+        peer: ValidatorId,
         connection: ConnectionId,
     },
-    Submit(ValidatorIndex, SubmitRequest),
-    Occasion(ValidatorIndex, Occasion),
+    Submit(ValidatorId, SubmitRequest),
+    Occasion(ValidatorId, Occasion),
     /// The coalition's answers are due.
     CoalitionReply,
     Api(ApiEvent),
@@ -99,7 +99,7 @@ struct Simulation<'a> {
     /// The round of each fault, or `Round::MAX` while its anchor is unresolved.
     fault_rounds: Vec<Round>,
     /// The disk that each rollback, by fault index, restores at each validator.
-    backups: BTreeMap<(usize, ValidatorIndex), Disk>,
+    backups: BTreeMap<(usize, ValidatorId), Disk>,
     progress: Progress,
     /// That of the selected incarnation.
     checker: Checker<'a>,
@@ -115,7 +115,7 @@ impl<'a> Simulation<'a> {
         let chain = Arc::new(chain);
         let mut random = Random::seed_from_u64(schedule.seed);
         let host_ids =
-            chain.genesis_epoch().committee().iter_validators().flat_map(HostId::list_instances);
+            chain.genesis_epoch().roster().iter_validators().flat_map(HostId::list_instances);
         Self {
             schedule,
             now: Duration::ZERO,
@@ -159,7 +159,7 @@ impl<'a> Simulation<'a> {
             self.now = time;
             info_span!("at", ?time).in_scope(|| self.handle_event(event))?;
         }
-        for validator in self.chain.genesis_epoch().committee().iter_validators() {
+        for validator in self.chain.genesis_epoch().roster().iter_validators() {
             self.stop_process(validator.into())?;
         }
         let Checker { mut report, lag, blocks, .. } = self.checker;

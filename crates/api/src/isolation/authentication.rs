@@ -127,8 +127,13 @@ fn find_weight(
         }
         Account::Customer(customer) => (context.ledger.read().get_customer_key(customer)?, 1),
     };
-    let validator = context.chain.latest_epoch().get_member(context.validator).id;
     (is_verified
-        || credential.is_valid(domain, &context.chain, validator, public_key, SystemTime::now()))
+        || credential.is_valid(
+            domain,
+            &context.chain,
+            context.validator,
+            public_key,
+            SystemTime::now(),
+        ))
     .then_some(weight)
 }

@@ -5,7 +5,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use proofledger_types::api::{NodeStatus, Page, PeerStatus, ProgressSample};
-use proofledger_types::{Genesis, Handover, ValidatorIndex};
+use proofledger_types::{Genesis, Handover, ValidatorId};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -78,7 +78,7 @@ async fn list_validators(State(state): State<SharedState>, format: Format) -> Re
 
 /// List the first-ranked validator of each of the next 256 rounds.
 #[utoipa::path(
-    get, path = "/v1/leaders", tag = "node", responses((status = OK, body = Vec<ValidatorIndex>))
+    get, path = "/v1/leaders", tag = "node", responses((status = OK, body = Vec<ValidatorId>))
 )]
 async fn list_leaders(State(state): State<SharedState>, format: Format) -> Response {
     format.encode_response(&state.context.sequencing.get_next_leaders())

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 use crate::connection::Connection;
 
 pub const SEED: TestnetSeed = TestnetSeed(7);
-const VALIDATOR: ValidatorIndex = ValidatorIndex(0);
+const VALIDATOR: ValidatorId = ValidatorId(0);
 /// Slot `i` belongs to provider `i % PROVIDER_COUNT`.
 pub const PROVIDER_COUNT: u32 = 3;
 pub const SLOT_COUNT: u32 = 3600;
@@ -70,7 +70,7 @@ impl Sequencing for TestSequencer {
         }]
     }
 
-    fn get_next_leaders(&self) -> Vec<ValidatorIndex> {
+    fn get_next_leaders(&self) -> Vec<ValidatorId> {
         vec![VALIDATOR; 256]
     }
 }
@@ -140,7 +140,7 @@ impl TestNode {
             validator: VALIDATOR,
             admission: Admission::new(
                 chain.genesis_epoch().clone(),
-                VALIDATOR,
+                ValidatorIndex(VALIDATOR.0),
                 derive_keys().signing_key,
                 ledger.clone(),
             ),
@@ -222,7 +222,7 @@ impl TestNode {
             leader_round: round,
             time_ms: round.0 * 100,
             is_first_rank: true,
-            blocks: vec![(VALIDATOR, &payload)],
+            blocks: vec![(ValidatorIndex(VALIDATOR.0), &payload)],
             fragments: &fragments,
             ..OrderedCommit::default()
         };

@@ -23,7 +23,7 @@ async fn the_status_gives_the_round_and_the_time_to_the_deadline() {
     assert_eq!((status.chain_id, status.consensus.round), (node.chain.id(), Round(25)));
     assert_eq!((status.deadline_earliest_in_ms, status.deadline_estimated_in_ms), (7500, 7500));
     assert_eq!(connection.get_value::<Vec<PeerStatus>>("/v1/validators").await[0].round, 25);
-    assert_eq!(connection.get_value::<Vec<ValidatorIndex>>("/v1/leaders").await.len(), 256);
+    assert_eq!(connection.get_value::<Vec<ValidatorId>>("/v1/leaders").await.len(), 256);
     assert_eq!(
         &connection.send_get("/v1/genesis").await.read_json::<Genesis>().await,
         node.chain.genesis()

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
-    Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Committee, MissingSet, Round, Stake,
-    ValidatorIndex,
+    Chain, Checkpoint, CheckpointIndex, CheckpointRecord, MissingSet, Roster, Round, Stake,
+    ValidatorId,
 };
 use rayon::prelude::*;
 
@@ -114,7 +114,7 @@ pub(super) fn check_certificate_lags(
         earliest_round = certified_rounds.chain(earliest_round).min();
         let Some(certified_round) = earliest_round else { continue };
         let closed_round = timings
-            .and_then(|timings| find_closed_round(chain.latest_epoch().committee(), timings))
+            .and_then(|timings| find_closed_round(chain.latest_epoch().roster(), timings))
             .unwrap_or(commit_round);
         let lag = CertificateLag {
             from_deadline: certified_round.saturating_sub(round),
@@ -145,15 +145,15 @@ pub(super) fn check_certificate_lags(
 
 /// Returns the round by which more than 2/3 of the reporting stake had committed the close.
 fn find_closed_round(
-    committee: &Committee,
-    timings: &BTreeMap<ValidatorIndex, CertificateTiming>,
+    committee: &Roster,
+    timings: &BTreeMap<ValidatorId, CertificateTiming>,
 ) -> Option<Round> {
     let mut reports: Vec<_> = timings
         .iter()
         .map(|(&validator, timing)| (timing.closed_round, committee.get_stake(validator)))
         .collect();
     reports.sort_unstable();
-    let reporters = Committee::new(reports.iter().map(|&(_, stake)| stake).collect());
+    let reporters = Roster::from_stakes(reports.iter().map(|&(_, stake)| stake).collect());
     let mut closed_stake = Stake(0);
     reports.into_iter().find_map(|(closed_round, stake)| {
         closed_stake += stake;

@@ -35,7 +35,7 @@ fn build_span(first: u64, last: u64) -> RoundSpan {
 
 impl Run {
     fn with_outage(mut self, validator: u16, first: u64, last: u64) -> Self {
-        self.faults.outage_spans.insert(ValidatorIndex(validator), vec![build_span(first, last)]);
+        self.faults.outage_spans.insert(ValidatorId(validator), vec![build_span(first, last)]);
         self
     }
 
@@ -203,7 +203,7 @@ fn pause_needs_slow_evidence_or_a_fault() {
     for (validator_count, last_round, violation_count) in [(2, 104, 0), (2, 103, 1), (1, 410, 1)] {
         let mut run = run.clone();
         let spans = (0..validator_count)
-            .map(|index| (ValidatorIndex(index), vec![build_span(100, last_round)]));
+            .map(|index| (ValidatorId(index), vec![build_span(100, last_round)]));
         run.faults.api_outage_spans.extend(spans);
         assert_eq!(run.check_run().0, violation_count, "{validator_count} until {last_round}");
     }

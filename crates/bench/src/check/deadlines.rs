@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_types::{Chain, Checkpoint, Committee, Period, ProtocolConfig, Round, StakeTally};
+use proofledger_types::{Chain, Checkpoint, Period, ProtocolConfig, Roster, Round, StakeTally};
 
 use super::{Findings, record_violation};
 use crate::history::{FaultRecord, History, LedgerHistory, RoundSpan};
@@ -73,7 +73,7 @@ impl<'a> Causes<'a> {
     }
 
     /// Returns whether a pause can last into `span`.
-    fn explains_pause(&self, committee: &Committee, span: RoundSpan) -> bool {
+    fn explains_pause(&self, committee: &Roster, span: RoundSpan) -> bool {
         let first = span.first.saturating_sub(HOLD_ROUNDS + self.reconnection_rounds);
         let FaultRecord { outage_spans, api_outage_spans, .. } = self.faults;
         let unreachable = (outage_spans.iter().chain(api_outage_spans))
@@ -84,7 +84,7 @@ impl<'a> Causes<'a> {
     }
 
     /// Returns whether deadlines may still wait at the checkpoint of `round`.
-    fn explains_wait(&self, committee: &Committee, round: Round, saturated: &[RoundSpan]) -> bool {
+    fn explains_wait(&self, committee: &Roster, round: Round, saturated: &[RoundSpan]) -> bool {
         let [restart, drain] = [RESTART_ROUNDS, DRAIN_ROUNDS]
             .map(|round_count| RoundSpan { first: round.saturating_sub(round_count), last: round });
         let steady = committee.iter_validators().filter(|validator| {
@@ -113,7 +113,7 @@ pub(super) fn check_deadlines(
     findings: &mut Findings,
 ) {
     let saturated = list_saturated_spans(&ledger.checkpoints);
-    let committee = chain.latest_epoch().committee();
+    let committee = chain.latest_epoch().roster();
     findings.paused_rounds = ledger.checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
     // While sessions still connect, no evidence measures their waits.
     let has_early_pause =

@@ -193,13 +193,13 @@ impl Fixture {
             };
             let info =
                 CheckpointInfo { checkpoint, certificate: Some(certificate), timing: Some(timing) };
-            self.history.samples.add_checkpoints(ValidatorIndex(0), vec![info]);
+            self.history.samples.add_checkpoints(ValidatorId(0), vec![info]);
         }
         LedgerRecord {
             certified_checkpoints: certified,
             balances,
             lagging_validators: Vec::new(),
-            versions: vec![(ledger, vec![ValidatorIndex(0), ValidatorIndex(1)])],
+            versions: vec![(ledger, vec![ValidatorId(0), ValidatorId(1)])],
         }
     }
 
@@ -207,7 +207,7 @@ impl Fixture {
         let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
         let shares = [0, 1, 2].map(|signer| {
             let keys = ValidatorKeys::from_seed(
-                &self.scenario.seed.derive_validator_seed(ValidatorIndex(signer)),
+                &self.scenario.seed.derive_validator_seed(ValidatorId(signer)),
             );
             Vote::sign(self.chain.genesis_epoch(), &keys.bls_key, index, digest).share
         });
@@ -333,11 +333,11 @@ fn censor_excuses_neither_a_void_period_nor_a_late_certificate() {
     let record_fault = |fixture: &mut Fixture, kind| {
         let text = format!("fault = [{{ kind = '{kind}', validators = [0] }}]");
         let workload = Workload::parse(&text).unwrap();
-        let victims = Victims { validators: vec![ValidatorIndex(0)], providers: Vec::new() };
+        let victims = Victims { validators: vec![ValidatorId(0)], providers: Vec::new() };
         let conditions = Conditions(vec![(&workload.faults[0], &victims)]);
         conditions.record_spans(
             &mut fixture.history.faults,
-            fixture.chain.genesis_epoch().committee(),
+            fixture.chain.genesis_epoch().roster(),
             Round(1),
             |_| true,
         );
@@ -365,11 +365,7 @@ fn replayed_slash_is_double_slash() {
 fn second_history_or_certificate_is_conflicting_verdicts() {
     let mut fork = Fixture::build_with_extra_miss(name_proof(LATE_SLOT)).history;
     let mut fixture = Fixture::build_valid();
-    fixture
-        .history
-        .ledger
-        .versions
-        .push((fork.ledger.versions.remove(0).0, vec![ValidatorIndex(2)]));
+    fixture.history.ledger.versions.push((fork.ledger.versions.remove(0).0, vec![ValidatorId(2)]));
     assert_violations!(fixture, conflicting_verdicts: 1);
     fixture.history.samples.certificates.extend(fork.samples.certificates.pop_first());
     assert_violations!(fixture, conflicting_verdicts: 2);
@@ -444,8 +440,8 @@ fn honest_receipt_for_an_invalid_submission_is_cheater_escaped() {
 #[test]
 fn conflicting_blocks_are_honest_equivocation_unless_the_author_is_byzantine() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.samples.equivocators.extend([ValidatorIndex(2), ValidatorIndex(3)]);
-    fixture.history.faults.byzantine_validators.insert(ValidatorIndex(3));
+    fixture.history.samples.equivocators.extend([ValidatorId(2), ValidatorId(3)]);
+    fixture.history.faults.byzantine_validators.insert(ValidatorId(3));
     assert_violations!(fixture, honest_equivocation: 1);
 }
 
@@ -459,7 +455,7 @@ fn wrong_collateral_is_balance_mismatch() {
 #[test]
 fn lagging_validator_is_never_caught_up() {
     let mut fixture = Fixture::build_valid();
-    fixture.history.ledger.lagging_validators.push(ValidatorIndex(3));
+    fixture.history.ledger.lagging_validators.push(ValidatorId(3));
     assert_violations!(fixture, never_caught_up: 1);
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_devnet::{Control, LinkConditions};
-use proofledger_types::{Committee, ProviderId, Round, Stake, ValidatorIndex};
+use proofledger_types::{ProviderId, Roster, Round, Stake, ValidatorId};
 
 use super::victims::Victims;
 use crate::history::{FaultRecord, RoundSpan};
@@ -12,24 +12,24 @@ use crate::workload::{Fault, FaultKind, NetworkSection};
 pub(crate) struct Conditions<'a>(pub Vec<(&'a Fault, &'a Victims)>);
 
 impl Conditions<'_> {
-    pub fn is_killed(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_killed(&self, validator: ValidatorId) -> bool {
         self.iter_faults(validator).any(|(fault, _)| fault.kind.kills_process())
     }
 
-    pub fn is_paused(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_paused(&self, validator: ValidatorId) -> bool {
         self.has_fault(validator, FaultKind::Pause)
     }
 
-    pub fn has_fault(&self, validator: ValidatorIndex, kind: FaultKind) -> bool {
+    pub fn has_fault(&self, validator: ValidatorId, kind: FaultKind) -> bool {
         self.iter_faults(validator).any(|(fault, _)| fault.kind == kind)
     }
 
     /// Returns the lowest `cpu_fraction` of the faults of `validator`, or 1.
-    pub fn get_cpu_fraction(&self, validator: ValidatorIndex) -> f64 {
+    pub fn get_cpu_fraction(&self, validator: ValidatorId) -> f64 {
         self.iter_faults(validator).filter_map(|(fault, _)| fault.cpu_fraction).fold(1.0, f64::min)
     }
 
-    fn disrupts_consensus(&self, validator: ValidatorIndex) -> bool {
+    fn disrupts_consensus(&self, validator: ValidatorId) -> bool {
         self.iter_faults(validator).any(|(fault, _)| fault.kind.disrupts_consensus())
     }
 
@@ -37,9 +37,9 @@ impl Conditions<'_> {
     pub fn record_spans(
         &self,
         record: &mut FaultRecord,
-        committee: &Committee,
+        committee: &Roster,
         round: Round,
-        has_caught_up: impl Fn(ValidatorIndex) -> bool,
+        has_caught_up: impl Fn(ValidatorId) -> bool,
     ) {
         let connected = self.find_largest_component(committee, |validator| {
             has_caught_up(validator) && !self.disrupts_consensus(validator)
@@ -62,10 +62,10 @@ impl Conditions<'_> {
     pub fn record_kill(
         &self,
         record: &mut FaultRecord,
-        committee: &Committee,
+        committee: &Roster,
         round: Round,
-        running_victims: &BTreeSet<ValidatorIndex>,
-        has_caught_up: impl Fn(ValidatorIndex) -> bool,
+        running_victims: &BTreeSet<ValidatorId>,
+        has_caught_up: impl Fn(ValidatorId) -> bool,
     ) {
         let other_faults = self.0.iter().copied().filter(|(fault, _)| !fault.kind.kills_process());
         let connected =
@@ -92,8 +92,8 @@ impl Conditions<'_> {
     pub fn build_control(
         &self,
         network: &NetworkSection,
-        committee: &Committee,
-        sender: ValidatorIndex,
+        committee: &Roster,
+        sender: ValidatorId,
     ) -> Control {
         let sum_delays_ms = |kind| -> f64 {
             let faults = self.iter_faults(sender).filter(|(fault, _)| fault.kind == kind);
@@ -126,9 +126,9 @@ impl Conditions<'_> {
     /// send to each other.
     pub fn find_largest_component(
         &self,
-        committee: &Committee,
-        is_available: impl Fn(ValidatorIndex) -> bool,
-    ) -> Vec<ValidatorIndex> {
+        committee: &Roster,
+        is_available: impl Fn(ValidatorId) -> bool,
+    ) -> Vec<ValidatorId> {
         let mut components = BTreeMap::<Vec<bool>, Vec<_>>::new();
         for validator in committee.iter_validators() {
             if is_available(validator) && !self.is_killed(validator) && !self.is_paused(validator) {
@@ -142,7 +142,7 @@ impl Conditions<'_> {
             .unwrap_or_default()
     }
 
-    fn iter_faults(&self, validator: ValidatorIndex) -> impl Iterator<Item = &(&Fault, &Victims)> {
+    fn iter_faults(&self, validator: ValidatorId) -> impl Iterator<Item = &(&Fault, &Victims)> {
         self.0.iter().filter(move |(_, victims)| victims.contains(validator))
     }
 
@@ -151,7 +151,7 @@ impl Conditions<'_> {
     }
 }
 
-pub(super) fn sum_stake(committee: &Committee, validators: &[ValidatorIndex]) -> Stake {
+pub(super) fn sum_stake(committee: &Roster, validators: &[ValidatorId]) -> Stake {
     validators.iter().map(|&validator| committee.get_stake(validator)).sum()
 }
 
@@ -171,13 +171,13 @@ fn span_without_a_quorum_starts_at_the_kill_that_ends_the_quorum() {
         fault = [{ kind = 'bad_votes', validators = [0] }, { kind = 'kill', validators = [1, 2, 3] }]";
     let workload = crate::workload::Workload::parse(text).unwrap();
     let victims = [0..1, 1..4].map(|indexes| Victims {
-        validators: indexes.map(ValidatorIndex).collect(),
+        validators: indexes.map(ValidatorId).collect(),
         providers: Vec::new(),
     });
     let conditions = Conditions(workload.faults.iter().zip(&victims).collect());
-    let (committee, mut record) = (Committee::new(vec![Stake(1); 7]), FaultRecord::default());
+    let (committee, mut record) = (Roster::from_stakes(vec![Stake(1); 7]), FaultRecord::default());
     for (victim, round) in [(1, 100), (2, 120), (3, 140)] {
-        let running_victims = (victim + 1..4).map(ValidatorIndex).collect();
+        let running_victims = (victim + 1..4).map(ValidatorId).collect();
         conditions.record_kill(&mut record, &committee, Round(round), &running_victims, |_| true);
     }
     conditions.record_spans(&mut record, &committee, Round(160), |_| true);

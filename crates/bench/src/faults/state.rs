@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{ProviderId, ValidatorId};
 use tokio::sync::watch;
 
 use super::Conditions;
@@ -15,7 +15,7 @@ use crate::workload::FaultKind;
 /// A [`FaultState`] without its times, for another process.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FaultSnapshot {
-    byzantine_validators: BTreeSet<ValidatorIndex>,
+    byzantine_validators: BTreeSet<ValidatorId>,
     offline_providers: BTreeSet<ProviderId>,
     hostile_providers: BTreeSet<ProviderId>,
     is_byzantine_fault_active: bool,
@@ -51,7 +51,7 @@ impl FaultState {
     }
 
     /// A victim of a Byzantine fault is not honest, before the fault and after it too.
-    pub fn is_honest(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_honest(&self, validator: ValidatorId) -> bool {
         !self.is_byzantine[validator.to_usize()].load(Relaxed)
     }
 
@@ -102,7 +102,7 @@ impl FaultState {
     pub(super) fn publish_conditions(
         &self,
         conditions: &Conditions,
-        byzantine_validators: &BTreeSet<ValidatorIndex>,
+        byzantine_validators: &BTreeSet<ValidatorId>,
     ) {
         let snapshot = FaultSnapshot {
             byzantine_validators: byzantine_validators.clone(),

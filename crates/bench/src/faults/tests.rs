@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_client::{Client, ClientConfig};
 use proofledger_devnet::Devnet;
-use proofledger_types::{Committee, ValidatorIndex};
+use proofledger_types::{Roster, ValidatorId};
 
 use super::conditions::Conditions;
 use super::victims::{Victims, select_fixed_victims};
@@ -13,10 +13,10 @@ use crate::monitor::Monitor;
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
-fn select_victims(text: &str) -> (Scenario, Committee, Vec<Victims>) {
+fn select_victims(text: &str) -> (Scenario, Roster, Vec<Victims>) {
     let text = format!("committee.stake = [30, 29, 20, 10, 8, 3]\n{text}");
     let scenario = Scenario::new(Workload::parse(&text).unwrap());
-    let committee = Committee::new(scenario.workload.derive_stakes());
+    let committee = Roster::from_stakes(scenario.workload.derive_stakes());
     let indexes = 0..scenario.workload.faults.len();
     let victims =
         indexes.map(|index| select_fixed_victims(&scenario, &committee, index).unwrap()).collect();
@@ -35,9 +35,9 @@ fn victims_are_as_many_as_fit_and_never_more() {
             { kind = 'provider_outage', slots = 600 },
         ]",
     );
-    assert_eq!(victims[0].validators, [0, 5].map(ValidatorIndex));
-    assert_eq!(victims[1].validators, [1].map(ValidatorIndex));
-    assert_eq!(victims[2].validators, [5, 4, 3].map(ValidatorIndex));
+    assert_eq!(victims[0].validators, [0, 5].map(ValidatorId));
+    assert_eq!(victims[1].validators, [1].map(ValidatorId));
+    assert_eq!(victims[2].validators, [5, 4, 3].map(ValidatorId));
     assert_eq!(victims[3].validators.len(), 6);
     let slot_counts =
         victims[4].providers.iter().map(|&provider| scenario.market.get_slots(provider).len());
@@ -63,9 +63,7 @@ fn overlapping_faults_combine() {
     );
     let conditions = Conditions(scenario.workload.faults.iter().zip(&victims).collect());
     let get_links = |sender| {
-        conditions
-            .build_control(&scenario.workload.network, &committee, ValidatorIndex(sender))
-            .links
+        conditions.build_control(&scenario.workload.network, &committee, ValidatorId(sender)).links
     };
     let list_cut_peers =
         |sender| (0..6).filter(|&peer| get_links(sender)[peer].is_cut).collect::<Vec<usize>>();
@@ -74,12 +72,12 @@ fn overlapping_faults_combine() {
     assert_eq!(list_cut_peers(4), [0, 1, 2, 3]);
     assert_eq!((get_links(0)[1].delay_us, get_links(0)[2].delay_us), (47_000, 7000));
     assert_eq!(get_links(0)[1].jitter_us, 4000);
-    let local_faults = [0, 1, 2].map(ValidatorIndex).map(|validator| {
+    let local_faults = [0, 1, 2].map(ValidatorId).map(|validator| {
         let control = conditions.build_control(&scenario.workload.network, &committee, validator);
         (control.sync_delay_us, conditions.get_cpu_fraction(validator), control.has_api_outage)
     });
     assert_eq!(local_faults, [(34_000, 0.2, false), (30_000, 0.5, true), (0, 1.0, false)]);
-    assert_eq!(conditions.find_largest_component(&committee, |_| true), [0, 1].map(ValidatorIndex));
+    assert_eq!(conditions.find_largest_component(&committee, |_| true), [0, 1].map(ValidatorId));
 }
 
 /// There is no backup, so the rollback ends with an error before it deletes anything.

@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use proofledger_consensus::CommitState;
-use proofledger_types::{Committee, ProviderId, Round, ValidatorIndex};
+use proofledger_types::{ProviderId, Roster, Round, ValidatorId};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use crate::monitor::Monitor;
@@ -17,7 +17,7 @@ const LEADER_ROUND_COUNT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Victims {
-    pub validators: Vec<ValidatorIndex>,
+    pub validators: Vec<ValidatorId>,
     pub providers: Vec<ProviderId>,
 }
 
@@ -31,7 +31,7 @@ pub(crate) enum LeaderSource {
 }
 
 impl Victims {
-    pub fn contains(&self, validator: ValidatorIndex) -> bool {
+    pub fn contains(&self, validator: ValidatorId) -> bool {
         self.validators.contains(&validator)
     }
 }
@@ -70,17 +70,23 @@ impl LeaderSource {
                     Round::iter(fault.at_round.unwrap_or(Round(estimated_round as u64)) + 1..)
                         .take(LEADER_ROUND_COUNT);
                 let state = CommitState::new(chain.latest_epoch());
-                rounds.map(|round| state.get_first_leader(chain.latest_epoch(), round)).collect()
+                rounds
+                    .map(|round| {
+                        chain
+                            .latest_epoch()
+                            .get_id(state.get_first_leader(chain.latest_epoch(), round))
+                    })
+                    .collect()
             }
         };
-        Some(select_by_stake(chain.latest_epoch().committee(), fault, leaders))
+        Some(select_by_stake(chain.latest_epoch().roster(), fault, leaders))
     }
 }
 
 /// Returns the victims of fault `fault_index`, unless they depend on the leader schedule.
 pub(super) fn select_fixed_victims(
     scenario: &Scenario,
-    committee: &Committee,
+    committee: &Roster,
     fault_index: usize,
 ) -> Option<Victims> {
     let fault = &scenario.workload.faults[fault_index];
@@ -120,11 +126,7 @@ pub(super) fn select_fixed_victims(
     Some(select_by_stake(committee, fault, candidates))
 }
 
-fn select_by_stake(
-    committee: &Committee,
-    fault: &Fault,
-    mut candidates: Vec<ValidatorIndex>,
-) -> Victims {
+fn select_by_stake(committee: &Roster, fault: &Fault, mut candidates: Vec<ValidatorId>) -> Victims {
     let mut seen = proofledger_types::StakeTally::new(committee);
     candidates
         .retain(|&validator| committee.contains(validator) && seen.insert(committee, validator));

@@ -10,7 +10,7 @@ use proofledger_client::{Client, ClientError, ItemOutcome};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::{
     Chain, ChallengeId, Evidence, Period, ProviderId, SlotId, SlotProof, Submission,
-    SubmissionBody, ValidatorIndex, encode,
+    SubmissionBody, ValidatorId, encode,
 };
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -134,7 +134,7 @@ impl Worker {
 
     async fn sample_commit_latency(
         self: Arc<Self>,
-        first_choice: Option<ValidatorIndex>,
+        first_choice: Option<ValidatorId>,
         submission: Submission,
         due: Instant,
     ) {
@@ -157,14 +157,14 @@ impl Worker {
     /// Sends `submission` to two validators other than `first_choice`, and returns their answers.
     pub(super) async fn send_duplicates(
         &self,
-        first_choice: Option<ValidatorIndex>,
+        first_choice: Option<ValidatorId>,
         submission: Submission,
     ) -> Vec<ItemOutcome> {
         let others = self
             .client
             .chain()
             .latest_epoch()
-            .committee()
+            .roster()
             .iter_validators()
             .filter(|&validator| Some(validator) != first_choice);
         let validators = others.sample(&mut *self.extras.rng.lock(), 2);
@@ -181,13 +181,13 @@ impl Worker {
 
     async fn send_invalid_copy(
         self: Arc<Self>,
-        first_choice: Option<ValidatorIndex>,
+        first_choice: Option<ValidatorId>,
         submission: Submission,
     ) {
         use Defect::*;
-        let validator_count = self.client.chain().latest_epoch().committee().size() as u16;
+        let validator_count = self.client.chain().latest_epoch().roster().size() as u16;
         let validator = first_choice.unwrap_or_else(|| {
-            ValidatorIndex(self.extras.rng.lock().random_range(0..validator_count))
+            ValidatorId(self.extras.rng.lock().random_range(0..validator_count))
         });
         let defect = *[BadSignature, WrongSlot, StalePeriod, MalformedBody]
             .choose(&mut *self.extras.rng.lock())

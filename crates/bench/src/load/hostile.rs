@@ -13,7 +13,7 @@ use proofledger_types::api::{
 };
 use proofledger_types::{
     ChunkOpening, Digest, Evidence, ProviderId, SecretSeed, SlotId, SlotProof, SubmissionBody,
-    ValidatorIndex, encode,
+    ValidatorId, encode,
 };
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
@@ -61,7 +61,7 @@ impl Worker {
         let mut senders = self.hostile_senders.lock();
         let sender = senders.entry(provider).or_insert_with(|| {
             let sender = broadcast::Sender::new(MAX_QUEUED_REQUESTS);
-            for validator in self.client.chain().latest_epoch().committee().iter_validators() {
+            for validator in self.client.chain().latest_epoch().roster().iter_validators() {
                 tokio::spawn(self.clone().relay_requests(provider, validator, sender.subscribe()));
             }
             sender
@@ -73,14 +73,11 @@ impl Worker {
     async fn relay_requests(
         self: Arc<Self>,
         provider: ProviderId,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         mut bodies: broadcast::Receiver<Arc<[u8]>>,
     ) {
         let chain = self.client.chain();
-        let (address, id) = (
-            get_api_address(&chain.get_addresses(validator).api_url),
-            chain.latest_epoch().get_member(validator).id,
-        );
+        let (address, id) = (get_api_address(&chain.get_addresses(validator).api_url), validator);
         let key = self.scenario().seed.derive_provider_seed(provider).to_signing_key();
         let mut connection = None;
         loop {
@@ -114,8 +111,8 @@ impl Worker {
         let run_stranger = async |index: u32| {
             tokio::time::sleep(STRANGER_INTERVAL.mul_f64(rand::random())).await;
             while monitor.faults.is_active(fault_index) {
-                let validator_count = chain.latest_epoch().committee().size() as u16;
-                let validator = ValidatorIndex(rand::random_range(0..validator_count));
+                let validator_count = chain.latest_epoch().roster().size() as u16;
+                let validator = ValidatorId(rand::random_range(0..validator_count));
                 let address = get_api_address(&chain.get_addresses(validator).api_url);
                 let send_and_hold = async {
                     let _connection = self.send_as_stranger(index, address, &bytes).await;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use proofledger_client::{ClientConfig, ClientError};
 use proofledger_types::api::Rejection;
-use proofledger_types::{ChallengeId, Obligation, Opening, Round, SlotId, ValidatorIndex};
+use proofledger_types::{ChallengeId, Obligation, Opening, Round, SlotId, ValidatorId};
 
 use super::LoadContext;
 use super::filings::{FilingMatcher, Notification};
@@ -96,14 +96,14 @@ impl Recorder {
     }
 
     /// Records a receipt that ends no latency, such as one for a copy sent outside the session.
-    pub fn record_extra_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex) {
+    pub fn record_extra_receipt(&mut self, obligation: Obligation, signer: ValidatorId) {
         self.pending.entry(obligation).and_modify(|pending| pending.has_extra_receipt = true);
         if self.context.monitor.faults.is_honest(signer) {
             self.obligations.add_flags(obligation, Flags::RECEIPTED);
         }
     }
 
-    pub fn record_receipt(&mut self, obligation: Obligation, signer: ValidatorIndex, now: Instant) {
+    pub fn record_receipt(&mut self, obligation: Obligation, signer: ValidatorId, now: Instant) {
         if !self.context.monitor.faults.is_honest(signer) {
             return self.record_extra_receipt(obligation, signer);
         }

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 
 use proofledger_client::{Client, ClientConfig, ClientError};
 use proofledger_types::api::Rejection;
-use proofledger_types::{Chain, ChallengeId, Obligation, Opening, SlotId, ValidatorIndex};
+use proofledger_types::{Chain, ChallengeId, Obligation, Opening, SlotId, ValidatorId};
 
 use super::recorder::Recorder;
 use super::{LoadContext, Shard};
@@ -15,8 +15,8 @@ use crate::random::{RandomSource, iter_arrival_times};
 use crate::scenario::Scenario;
 use crate::workload::Workload;
 
-const CENSOR: ValidatorIndex = ValidatorIndex(0);
-const HONEST_VALIDATOR: ValidatorIndex = ValidatorIndex(1);
+const CENSOR: ValidatorId = ValidatorId(0);
+const HONEST_VALIDATOR: ValidatorId = ValidatorId(1);
 
 /// The test's runtime never polls the monitor's tasks, so no connection is made.
 fn create_context() -> Arc<LoadContext> {

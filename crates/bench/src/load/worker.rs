@@ -14,7 +14,7 @@ use proofledger_client::{
 };
 use proofledger_types::{
     ChallengeId, CustomerId, Evidence, Obligation, Opening, Period, ProviderId, SlotId, Statement,
-    ValidatorIndex,
+    ValidatorId,
 };
 use tokio_util::task::TaskTracker;
 
@@ -63,7 +63,7 @@ pub(super) enum ClientRole {
 }
 
 /// Returns a clone of `client` that asks `first_choice` first, if there is one.
-pub(super) fn apply_first_choice(client: &Client, first_choice: Option<ValidatorIndex>) -> Client {
+pub(super) fn apply_first_choice(client: &Client, first_choice: Option<ValidatorId>) -> Client {
     first_choice.map_or_else(|| client.clone(), |validator| client.with_first_choice(validator))
 }
 
@@ -118,7 +118,7 @@ impl Worker {
             validator_sampler: match scenario.workload.load.validator_distribution {
                 ValidatorChoice::Sdk => None,
                 ValidatorChoice::Drawn(distribution) => {
-                    Some(distribution.build_sampler(chain.latest_epoch().committee().size()))
+                    Some(distribution.build_sampler(chain.latest_epoch().roster().size()))
                 }
             },
             undecided_openings: Mutex::default(),
@@ -149,9 +149,9 @@ impl Worker {
     }
 
     /// Returns `None` if the SDK chooses.
-    pub fn get_first_choice(&self, role: ClientRole, client_index: u32) -> Option<ValidatorIndex> {
+    pub fn get_first_choice(&self, role: ClientRole, client_index: u32) -> Option<ValidatorId> {
         let mut rng = self.choice_source.create_rng((role as u64) << 32 | u64::from(client_index));
-        Some(ValidatorIndex(self.validator_sampler.as_ref()?.draw_index(&mut rng) as u16))
+        Some(ValidatorId(self.validator_sampler.as_ref()?.draw_index(&mut rng) as u16))
     }
 
     /// Returns the region of the provider's first choice, or `None` if the SDK chooses.
@@ -281,7 +281,7 @@ impl SessionObserver for SessionHandler {
             }
             SessionEvent::Receipted { obligation, receipt } => {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.
-                recorder.record_receipt(obligation, ValidatorIndex(receipt.validator.0), now);
+                recorder.record_receipt(obligation, ValidatorId(receipt.validator.0), now);
             }
             // It rests on one validator's terms.
             SessionEvent::ProvisionallyConfirmed { .. } => {}

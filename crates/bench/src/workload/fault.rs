@@ -1,7 +1,7 @@
 //! The `[[fault]]` tables.
 
 use anyhow::{Result, ensure};
-use proofledger_types::{ProviderId, Round, ValidatorIndex};
+use proofledger_types::{ProviderId, Round, ValidatorId};
 use serde::{Deserialize, Serialize};
 
 use super::{MarketSection, check_range, check_time};
@@ -13,7 +13,7 @@ pub(crate) struct Fault {
     pub at_round: Option<Round>,
     pub at_second: Option<f64>,
     pub duration_seconds: Option<f64>,
-    pub validators: Option<Vec<ValidatorIndex>>,
+    pub validators: Option<Vec<ValidatorId>>,
     pub stake_fraction: Option<f64>,
     pub select: Option<Selection>,
     pub one_way: Option<bool>,

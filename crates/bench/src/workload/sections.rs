@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
 use proofledger_types::{
-    MAX_VALIDATORS, Period, ProofScheme, ProtocolVersion, SignatureMode, Stake, ValidatorIndex,
+    MAX_VALIDATORS, Period, ProofScheme, ProtocolVersion, SignatureMode, Stake, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -179,7 +179,7 @@ impl Default for NetworkSection {
 }
 
 impl NetworkSection {
-    pub fn get_region(&self, validator: ValidatorIndex) -> usize {
+    pub fn get_region(&self, validator: ValidatorId) -> usize {
         validator.to_usize() % self.regions
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
-use proofledger_types::{StakeTally, ValidatorIndex};
+use proofledger_types::{StakeTally, ValidatorId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Connection;
@@ -89,8 +89,7 @@ impl Connection {
         is_equal: impl Fn(&T, &T) -> bool,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Agreement<T> {
-        let (committee, started_at) =
-            (self.client.chain().latest_epoch().committee(), Instant::now());
+        let (committee, started_at) = (self.client.chain().latest_epoch().roster(), Instant::now());
         let sum_stake =
             |validators: BTreeSet<_>| StakeTally::from_validators(committee, validators).stake();
         let ask_validator = async |validator, delay| {
@@ -103,7 +102,7 @@ impl Connection {
         };
         let (mut unasked, mut attempts) =
             (VecDeque::from_iter(self.validators.iter().copied()), FuturesUnordered::new());
-        let mut answers = BTreeMap::<ValidatorIndex, VecDeque<T>>::new();
+        let mut answers = BTreeMap::<ValidatorId, VecDeque<T>>::new();
         let (mut asked, mut refusers, mut starved) =
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
@@ -170,7 +169,7 @@ impl Connection {
         Agreement::Failed(answer.ok_or_else(|| last_error.expect("each attempt has failed")))
     }
 
-    async fn wait_for_barrier(&self, validator: ValidatorIndex) -> Result<()> {
+    async fn wait_for_barrier(&self, validator: ValidatorId) -> Result<()> {
         let started_at = Instant::now();
         while !self.lock_statuses().get(&validator).is_some_and(|last| self.barrier.is_passed(last))
         {

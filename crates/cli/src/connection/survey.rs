@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use futures::stream::{self, StreamExt};
 use proofledger_client::Client;
 use proofledger_types::api::{NodePhase, NodeStatus};
-use proofledger_types::{Chain, CheckpointIndex, Committee, Round, ValidatorIndex};
+use proofledger_types::{Chain, CheckpointIndex, Roster, Round, ValidatorId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 const TIMEOUT_ROUNDS: u64 = 10;
@@ -72,18 +72,18 @@ impl ReadBarrier {
 #[derive(Default)]
 pub struct Survey {
     /// The last status of each validator that answered for the right chain. It is never empty.
-    pub statuses: BTreeMap<ValidatorIndex, NodeStatus>,
+    pub statuses: BTreeMap<ValidatorId, NodeStatus>,
     /// Set if more than 1/3 of stake has passed it. Otherwise every validator has been waited for.
     pub barrier: Option<ReadBarrier>,
     /// The first status of each validator whose data directory is current.
-    reports: BTreeMap<ValidatorIndex, NodeStatus>,
-    errors: BTreeMap<ValidatorIndex, anyhow::Error>,
+    reports: BTreeMap<ValidatorId, NodeStatus>,
+    errors: BTreeMap<ValidatorId, anyhow::Error>,
 }
 
 impl Survey {
     pub async fn run(client: &Client, timeouts: SurveyTimeouts) -> Result<Self> {
         let (epoch, started_at) = (client.chain().latest_epoch(), Instant::now());
-        let committee = epoch.committee();
+        let committee = epoch.roster();
         let deadline =
             started_at + timeouts.total + epoch.parameters().compute_min_duration(TIMEOUT_ROUNDS);
         let mut answers = stream::select_all(committee.iter_validators().map(|validator| {
@@ -123,7 +123,7 @@ impl Survey {
         Ok(survey)
     }
 
-    fn record_answer(&mut self, validator: ValidatorIndex, answer: Result<NodeStatus>) {
+    fn record_answer(&mut self, validator: ValidatorId, answer: Result<NodeStatus>) {
         match answer {
             Ok(status) => {
                 if matches!(status.consensus.phase, NodePhase::Ready | NodePhase::Isolated) {
@@ -135,10 +135,10 @@ impl Survey {
         }
     }
 
-    fn compute_barrier(&self, committee: &Committee) -> Option<ReadBarrier> {
+    fn compute_barrier(&self, committee: &Roster) -> Option<ReadBarrier> {
         let find_bound = |get_value: fn(&NodeStatus) -> u64| {
             let values = self.reports.iter().map(|(&index, status)| (get_value(status), index));
-            committee.find_threshold(&mut Vec::from_iter(values), Committee::is_quorum)
+            committee.find_threshold(&mut Vec::from_iter(values), Roster::is_quorum)
         };
         Some(ReadBarrier {
             round: Round(find_bound(|status| status.consensus.round.0)?),
@@ -151,7 +151,7 @@ impl Survey {
 
     fn sum_stake(
         &self,
-        committee: &Committee,
+        committee: &Roster,
         is_counted: impl Fn(&NodeStatus) -> bool,
     ) -> proofledger_types::Stake {
         let statuses = self.statuses.values().filter(|status| is_counted(status));
@@ -166,13 +166,13 @@ pub fn select_error(errors: impl Iterator<Item = anyhow::Error>) -> anyhow::Erro
 }
 
 /// Fails if `validator` runs another chain.
-pub async fn fetch_status(client: &Client, validator: ValidatorIndex) -> Result<NodeStatus> {
+pub async fn fetch_status(client: &Client, validator: ValidatorId) -> Result<NodeStatus> {
     let status = client.with_validator(validator).get_status().await?;
     check_chain(client.chain(), validator, &status)?;
     Ok(NodeStatus { validator, ..status })
 }
 
-fn check_chain(chain: &Chain, validator: ValidatorIndex, status: &NodeStatus) -> Result<()> {
+fn check_chain(chain: &Chain, validator: ValidatorId, status: &NodeStatus) -> Result<()> {
     let (expected, actual) = (chain.id(), status.chain_id);
     if actual != expected {
         let url = &chain.get_addresses(validator).api_url;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofledger_client::Client;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use tokio::time::Instant;
 
 /// Exceeds what the connections receive without an answer.
@@ -23,7 +23,7 @@ pub struct Transfers<'a> {
     client: &'a Client,
     started_at: Instant,
     /// The bytes that had arrived from each validator before it was asked.
-    initial_byte_counts: BTreeMap<ValidatorIndex, u64>,
+    initial_byte_counts: BTreeMap<ValidatorId, u64>,
     /// The bytes of all transfers when they were last seen to advance, and that time.
     progress: Option<(u64, Instant)>,
     /// Known after the first answer: when the copies should have arrived.
@@ -36,7 +36,7 @@ impl<'a> Transfers<'a> {
         Self { client, started_at: Instant::now(), initial_byte_counts, progress, expected_end }
     }
 
-    fn count_bytes(&self, validator: ValidatorIndex) -> u64 {
+    fn count_bytes(&self, validator: ValidatorId) -> u64 {
         self.client.count_received_bytes(validator) - self.initial_byte_counts[&validator]
     }
 
@@ -44,12 +44,12 @@ impl<'a> Transfers<'a> {
         self.initial_byte_counts.keys().map(|&validator| self.count_bytes(validator)).sum()
     }
 
-    pub fn record_request(&mut self, validator: ValidatorIndex) {
+    pub fn record_request(&mut self, validator: ValidatorId) {
         let byte_count = self.client.count_received_bytes(validator);
         self.initial_byte_counts.entry(validator).or_insert(byte_count);
     }
 
-    pub fn record_answer(&mut self, validator: ValidatorIndex) {
+    pub fn record_answer(&mut self, validator: ValidatorId) {
         let share = self.count_bytes(validator) as f64 / self.count_all_bytes().max(1) as f64;
         let factor = SLACK_FACTOR * share * self.initial_byte_counts.len() as f64;
         self.expected_end

@@ -8,7 +8,7 @@ use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, Digest, MarketOperation, Period, ProofScheme, ProtocolVersion,
-    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, ValidatorIndex, files,
+    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, ValidatorId, files,
 };
 
 use super::MarketArguments;
@@ -84,10 +84,7 @@ impl MarketArguments {
 }
 
 impl Session {
-    pub async fn connect(
-        client: &Client,
-        first_choice: Option<ValidatorIndex>,
-    ) -> Result<Connection> {
+    pub async fn connect(client: &Client, first_choice: Option<ValidatorId>) -> Result<Connection> {
         let connection = Connection::open(client, first_choice, SurveyTimeouts::SIGNATURE).await?;
         ensure_coded!(
             connection.stale_reason.is_none(),

@@ -4,7 +4,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use proofledger_types::api::ProtocolStatus;
 use proofledger_types::{
-    Committee, MarketOperation, Period, ProtocolVersion, ScheduledUpgrade, Stake, ValidatorIndex,
+    MarketOperation, Period, ProtocolVersion, Roster, ScheduledUpgrade, Stake, ValidatorId,
 };
 use serde_json::json;
 
@@ -27,7 +27,7 @@ pub struct ScheduleUpgrade {
 
 /// Returns whether the validators that leave with the old version cost no tolerance of a single failure:
 /// there are none, or the `supporters` are a quorum without any one of them.
-fn has_safe_support(committee: &Committee, supporters: &[ValidatorIndex]) -> bool {
+fn has_safe_support(committee: &Roster, supporters: &[ValidatorId]) -> bool {
     let supporters = committee.iter_validators().filter(|index| supporters.contains(index));
     let stakes = Vec::from_iter(supporters.map(|index| committee.get_stake(index)));
     let (stake, max_stake) = (stakes.iter().copied().sum::<Stake>(), stakes.iter().copied().max());
@@ -40,7 +40,7 @@ impl ScheduleUpgrade {
     async fn check_support(&self, connection: &Connection) -> Result<()> {
         let Some(status) = connection.fetch_status().await?.protocol else { return Ok(()) };
         let ProtocolStatus { version, supporting_stake, total_stake, .. } = status;
-        let committee = connection.client.chain().latest_epoch().committee();
+        let committee = connection.client.chain().latest_epoch().roster();
         // Another version is rejected later, or is that of a repeated command.
         ensure_coded!(
             self.protocol_version != version + 1
@@ -125,8 +125,8 @@ fn support_is_safe_if_it_is_complete_or_survives_one_failure() {
         (&[1; 7], 6, true),
         (&[3, 1, 1, 1, 1, 1, 1], 6, false),
     ] {
-        let committee = Committee::new(stakes.iter().copied().map(Stake).collect());
-        let supporters = Vec::from_iter((0..supporter_count).map(ValidatorIndex));
+        let committee = Roster::from_stakes(stakes.iter().copied().map(Stake).collect());
+        let supporters = Vec::from_iter((0..supporter_count).map(ValidatorId));
         assert_eq!(
             has_safe_support(&committee, &supporters),
             expected,

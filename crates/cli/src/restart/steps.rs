@@ -137,11 +137,9 @@ pub(super) fn run_all(
     let network = load_network(&configs[0])?;
     let validators = configs.iter().map(|config| load_validator(config, &network));
     let validators = validators.collect::<Result<Vec<_>>>()?;
-    let committee = network.chain.genesis_epoch().committee();
-    let indexes = validators.iter().filter_map(|validator| {
-        network.chain.genesis_epoch().find_member(|member| member.id == validator.id)
-    });
-    let stake = proofledger_types::StakeTally::from_validators(committee, indexes).stake();
+    let committee = network.chain.genesis_epoch().roster();
+    let ids = validators.iter().map(|validator| validator.id);
+    let stake = proofledger_types::StakeTally::from_validators(committee, ids).stake();
     ensure!(
         committee.is_quorum(stake),
         "these validators have stake {stake} of {}, but a restart needs more than 2/3. If the others \

@@ -82,11 +82,7 @@ fn burst_of_100_000_challenges_causes_no_miss_on_a_20_mbit_link() {
     let requests = stream::iter(0..BURST_CHALLENGES / CHALLENGES_PER_REQUEST).map(|index| {
         let nonces = index * CHALLENGES_PER_REQUEST..(index + 1) * CHALLENGES_PER_REQUEST;
         let requests = nonces.map(|nonce| (SlotId(nonce as u32 % SLOT_COUNT), nonce)).collect();
-        file_challenges(
-            &network,
-            client.with_first_choice(ValidatorIndex(index as u16 % 4)),
-            requests,
-        )
+        file_challenges(&network, client.with_first_choice(ValidatorId(index as u16 % 4)), requests)
     });
     runtime.block_on(requests.buffer_unordered(usize::MAX).count());
 
@@ -105,12 +101,16 @@ fn burst_of_100_000_challenges_causes_no_miss_on_a_20_mbit_link() {
 
 /// Challenges 0 and 1 share an opening and are missed, and a validator has receipted its response.
 fn check_broken_receipt(network: &Network) {
-    let (directory, signer) = (&network.directory, ValidatorIndex(2));
+    let (directory, signer) = (&network.directory, ValidatorId(2));
     let key = network.seed.derive_validator_seed(signer).to_signing_key();
     for challenge in [0, 1].map(ChallengeId) {
         let obligations = vec![Obligation::Response { challenge }];
-        let receipt =
-            Receipt::sign(network.devnet.chain().genesis_epoch(), signer, &key, obligations);
+        let receipt = Receipt::sign(
+            network.devnet.chain().genesis_epoch(),
+            ValidatorIndex(signer.0),
+            &key,
+            obligations,
+        );
         let name = format!("state-for-{challenge}/receipts-v1/0.jsonl");
         directory.write_file(&name, serde_json::to_vec(&receipt).unwrap());
     }

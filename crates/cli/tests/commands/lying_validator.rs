@@ -5,7 +5,7 @@ use std::process::Output;
 use std::sync::{Arc, Mutex};
 
 use proofledger_types::api::VerdictInfo;
-use proofledger_types::{Amount, Digest, ProofScheme, ValidatorIndex, encode};
+use proofledger_types::{Amount, Digest, ProofScheme, ValidatorId, encode};
 use serde_json::{Value, json};
 
 use crate::harness::{assert_contains, wait_until};
@@ -216,7 +216,7 @@ fn export_during_a_halt_has_what_the_honest_validators_hold() {
         "/v1/status" => (200, status.to_string().into()),
         _ => deny_everything(request),
     });
-    for validator in [0, 3].map(ValidatorIndex) {
+    for validator in [0, 3].map(ValidatorId) {
         network.devnet.get_validator(validator).kill().unwrap();
     }
     network.wait_for_readiness(1, "is isolated");

@@ -5,7 +5,7 @@ mod results;
 mod resume;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
-use proofledger_types::{Digest, Period, ProofScheme, ValidatorIndex};
+use proofledger_types::{Digest, Period, ProofScheme, ValidatorId};
 use serde_json::Value;
 
 use crate::harness::{assert_contains, wait_until};
@@ -139,7 +139,7 @@ fn new_customer_is_told_when_its_quota_starts() {
 #[test]
 fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
     let mut network = Network::start(ProofScheme::Token);
-    for index in [2, 3].map(ValidatorIndex) {
+    for index in [2, 3].map(ValidatorId) {
         network.devnet.get_validator(index).kill().unwrap();
     }
     network.directory.write_file("deposits.csv", "provider,amount\n0,1000\n");
@@ -152,11 +152,11 @@ fn deposits_without_a_quorum_of_answers_are_reported_as_not_applied() {
 #[test]
 fn validator_without_its_data_does_not_complete_a_quorum_for_a_deposit() {
     let mut network = Network::start(ProofScheme::Token);
-    for index in [2, 3].map(ValidatorIndex) {
+    for index in [2, 3].map(ValidatorId) {
         network.devnet.get_validator(index).kill().unwrap();
     }
     // Without its data, validator 2 reports the market sequence, but orders nothing.
-    let validator = network.devnet.get_validator(ValidatorIndex(2));
+    let validator = network.devnet.get_validator(ValidatorId(2));
     validator.wipe_data().unwrap();
     validator.start().unwrap();
     wait_until(|| network.directory.try_command("status --validator 2").is_ok());
@@ -164,7 +164,7 @@ fn validator_without_its_data_does_not_complete_a_quorum_for_a_deposit() {
     let error = network.directory.try_command(command).unwrap_err();
     assert!(!error.contains("rejected"), "{error}");
     assert_contains(&error, "nothing was applied");
-    network.devnet.get_validator(ValidatorIndex(3)).start().unwrap();
+    network.devnet.get_validator(ValidatorId(3)).start().unwrap();
     network.wait_for_readiness(3, "200 OK");
     assert_eq!(network.directory.query_json(command)["first_sequence"], 0);
 }

@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::Command;
 
 use proofledger_expected_failure::expect_failure;
-use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
+use proofledger_types::{Amount, ProofScheme, ValidatorId, files};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 
@@ -42,7 +42,7 @@ impl Network {
 
     /// Stops validator 3, and returns the command that starts it.
     fn detach_validator(&mut self) -> String {
-        let validator = self.devnet.get_validator(ValidatorIndex(3));
+        let validator = self.devnet.get_validator(ValidatorId(3));
         validator.kill().unwrap();
         format!("node --config {}", validator.get_config_file().display())
     }
@@ -54,7 +54,7 @@ fn validator_with_a_hung_archive_or_log_is_not_ready() {
         config.parameters.snapshot_interval_checkpoints = 4;
         config.node_settings.insert("max_log_bytes".into(), (256 << 10).into());
     });
-    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    let data_directory = network.devnet.get_validator(ValidatorId(3)).get_data_directory();
     network.wait_for_readiness(3, "200 OK");
     for (extension, thread) in [("snapshot.partial", "archive"), ("segment", "log")] {
         // Opening a FIFO blocks. The call fails for the files that exist already.
@@ -66,7 +66,7 @@ fn validator_with_a_hung_archive_or_log_is_not_ready() {
         assert_contains(&network.fetch_response(3, "/health/ready"), "503 Service Unavailable");
         assert_contains(&network.fetch_response(3, "/metrics"), "proofledger_ready 0");
     }
-    let validator = network.devnet.get_validator(ValidatorIndex(3));
+    let validator = network.devnet.get_validator(ValidatorId(3));
     wait_until(|| validator.read_log_tail().contains("its log thread made no progress"));
 }
 
@@ -92,7 +92,7 @@ fn validator_starts_although_its_log_is_unreadable_after_the_synced_end() {
     });
     network.wait_for_readiness(3, "200 OK");
     let arguments = network.detach_validator();
-    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    let data_directory = network.devnet.get_validator(ValidatorId(3)).get_data_directory();
     // The record's header and the segment's number precede the synced length.
     let record = std::fs::read(data_directory.join("0000000000.synced")).unwrap();
     let synced_end = u64::from_le_bytes(record[12..20].try_into().unwrap());
@@ -123,7 +123,7 @@ fn validator_whose_standard_error_is_blocked_keeps_committing_and_stops_at_a_sig
         command.env("RUST_LOG", "proofledger_validator=debug,info").stderr(writer);
     });
     network.wait_for_readiness(3, "200 OK");
-    network.devnet.get_validator(ValidatorIndex(0)).kill().unwrap();
+    network.devnet.get_validator(ValidatorId(0)).kill().unwrap();
     let get_round = || {
         let response = network.fetch_response(3, "/v1/status");
         let status: serde_json::Value =
@@ -150,7 +150,7 @@ fn sighup_requests_a_certificate_reload() {
 fn signal_during_the_restore_stops_the_node_with_exit_code_0() {
     let mut network = Network::start(ProofScheme::Token);
     let arguments = network.detach_validator();
-    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    let data_directory = network.devnet.get_validator(ValidatorId(3)).get_data_directory();
     let path = data_directory.ancestors().nth(2).unwrap().join("registry.bin");
     std::fs::remove_file(&path).unwrap();
     mkfifoat(CWD, &path, Mode::RWXU).unwrap();
@@ -187,7 +187,7 @@ fn damaged_history_is_kept_and_rebuilt_from_the_other_validators() {
     });
     network.collect_slashes(0);
     let expected = network.fetch_response(0, "/v1/slashes?limit=5");
-    let validator = network.devnet.get_validator(ValidatorIndex(3));
+    let validator = network.devnet.get_validator(ValidatorId(3));
     validator.kill().unwrap();
     let path = validator.get_data_directory().join("history.redb");
     let mut bytes = std::fs::read(&path).unwrap();
@@ -211,13 +211,13 @@ fn both_ends_of_a_connection_name_another_release_or_chain() {
         (network.detach_validator(), network.devnet.chain().genesis().clone());
     genesis.parameters.slash_amount += Amount(1);
     files::write_json(&network.devnet.get_genesis_file(), &genesis).unwrap();
-    let data_directory = network.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+    let data_directory = network.devnet.get_validator(ValidatorId(3)).get_data_directory();
     std::fs::remove_dir_all(data_directory).unwrap();
     network.directory.run_command(&command.replacen("node", "init", 1));
 
     let expected = "the peer has another chain id, or runs an incompatible release";
     let mut listener = network.directory.spawn_command(&command);
     assert_contains(&listener.wait_for_output(expected), "refused an inbound connection");
-    let dialer_log = network.devnet.get_validator(ValidatorIndex(0)).get_log_file();
+    let dialer_log = network.devnet.get_validator(ValidatorId(0)).get_log_file();
     wait_until(|| std::fs::read_to_string(&dialer_log).unwrap().contains(expected));
 }

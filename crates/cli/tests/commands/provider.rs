@@ -94,7 +94,7 @@ fn check_explanations(network: &Network) {
     directory.assert_error("explain --slot 6 --period 1", "the slot did not exist");
     directory.assert_error("explain --slot 6 --period 1 --wait", "the slot did not exist");
 
-    let key = network.seed.derive_validator_seed(ValidatorIndex(2)).to_signing_key();
+    let key = network.seed.derive_validator_seed(ValidatorId(2)).to_signing_key();
     let obligations = vec![Obligation::Proof { slot: SlotId(1), period: 1 }];
     let receipt =
         Receipt::sign(network.devnet.chain().genesis_epoch(), ValidatorIndex(2), &key, obligations);
@@ -135,7 +135,7 @@ fn agent_recovers_from_a_missed_period_a_late_restart_and_a_dead_validator() {
     agent.wait_for_output("confirms every proof period=0");
     network.start_agent(0, "").wait_for_output("another `provider run` is using it");
     drop(agent);
-    network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
+    network.devnet.get_validator(ValidatorId(3)).kill().unwrap();
 
     let directory = &network.directory;
     let command = "provider run --provider 0 --slot-directory slots-0 --state-directory other";

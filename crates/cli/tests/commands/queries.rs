@@ -1,7 +1,7 @@
 //! Queries of stale validators, and with the genesis file of another chain.
 
 use proofledger_devnet::{Control, LinkConditions};
-use proofledger_types::{Amount, ProofScheme, ValidatorIndex, files};
+use proofledger_types::{Amount, ProofScheme, ValidatorId, files};
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
@@ -52,7 +52,7 @@ fn queries_prefer_a_current_validator_and_otherwise_warn() {
         directory.assert_output(&command, &format!("\"period\":{period}"));
     }
 
-    for validator in (0..3).map(ValidatorIndex) {
+    for validator in (0..3).map(ValidatorId) {
         network.devnet.get_validator(validator).kill().unwrap();
     }
     for query in QUERIES {

@@ -1,6 +1,6 @@
 //! `recover`, and `init` after a disk loss.
 
-use proofledger_types::{ProofScheme, Round, ValidatorIndex};
+use proofledger_types::{ProofScheme, Round, ValidatorId};
 use serde_json::Value;
 
 use crate::harness::wait_until;
@@ -10,7 +10,7 @@ const LOST_VALIDATORS: [u16; 3] = [0, 1, 2];
 
 impl Network {
     fn get_config_option(&mut self, index: u16) -> String {
-        let config_file = self.devnet.get_validator(ValidatorIndex(index)).get_config_file();
+        let config_file = self.devnet.get_validator(ValidatorId(index)).get_config_file();
         format!("--config {}", config_file.display())
     }
 
@@ -20,7 +20,7 @@ impl Network {
 
     /// Copies the data directory of validator 3, which must be stopped.
     fn copy_survivor_data(&mut self, name: &str) {
-        let source = self.devnet.get_validator(ValidatorIndex(3)).get_data_directory();
+        let source = self.devnet.get_validator(ValidatorId(3)).get_data_directory();
         for entry in source.read_dir().unwrap().map(Result::unwrap) {
             let path = format!("{name}/{}", entry.file_name().display());
             self.directory.write_file(&path, std::fs::read(entry.path()).unwrap());
@@ -29,7 +29,7 @@ impl Network {
 
     /// Removes the files with `extension` beside the key of validator `index`.
     fn remove_key_records(&mut self, index: u16, extension: &str) {
-        let config_file = self.devnet.get_validator(ValidatorIndex(index)).get_config_file();
+        let config_file = self.devnet.get_validator(ValidatorId(index)).get_config_file();
         for entry in config_file.with_file_name(".").read_dir().unwrap().map(Result::unwrap) {
             if entry.path().extension() == Some(extension.as_ref()) {
                 std::fs::remove_file(entry.path()).unwrap();
@@ -69,9 +69,9 @@ fn chain_continues_from_the_only_surviving_disk() {
         let status = network.directory.query_json("status --validator 3");
         status["ledger"]["settled_checkpoint_index"].as_u64() > Some(1)
     });
-    network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
+    network.devnet.get_validator(ValidatorId(3)).kill().unwrap();
     network.copy_survivor_data("outdated");
-    network.devnet.get_validator(ValidatorIndex(3)).start().unwrap();
+    network.devnet.get_validator(ValidatorId(3)).start().unwrap();
     network.wait_for_round(Round(175));
     let certificate = network.directory.query_json("certificate --period 0 --validator 0");
     network.directory.write_file("period-0.json", certificate.to_string());
@@ -86,13 +86,13 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.kill_all();
     network.copy_survivor_data("newest");
     for index in LOST_VALIDATORS {
-        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        network.devnet.get_validator(ValidatorId(index)).wipe_data().unwrap();
         let config_option = network.get_config_option(index);
         network.directory.run_command(&format!("init {config_option}"));
-        network.devnet.get_validator(ValidatorIndex(index)).start().unwrap();
+        network.devnet.get_validator(ValidatorId(index)).start().unwrap();
     }
     wait_until(|| network.query_consensus_status()["phase"] == "recovering");
-    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    let validator = network.devnet.get_validator(ValidatorId(0));
     wait_until(|| validator.read_log_tail().contains("run `proofledger recover`"));
     wait_until(|| network.directory.run_command("status --validator 0").contains("3 of 4 stake"));
     assert_eq!(network.query_consensus_status()["round"], 0);
@@ -152,7 +152,7 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.directory.write_file("period-1.json", next.to_string());
     network.kill_all();
     for index in [0, 3] {
-        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        network.devnet.get_validator(ValidatorId(index)).wipe_data().unwrap();
         network.remove_key_records(index, "restart");
     }
     let command = format!("recover apply newest.bundle {option} --certificate period-1.json");
@@ -173,7 +173,7 @@ fn a_certificate_that_the_chain_has_not_ordered_is_the_checkpoint_to_confirm() {
     network.kill_all();
     network.directory.write_file("latest.json", certified.to_string());
     network.copy_survivor_data("newest");
-    network.devnet.get_validator(ValidatorIndex(0)).wipe_data().unwrap();
+    network.devnet.get_validator(ValidatorId(0)).wipe_data().unwrap();
 
     network.prepare_recovery("newest", "--certificate latest.json");
     let config_option = network.get_config_option(0);
@@ -191,14 +191,14 @@ fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
         agent.wait_for_output("confirms every proof period=0");
     }
     wait_until(|| network.directory.try_command("certificate --validator 3").is_ok());
-    network.devnet.get_validator(ValidatorIndex(3)).kill().unwrap();
+    network.devnet.get_validator(ValidatorId(3)).kill().unwrap();
     for agent in &mut agents {
         agent.wait_for_output("confirms every proof period=2");
     }
 
     network.kill_all();
     for index in LOST_VALIDATORS {
-        network.devnet.get_validator(ValidatorIndex(index)).wipe_data().unwrap();
+        network.devnet.get_validator(ValidatorId(index)).wipe_data().unwrap();
     }
     let config_options = [0, 1, 2, 3].map(|index| network.get_config_option(index));
     network.run_with_confirmation(&format!("recover {}", config_options.join(" ")));
@@ -214,14 +214,14 @@ fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
 #[test]
 fn validator_that_started_on_an_empty_directory_cannot_be_initialized_again() {
     let mut network = Network::start(ProofScheme::Token);
-    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    let validator = network.devnet.get_validator(ValidatorId(0));
     validator.kill().unwrap();
     validator.wipe_data().unwrap();
     network.remove_key_records(0, "initialized");
-    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    let validator = network.devnet.get_validator(ValidatorId(0));
     validator.start().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
-    let validator = network.devnet.get_validator(ValidatorIndex(0));
+    let validator = network.devnet.get_validator(ValidatorId(0));
     validator.kill().unwrap();
     validator.wipe_data().unwrap();
     let data_directory = validator.get_data_directory();

@@ -1,6 +1,6 @@
 //! A node while a restart manifest awaits its votes, and after it has missed one.
 
-use proofledger_types::{ProofScheme, ValidatorIndex};
+use proofledger_types::{ProofScheme, ValidatorId};
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
@@ -10,7 +10,7 @@ fn status_lists_the_votes_and_a_node_that_missed_the_manifest_rejoins_by_itself(
     let mut network = Network::start(ProofScheme::Token);
     wait_until(|| network.directory.try_command("certificate --validator 3").is_ok());
     let options = [0, 1, 2, 3].map(|index| {
-        let validator = network.devnet.get_validator(ValidatorIndex(index));
+        let validator = network.devnet.get_validator(ValidatorId(index));
         validator.kill().unwrap();
         format!("--config {}", validator.get_config_file().display())
     });
@@ -19,7 +19,7 @@ fn status_lists_the_votes_and_a_node_that_missed_the_manifest_rejoins_by_itself(
     let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
     network.directory.run_command(&format!("{command} --checkpoint {index}"));
 
-    (0..2).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).start().unwrap());
+    (0..2).for_each(|index| network.devnet.get_validator(ValidatorId(index)).start().unwrap());
     let mut node = network.directory.spawn_command(&format!("node {}", options[3]));
     wait_until(|| {
         let status = network.directory.try_command("status --validator 0").unwrap_or_default();
@@ -31,7 +31,7 @@ fn status_lists_the_votes_and_a_node_that_missed_the_manifest_rejoins_by_itself(
             && (third[1], fourth[1]) == ("disconnected", "not")
     });
 
-    network.devnet.get_validator(ValidatorIndex(2)).start().unwrap();
+    network.devnet.get_validator(ValidatorId(2)).start().unwrap();
     assert_contains(&node.wait_for_output("abandoned-1"), "has restarted in generation 1");
     network.wait_for_readiness(3, "200 OK");
 }

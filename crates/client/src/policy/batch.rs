@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    CertifiedSubmission, QueueDelay, Receipt, SlotId, Statement, Submission, ValidatorIndex,
+    CertifiedSubmission, QueueDelay, Receipt, SlotId, Statement, Submission, ValidatorId,
 };
 use smallvec::{SmallVec, smallvec};
 
@@ -46,7 +46,7 @@ impl Batch {
 /// One send of a batch to one validator.
 #[derive(Clone, Debug)]
 pub struct Attempt {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub batch: Arc<Batch>,
     /// The value of `SubmitOptions::is_delayed`, if the host sends it at once.
     pub is_delayed: bool,

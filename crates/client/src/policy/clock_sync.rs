@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use super::{Backoff, CheckpointPosition, NetworkView, Targets};
 
@@ -33,9 +33,9 @@ pub struct ClockSync {
     /// The requests since the last answer.
     unanswered_count: usize,
     /// The validators that have answered since the last completion, each with the time of its request.
-    answers: Vec<(Duration, ValidatorIndex)>,
+    answers: Vec<(Duration, ValidatorId)>,
     /// All validators that have answered in `generation`, until they include an honest one.
-    responders: Vec<ValidatorIndex>,
+    responders: Vec<ValidatorId>,
     generation: u32,
     /// The wall clock contradicts the date of the newest checkpoint.
     is_date_doubted: bool,
@@ -94,7 +94,7 @@ impl ClockSync {
     pub fn record_answer(
         &mut self,
         view: &NetworkView,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         asked_at: Duration,
     ) -> Option<Duration> {
         (self.has_answer, self.unanswered_count) = (true, 0);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Committee, Stake, ValidatorIndex};
+use proofledger_types::{Roster, Stake, ValidatorId};
 use smallvec::SmallVec;
 
 use super::{NetworkView, Targets};
@@ -19,7 +19,7 @@ enum AttemptState {
 /// Returns whether `result` can be believed when validators with `stake` gave it. More than 1/3
 /// includes an honest validator. But that one may be behind, so a rejection for something that it
 /// does not know yet needs a quorum, which includes an honest signer of every certificate.
-pub fn is_conclusive(committee: &Committee, result: ItemResult, stake: Stake) -> bool {
+pub fn is_conclusive(committee: &Roster, result: ItemResult, stake: Stake) -> bool {
     match result {
         ItemResult::Rejected { reason: Rejection::UnknownSigner | Rejection::UnknownSlot } => {
             committee.is_quorum(stake)
@@ -40,7 +40,7 @@ pub fn select_worst_result(results: impl Iterator<Item = ItemResult>) -> Option<
 #[derive(Debug, Default)]
 pub struct Delivery {
     /// At most one entry per validator, in the order of their last change.
-    attempts: SmallVec<[(ValidatorIndex, AttemptState); 1]>,
+    attempts: SmallVec<[(ValidatorId, AttemptState); 1]>,
     failure_count: u32,
 }
 
@@ -51,25 +51,25 @@ impl Delivery {
     }
 
     /// Iterates over the validators that it was sent to.
-    pub fn iter_tried(&self) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_tried(&self) -> impl Iterator<Item = ValidatorId> {
         self.attempts.iter().map(|attempt| attempt.0)
     }
 
-    fn iter_validators(&self, state: AttemptState) -> impl Iterator<Item = ValidatorIndex> {
+    fn iter_validators(&self, state: AttemptState) -> impl Iterator<Item = ValidatorId> {
         self.attempts.iter().filter(move |attempt| attempt.1 == state).map(|attempt| attempt.0)
     }
 
-    pub fn iter_in_flight(&self) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_in_flight(&self) -> impl Iterator<Item = ValidatorId> {
         self.iter_validators(AttemptState::InFlight)
     }
 
     /// Iterates over the validators that answered with `result`.
-    pub fn iter_supporters(&self, result: ItemResult) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_supporters(&self, result: ItemResult) -> impl Iterator<Item = ValidatorId> {
         self.iter_validators(AttemptState::Answered(result))
     }
 
     /// Iterates over the validators that gave a final answer other than `result`.
-    pub fn iter_dissenters(&self, result: ItemResult) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_dissenters(&self, result: ItemResult) -> impl Iterator<Item = ValidatorId> {
         self.attempts.iter().filter_map(move |&(validator, state)| {
             matches!(state, AttemptState::Answered(other) if other != result).then_some(validator)
         })
@@ -110,12 +110,12 @@ impl Delivery {
         view.get_delay(view.timing.get_retry_backoff(), self.failure_count, ())
     }
 
-    pub fn is_untried(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_untried(&self, validator: ValidatorId) -> bool {
         self.attempts.iter().all(|attempt| attempt.0 != validator)
     }
 
     /// Returns whether `validator` is untried, or its attempt has failed.
-    pub fn can_send(&self, validator: ValidatorIndex) -> bool {
+    pub fn can_send(&self, validator: ValidatorId) -> bool {
         self.attempts
             .iter()
             .all(|&(tried, state)| tried != validator || state == AttemptState::Failed)
@@ -126,8 +126,8 @@ impl Delivery {
     pub fn iter_targets(
         &self,
         view: &NetworkView,
-        order: impl Iterator<Item = ValidatorIndex>,
-    ) -> impl Iterator<Item = ValidatorIndex> {
+        order: impl Iterator<Item = ValidatorId>,
+    ) -> impl Iterator<Item = ValidatorId> {
         let untried = order.filter(|&validator| self.is_untried(validator));
         let mut targets: Vec<_> =
             untried.chain(self.iter_validators(AttemptState::Failed)).collect();
@@ -139,7 +139,7 @@ impl Delivery {
     pub fn select_targets(
         &self,
         view: &NetworkView,
-        order: impl Iterator<Item = ValidatorIndex>,
+        order: impl Iterator<Item = ValidatorId>,
         limit: usize,
         result: ItemResult,
     ) -> Targets {
@@ -149,17 +149,17 @@ impl Delivery {
         })
     }
 
-    fn set_state(&mut self, validator: ValidatorIndex, state: AttemptState) {
+    fn set_state(&mut self, validator: ValidatorId, state: AttemptState) {
         self.attempts.retain(|attempt| attempt.0 != validator);
         self.attempts.push((validator, state));
     }
 
-    pub fn record_send(&mut self, validator: ValidatorIndex) {
+    pub fn record_send(&mut self, validator: ValidatorId) {
         self.set_state(validator, AttemptState::InFlight);
     }
 
     /// Records the answer of `validator`. A request that failed counts as `NotReady`.
-    pub fn record_result(&mut self, validator: ValidatorIndex, result: ItemResult) {
+    pub fn record_result(&mut self, validator: ValidatorId, result: ItemResult) {
         let is_failure = matches!(result, ItemResult::Rejected { reason } if reason.is_retryable());
         let state = if is_failure { AttemptState::Failed } else { AttemptState::Answered(result) };
         self.set_state(validator, state);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{MAX_VALIDATORS, ValidatorId};
 
 /// A connection is busy for `WINDOW` after it has delivered this much within `WINDOW`.
 const BUSY_BYTES: usize = 16 << 10;
@@ -26,7 +26,7 @@ impl Default for DownloadRates {
 
 impl DownloadRates {
     /// A host with an unlimited link need not call this.
-    pub fn record_bytes(&self, now: Duration, validator: ValidatorIndex, byte_count: usize) {
+    pub fn record_bytes(&self, now: Duration, validator: ValidatorId, byte_count: usize) {
         let mut meter = self.0[validator.to_usize()].lock();
         if now >= meter.window_end {
             (meter.window_end, meter.byte_count) = (now + WINDOW, 0);
@@ -37,7 +37,7 @@ impl DownloadRates {
         }
     }
 
-    pub fn is_busy(&self, now: Duration, validator: ValidatorIndex) -> bool {
+    pub fn is_busy(&self, now: Duration, validator: ValidatorId) -> bool {
         now < self.0[validator.to_usize()].lock().busy_until
     }
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_types::api::compute_heartbeat_interval;
 
 use super::Context;
@@ -16,7 +16,7 @@ use super::Context;
 pub struct HeartbeatSchedule {
     due_at: Duration,
     /// The validators with an open request.
-    awaited: BTreeSet<ValidatorIndex>,
+    awaited: BTreeSet<ValidatorId>,
 }
 
 impl HeartbeatSchedule {
@@ -27,7 +27,7 @@ impl HeartbeatSchedule {
 
     /// Returns the validators that get one request for all `provider_count` providers that need a
     /// heartbeat. Call [`Self::handle_answer`] for each.
-    pub fn start_round(&mut self, context: Context, provider_count: usize) -> Vec<ValidatorIndex> {
+    pub fn start_round(&mut self, context: Context, provider_count: usize) -> Vec<ValidatorId> {
         let Context { now, view } = context;
         self.due_at = now + compute_heartbeat_interval(&view.config().parameters);
         let validators = view.committee().iter_validators();
@@ -37,7 +37,7 @@ impl HeartbeatSchedule {
     }
 
     /// Records that the request to `validator` has ended, with or without success.
-    pub fn handle_answer(&mut self, validator: ValidatorIndex) {
+    pub fn handle_answer(&mut self, validator: ValidatorId) {
         self.awaited.remove(&validator);
     }
 }

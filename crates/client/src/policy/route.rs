@@ -4,7 +4,7 @@ use std::hash::{BuildHasher, Hash};
 use std::time::Duration;
 
 use foldhash::quality::FixedState;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use super::{Context, NetworkView};
 
@@ -19,16 +19,16 @@ const MIN_SOURCE_INTERVAL: Duration = Duration::from_millis(750);
 #[derive(Debug)]
 pub struct Route {
     /// Replaces the choice by ping while it works.
-    pub first_choice: Option<ValidatorIndex>,
+    pub first_choice: Option<ValidatorId>,
     /// Seeds every random choice, so that senders spread over the validators.
     pub salt: u32,
     /// Validators that failed this sender, oldest first. They may serve others correctly.
-    suspects: Vec<ValidatorIndex>,
+    suspects: Vec<ValidatorId>,
     suspected_until: Duration,
 }
 
 impl Route {
-    pub fn new(first_choice: Option<ValidatorIndex>, salt: u32) -> Self {
+    pub fn new(first_choice: Option<ValidatorId>, salt: u32) -> Self {
         Self { first_choice, salt, suspects: Vec::new(), suspected_until: Duration::ZERO }
     }
 
@@ -36,12 +36,12 @@ impl Route {
         FixedState::default().hash_one((self.salt, value))
     }
 
-    pub fn is_usable(&self, view: &NetworkView, validator: ValidatorIndex) -> bool {
+    pub fn is_usable(&self, view: &NetworkView, validator: ValidatorId) -> bool {
         !view.is_failing(validator) && !self.suspects.contains(&validator)
     }
 
     /// Iterates over the usable validators that are nearby.
-    pub fn iter_nearby(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_nearby(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorId> {
         let mut usable = view.pings.iter().filter(|entry| self.is_usable(view, entry.1)).peekable();
         let max_ping = usable.peek().map_or(Duration::ZERO, |entry| entry.0 + NEARBY_MARGIN);
         usable.take_while(move |entry| entry.0 <= max_ping).map(|entry| entry.1)
@@ -52,8 +52,8 @@ impl Route {
     pub fn draw_uniformly(
         &self,
         nonce: u64,
-        candidates: impl Iterator<Item = ValidatorIndex>,
-    ) -> Option<ValidatorIndex> {
+        candidates: impl Iterator<Item = ValidatorId>,
+    ) -> Option<ValidatorId> {
         candidates.min_by_key(|&validator| self.hash_salted((nonce, validator)))
     }
 
@@ -63,7 +63,7 @@ impl Route {
         &self,
         view: &NetworkView,
         nonce: u64,
-    ) -> impl Iterator<Item = ValidatorIndex> {
+    ) -> impl Iterator<Item = ValidatorId> {
         let order = view.get_stake_order(self.hash_salted(nonce) as u32);
         let get_rank = |validator| match view.is_failing(validator) {
             true => 2,
@@ -75,7 +75,7 @@ impl Route {
     }
 
     /// Returns the validator that is asked first.
-    pub fn get_preferred(&self, view: &NetworkView) -> ValidatorIndex {
+    pub fn get_preferred(&self, view: &NetworkView) -> ValidatorId {
         (self.first_choice.filter(|&validator| self.is_usable(view, validator)))
             .or_else(|| self.draw_uniformly(0, self.iter_nearby(view)))
             .or_else(|| self.iter_by_stake(view, 0).next())
@@ -83,7 +83,7 @@ impl Route {
     }
 
     /// Iterates over every validator once, starting with the preferred one.
-    pub fn iter_candidates(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_candidates(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorId> {
         let preferred = self.get_preferred(view);
         let others = self.iter_by_stake(view, 0).filter(move |&other| other != preferred);
         std::iter::once(preferred).chain(others)
@@ -91,10 +91,7 @@ impl Route {
 
     /// Returns the validator that streams the challenges, and when to call again. No status exposes
     /// a hidden challenge while certificates are stalled, so the source then rotates.
-    pub fn select_stream_source(
-        &self,
-        Context { now, view }: Context,
-    ) -> (ValidatorIndex, Duration) {
+    pub fn select_stream_source(&self, Context { now, view }: Context) -> (ValidatorId, Duration) {
         let window = view.timing.get_min_duration(view.config().parameters.response_window_rounds);
         let stall_at = view.clock.head_date + (window / 2).max(4 * view.timing.checkpoint_interval);
         let Some(elapsed) = view.get_input_time(now).checked_sub(stall_at) else {
@@ -108,7 +105,7 @@ impl Route {
         (source.unwrap_or_else(|| self.get_preferred(view)), stall_at + interval * step_count)
     }
 
-    pub fn add_suspect(&mut self, Context { now, view }: Context, validator: ValidatorIndex) {
+    pub fn add_suspect(&mut self, Context { now, view }: Context, validator: ValidatorId) {
         if self.suspects.contains(&validator) {
             return;
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, LoadTable, Rejection};
-use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
+use proofledger_types::{Obligation, QueueDelay, Round, ValidatorId};
 use smallvec::SmallVec;
 
 use self::copies::CopyWindow;
@@ -60,7 +60,7 @@ enum Step {
     /// It times out at `step_end`.
     Sent,
     /// It has timed out, and waits for this validator's load table until `step_end`.
-    Checking(ValidatorIndex),
+    Checking(ValidatorId),
     /// A plain receipt has stopped the timer, and a status has to confirm it.
     Receipted,
 }
@@ -81,9 +81,9 @@ struct Transfer {
     timer_at: Duration,
     delivery: Delivery,
     /// The results of each validator that has answered.
-    answers: Vec<(ValidatorIndex, SmallVec<[ItemResult; 1]>)>,
+    answers: Vec<(ValidatorId, SmallVec<[ItemResult; 1]>)>,
     /// The target of the last send that was no copy.
-    validator: ValidatorIndex,
+    validator: ValidatorId,
     /// The time of the last plain receipt that no status has contradicted.
     receipted_at: Option<Duration>,
     /// Its fallback has started.
@@ -107,7 +107,7 @@ pub(super) struct Sender {
     queue: BTreeSet<(QueueKey, BatchId)>,
     timers: BTreeSet<(Duration, BatchId)>,
     /// The batches that wait for each validator's load table.
-    checks: BTreeSet<(ValidatorIndex, BatchId)>,
+    checks: BTreeSet<(ValidatorId, BatchId)>,
     /// The batches near their deadline, until a table shows that and an idle network.
     urgent_checks: BTreeSet<BatchId>,
     /// A batch near its deadline needs load tables from more than 1/3 of stake.
@@ -164,7 +164,7 @@ impl Sender {
             timer_at: Duration::MAX,
             delivery: Delivery::default(),
             answers: Vec::new(),
-            validator: ValidatorIndex(0),
+            validator: ValidatorId(0),
             receipted_at: None,
             is_overdue: false,
             timeout_count: 0,
@@ -233,7 +233,7 @@ impl Sender {
         Context { now, view }: Context,
         id: BatchId,
         transfer: &mut Transfer,
-        targets: &[ValidatorIndex],
+        targets: &[ValidatorId],
     ) {
         let expects_certified_receipt = now < transfer.deadline.certifiable_until;
         let timeout = view.get_timeout(expects_certified_receipt) + self.uplink.get_queue_time();
@@ -397,7 +397,7 @@ impl Sender {
     pub fn handle_load_table(
         &mut self,
         context: Context,
-        source: ValidatorIndex,
+        source: ValidatorId,
         table: Arc<LoadTable>,
     ) {
         self.handle_report(context, source, Report::from(&*table));
@@ -414,10 +414,7 @@ impl Sender {
         }
     }
 
-    fn iter_checks(
-        &self,
-        source: ValidatorIndex,
-    ) -> impl Iterator<Item = (ValidatorIndex, BatchId)> {
+    fn iter_checks(&self, source: ValidatorId) -> impl Iterator<Item = (ValidatorId, BatchId)> {
         self.checks.range((source, 0)..=(source, BatchId::MAX)).copied()
     }
 }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use proofledger_types::api::LoadTable;
 use proofledger_types::{
     Bitmap, CertifiedSubmission, ChallengeId, Digest, EpochIndex, Obligation, OpenChallenge,
-    OwedSlot, Period, ProviderId, Round, SlotId, Statement, ValidatorIndex,
+    OwedSlot, Period, ProviderId, Round, SlotId, Statement, ValidatorId,
 };
 
 use self::admission::Admission;
@@ -53,9 +53,9 @@ pub enum Action {
     /// Call `handle_answer` exactly once, also if the request fails.
     Send(Attempt),
     /// Call `handle_status` with the verified answer.
-    QueryStatus(ValidatorIndex),
+    QueryStatus(ValidatorId),
     /// Call `handle_load_table` if the validator answers.
-    QueryLoad(ValidatorIndex),
+    QueryLoad(ValidatorId),
     /// Call `handle_owed_slots` with the list that has this digest.
     FetchOwedSlots {
         count: u32,
@@ -66,9 +66,9 @@ pub enum Action {
     /// Call `handle_verdicts` with the verified verdicts.
     FetchVerdicts(Vec<Obligation>),
     /// Call `handle_streamed_challenge` for the challenges that this validator streams.
-    Subscribe(ValidatorIndex),
+    Subscribe(ValidatorId),
     /// Mark the validator as failing, because it answers no request while another does.
-    Avoid(ValidatorIndex),
+    Avoid(ValidatorId),
     Report(SessionEvent),
     /// The receipt covers the obligations of the confirmations that follow.
     ReportCertified(Arc<CertifiedSubmission>),
@@ -142,7 +142,7 @@ pub struct Session {
     /// Consecutive failures to fetch the owed slots.
     owed_failure_count: u32,
     /// The validator that streams the challenges, and since when.
-    subscription: Option<(ValidatorIndex, Duration)>,
+    subscription: Option<(ValidatorId, Duration)>,
     jobs: Vec<Job>,
 }
 
@@ -253,11 +253,11 @@ impl Session {
 
     /// Returns whether the session needs the large status that `validator` is sending. If no session
     /// does, the host can cancel the request and call [`Self::handle_cancelled_status`].
-    pub fn needs_large_status(&self, context: Context, validator: ValidatorIndex) -> bool {
+    pub fn needs_large_status(&self, context: Context, validator: ValidatorId) -> bool {
         self.poller.needs_large_answer(context, validator)
     }
 
-    pub fn handle_cancelled_status(&mut self, validator: ValidatorIndex) {
+    pub fn handle_cancelled_status(&mut self, validator: ValidatorId) {
         self.poller.record_cancellation(validator);
     }
 
@@ -271,7 +271,7 @@ impl Session {
         self.certified.as_ref().is_some_and(|certified| certified.owed_digest == self.owed_digest)
     }
 
-    pub fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_subscribed(&self, validator: ValidatorId) -> bool {
         self.subscription.is_some_and(|(subscribed, _)| subscribed == validator)
     }
 
@@ -308,7 +308,7 @@ impl Session {
     pub fn handle_load_table(
         &mut self,
         context: Context,
-        source: ValidatorIndex,
+        source: ValidatorId,
         table: Arc<LoadTable>,
     ) {
         self.sender.handle_load_table(context, source, table);

@@ -12,7 +12,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Committee, ProviderStatus, ValidatorIndex};
+use proofledger_types::{ProviderStatus, Roster, ValidatorId};
 
 use super::chain_clock::CheckpointPosition;
 use super::{Context, NetworkView, Route, Targets};
@@ -35,15 +35,15 @@ pub(super) struct StatusPoller {
     /// When the first query since then was sent.
     unanswered_since: Option<Duration>,
     /// The validators asked in the running check.
-    asked: Vec<ValidatorIndex>,
+    asked: Vec<ValidatorId>,
     /// The newest known checkpoint when the running check had been through the whole committee.
     swept_head: Option<CheckpointPosition>,
     /// The validators whose answer is still needed, in the order of the queries.
-    awaited: Vec<ValidatorIndex>,
+    awaited: Vec<ValidatorId>,
     /// The queries of the running check.
     query_count: u32,
     /// The validators whose large answer was cancelled in the running check.
-    cancelled: Vec<ValidatorIndex>,
+    cancelled: Vec<ValidatorId>,
     /// Only the regular check can start before this time, because the last status was large.
     throttled_until: Duration,
     asked_at: Duration,
@@ -135,7 +135,7 @@ impl StatusPoller {
             + get_transfer_interval(context.view) * self.count_admitted(context, time)
     }
 
-    fn iter_busy(&self, Context { now, view }: Context) -> impl Iterator<Item = ValidatorIndex> {
+    fn iter_busy(&self, Context { now, view }: Context) -> impl Iterator<Item = ValidatorId> {
         self.awaited.iter().copied().filter(move |&other| view.download_rates.is_busy(now, other))
     }
 
@@ -154,7 +154,7 @@ impl StatusPoller {
     }
 
     /// Returns whether the large answer that `validator` is sending is worth its share of the link.
-    pub fn needs_large_answer(&self, context: Context, validator: ValidatorIndex) -> bool {
+    pub fn needs_large_answer(&self, context: Context, validator: ValidatorId) -> bool {
         let earlier = self.awaited.iter().take_while(|&&other| other != validator);
         let busy =
             earlier.filter(|&&other| context.view.download_rates.is_busy(context.now, other));
@@ -163,7 +163,7 @@ impl StatusPoller {
     }
 
     /// Records that the host has cancelled the request to `validator`.
-    pub fn record_cancellation(&mut self, validator: ValidatorIndex) {
+    pub fn record_cancellation(&mut self, validator: ValidatorId) {
         let was_awaited = self.awaited.extract_if(.., |other| *other == validator).count() > 0;
         if was_awaited && !self.cancelled.contains(&validator) {
             self.cancelled.push(validator);
@@ -264,7 +264,7 @@ impl StatusPoller {
         let candidates =
             order.filter(|other| !self.asked.contains(other) && !arriving.contains(other));
         let limit = if is_wide { view.get_sample_size() } else { 1 };
-        let targets = view.select_targets(candidates, limit, Committee::exceeds_one_third);
+        let targets = view.select_targets(candidates, limit, Roster::exceeds_one_third);
         let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
         self.paused_until = now + pause.min(2 * interval);
         self.asked.extend(&targets);
@@ -289,7 +289,7 @@ impl StatusPoller {
         &mut self,
         context: Context,
         route: &mut Route,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         answer: Option<CheckpointPosition>,
     ) -> bool {
         let Context { now, view } = context;

@@ -8,8 +8,8 @@ use std::time::Duration;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, Committee, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Round, Stake,
-    UnsupportedVersion, ValidatorIndex,
+    Chain, Checkpoint, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Roster, Round, Stake,
+    UnsupportedVersion, ValidatorId,
 };
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
@@ -30,7 +30,7 @@ const LATENCY_WINDOW: Duration = Duration::from_secs(1);
 const COMMIT_ROUNDS: u32 = 4;
 
 /// The validators of one send or query.
-pub type Targets = SmallVec<[ValidatorIndex; 4]>;
+pub type Targets = SmallVec<[ValidatorId; 4]>;
 
 /// The lowest sample of the last two windows that had any. Slow validators cannot raise it while a
 /// fast one is in use, and it follows a slowdown of all of them, or of the client itself.
@@ -74,7 +74,7 @@ pub struct NetworkView {
     /// When any validator last reported its newest checkpoint.
     pub last_status_at: Duration,
     /// The lowest round-trip time to each validator that has answered, in ascending order.
-    pub(super) pings: Arc<Vec<(Duration, ValidatorIndex)>>,
+    pub(super) pings: Arc<Vec<(Duration, ValidatorId)>>,
     initial_latency: Duration,
     /// Shared with the clones, because every answer updates it.
     latencies: Arc<Mutex<Latencies>>,
@@ -86,7 +86,7 @@ pub struct NetworkView {
     /// Shared with the clones.
     pub download_rates: Arc<DownloadRates>,
     is_failing: [bool; MAX_VALIDATORS],
-    stake_orders: Arc<[Vec<ValidatorIndex>]>,
+    stake_orders: Arc<[Vec<ValidatorId>]>,
     jitter_seed: u64,
 }
 
@@ -94,7 +94,7 @@ impl NetworkView {
     pub fn new(chain: Arc<Chain>, rng: &mut impl Rng) -> Self {
         let timing = Timing::new(chain.latest_epoch().parameters());
         let orders =
-            (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(chain.latest_epoch().committee(), rng));
+            (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(chain.latest_epoch().roster(), rng));
         let stake_orders: Arc<[_]> = orders.collect();
         let jitter_seed = FixedState::default().hash_one(&stake_orders);
         Self {
@@ -118,8 +118,8 @@ impl NetworkView {
         }
     }
 
-    pub fn committee(&self) -> &Committee {
-        self.chain.latest_epoch().committee()
+    pub fn committee(&self) -> &Roster {
+        self.chain.latest_epoch().roster()
     }
 
     pub fn config(&self) -> &ProtocolConfig {
@@ -151,7 +151,7 @@ impl NetworkView {
     /// `expects_certified_receipt`. A host that sends each attempt at once need not call this.
     pub fn record_backlog(
         &self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         expects_certified_receipt: bool,
         oldest: Option<&Attempt>,
     ) {
@@ -161,7 +161,7 @@ impl NetworkView {
     }
 
     /// Returns how long the oldest proof for `validator` has waited in the host.
-    pub(super) fn get_backlog_delay(&self, now: Duration, validator: ValidatorIndex) -> QueueDelay {
+    pub(super) fn get_backlog_delay(&self, now: Duration, validator: ValidatorId) -> QueueDelay {
         let [first, second] = &self.backlog_times[validator.to_usize()];
         let oldest = Duration::from_nanos(first.load(Relaxed).min(second.load(Relaxed)));
         QueueDelay::from_duration(self.get_input_time(now).saturating_sub(oldest))
@@ -172,14 +172,14 @@ impl NetworkView {
         self.last_status_at > self.clock.head_date + self.timing.max_lag
     }
 
-    pub fn record_ping(&mut self, validator: ValidatorIndex, round_trip_time: Duration) {
+    pub fn record_ping(&mut self, validator: ValidatorId, round_trip_time: Duration) {
         let ping = self.get_ping(validator).unwrap_or(Duration::MAX).min(round_trip_time);
         let pings = Arc::make_mut(&mut self.pings);
         pings.retain(|entry| entry.1 != validator);
         pings.push((ping, validator));
         // This also sorts `pings`. A certified receipt takes about a round trip to a quorum.
-        let committee = self.chain.latest_epoch().committee();
-        let quorum_ping = committee.find_threshold(pings, Committee::is_quorum);
+        let committee = self.chain.latest_epoch().roster();
+        let quorum_ping = committee.find_threshold(pings, Roster::is_quorum);
         // In a sample, a few faulty validators can be the slowest, so their influence is bounded.
         let sampled_ping = pings[(pings.len() - 1) * 2 / 3].0.min(MIN_TIMEOUT);
         let quorum_ping = quorum_ping.unwrap_or(sampled_ping);
@@ -187,11 +187,11 @@ impl NetworkView {
     }
 
     /// Forgets the pings to `validator`, which has moved.
-    pub fn remove_ping(&mut self, validator: ValidatorIndex) {
+    pub fn remove_ping(&mut self, validator: ValidatorId) {
         Arc::make_mut(&mut self.pings).retain(|entry| entry.1 != validator);
     }
 
-    pub(super) fn get_ping(&self, validator: ValidatorIndex) -> Option<Duration> {
+    pub(super) fn get_ping(&self, validator: ValidatorId) -> Option<Duration> {
         self.pings.iter().find(|entry| entry.1 == validator).map(|entry| entry.0)
     }
 
@@ -218,22 +218,22 @@ impl NetworkView {
         (2 * self.get_timeout(true)).min(self.timing.poll_interval).max(MIN_TIMEOUT)
     }
 
-    pub fn is_failing(&self, validator: ValidatorIndex) -> bool {
+    pub fn is_failing(&self, validator: ValidatorId) -> bool {
         self.is_failing[validator.to_usize()]
     }
 
     /// Returns whether the flag changed.
-    pub fn set_failing(&mut self, validator: ValidatorIndex, is_failing: bool) -> bool {
+    pub fn set_failing(&mut self, validator: ValidatorId, is_failing: bool) -> bool {
         std::mem::replace(&mut self.is_failing[validator.to_usize()], is_failing) != is_failing
     }
 
     /// Returns all validators in a stake-weighted random order that `salt` selects.
-    pub fn get_stake_order(&self, salt: u32) -> &[ValidatorIndex] {
+    pub fn get_stake_order(&self, salt: u32) -> &[ValidatorId] {
         &self.stake_orders[salt as usize % STAKE_ORDER_COUNT]
     }
 
     /// Returns the order in which the client's pings and synchronizations visit the validators.
-    pub fn get_contact_order(&self) -> &[ValidatorIndex] {
+    pub fn get_contact_order(&self) -> &[ValidatorId] {
         self.get_stake_order(0)
     }
 
@@ -263,22 +263,22 @@ impl NetworkView {
     }
 
     /// Sums the stake of `validators`, which must be distinct.
-    pub fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> Stake {
+    pub fn sum_stake(&self, validators: impl IntoIterator<Item = ValidatorId>) -> Stake {
         let committee = self.committee();
         validators.into_iter().map(|validator| committee.get_stake(validator)).sum()
     }
 
     /// Returns whether `validators`, which must be distinct, include an honest one.
-    pub fn exceeds_one_third(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> bool {
+    pub fn exceeds_one_third(&self, validators: impl IntoIterator<Item = ValidatorId>) -> bool {
         self.committee().exceeds_one_third(self.sum_stake(validators))
     }
 
     /// Takes at most `limit` of `candidates`, and stops once their stake `is_enough`.
     pub fn select_targets(
         &self,
-        candidates: impl Iterator<Item = ValidatorIndex>,
+        candidates: impl Iterator<Item = ValidatorId>,
         limit: usize,
-        is_enough: impl Fn(&Committee, Stake) -> bool,
+        is_enough: impl Fn(&Roster, Stake) -> bool,
     ) -> Targets {
         let committee = self.committee();
         let (mut targets, mut stake) = (Targets::new(), Stake(0));
@@ -294,7 +294,7 @@ impl NetworkView {
 }
 
 /// Weighted, because Byzantine validators with less than 1/3 of stake can be the most numerous.
-fn shuffle_by_stake(committee: &Committee, rng: &mut impl Rng) -> Vec<ValidatorIndex> {
+fn shuffle_by_stake(committee: &Roster, rng: &mut impl Rng) -> Vec<ValidatorId> {
     let mut order: Vec<_> = committee.iter_validators().collect();
     order.sort_by_cached_key(|&validator| {
         let exponential = rng.random::<f64>().ln().abs();

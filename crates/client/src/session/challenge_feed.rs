@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::api::MAX_PROVIDERS_PER_REQUEST;
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{ProviderId, ValidatorId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -46,12 +46,12 @@ struct StreamGroup {
     _streams: JoinSet<()>,
 }
 
-fn find_driver((_, driver): &Subscriber, validator: ValidatorIndex) -> Option<Arc<Driver>> {
+fn find_driver((_, driver): &Subscriber, validator: ValidatorId) -> Option<Arc<Driver>> {
     driver.upgrade().filter(|driver| driver.is_subscribed(validator))
 }
 
 /// Sorts `subscribers` by provider, and removes repeated and former ones.
-fn normalize_subscribers(subscribers: &mut Vec<Subscriber>, validator: ValidatorIndex) {
+fn normalize_subscribers(subscribers: &mut Vec<Subscriber>, validator: ValidatorId) {
     subscribers.retain(|entry| find_driver(entry, validator).is_some());
     subscribers.sort_by_key(|(provider, driver)| (*provider, driver.as_ptr()));
     subscribers.dedup_by_key(|(_, driver)| driver.as_ptr());
@@ -59,7 +59,7 @@ fn normalize_subscribers(subscribers: &mut Vec<Subscriber>, validator: Validator
 
 impl Shared {
     /// Lets the sessions that stream from a failing `validator` move to another one.
-    pub fn wake_subscribers(&self, validator: ValidatorIndex) {
+    pub fn wake_subscribers(&self, validator: ValidatorId) {
         let subscribers =
             self.get_link(validator).sessions.challenge_feed.subscribers.lock().clone();
         for driver in subscribers.iter().filter_map(|entry| find_driver(entry, validator)) {
@@ -69,7 +69,7 @@ impl Shared {
 }
 
 impl Client {
-    pub(super) fn add_subscriber(&self, validator: ValidatorIndex, subscriber: Subscriber) {
+    pub(super) fn add_subscriber(&self, validator: ValidatorId, subscriber: Subscriber) {
         let feed = &self.shared.get_link(validator).sessions.challenge_feed;
         let mut subscribers = feed.subscribers.lock();
         subscribers.push(subscriber.clone());
@@ -82,7 +82,7 @@ impl Client {
         }
     }
 
-    async fn run_challenge_feed(self, validator: ValidatorIndex) {
+    async fn run_challenge_feed(self, validator: ValidatorId) {
         let feed = &self.shared.get_link(validator).sessions.challenge_feed;
         let is_active = |entry: &Subscriber| find_driver(entry, validator).is_some();
         let mut groups = Vec::<StreamGroup>::new();
@@ -125,7 +125,7 @@ impl Client {
     }
 
     /// `subscribers` is sorted by provider.
-    async fn forward_challenges(self, validator: ValidatorIndex, subscribers: Vec<Subscriber>) {
+    async fn forward_challenges(self, validator: ValidatorId, subscribers: Vec<Subscriber>) {
         let mut providers: Vec<_> = subscribers.iter().map(|entry| entry.0).collect();
         providers.dedup();
         let drivers = subscribers.iter().filter_map(|entry| find_driver(entry, validator));

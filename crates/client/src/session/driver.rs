@@ -6,8 +6,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use proofledger_types::{
-    Evidence, MAX_PROOFS_PER_SUBMISSION, Obligation, Round, SlotProof, SubmissionBody,
-    ValidatorIndex,
+    Evidence, MAX_PROOFS_PER_SUBMISSION, Obligation, Round, SlotProof, SubmissionBody, ValidatorId,
 };
 use smallvec::SmallVec;
 
@@ -94,7 +93,7 @@ impl Driver {
         state.0.has_room()
     }
 
-    pub(super) fn is_subscribed(&self, validator: ValidatorIndex) -> bool {
+    pub(super) fn is_subscribed(&self, validator: ValidatorId) -> bool {
         self.state.lock().0.is_subscribed(validator)
     }
 

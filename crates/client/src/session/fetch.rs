@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use proofledger_types::api::{MAX_PAGE_ITEMS, SlotInfo};
 use proofledger_types::{
-    Committee, Digest, Obligation, OwedSlot, Period, ProviderId, SlotContent, SlotId,
+    Digest, Obligation, OwedSlot, Period, ProviderId, Roster, SlotContent, SlotId,
     VERDICT_CHUNK_SPAN, Verdict, VerdictProof, hash_owed_slots,
 };
 use tokio::sync::OnceCell;
@@ -47,7 +47,7 @@ impl Client {
     /// Returns the content of `slot`, as more than 1/3 of stake reports it.
     pub async fn fetch_content(self, slot: SlotId) -> Result<SlotContent, ClientError> {
         let path = &format!("/v1/slots/{slot}");
-        self.fetch_agreed(Committee::exceeds_one_third, |endpoint| async move {
+        self.fetch_agreed(Roster::exceeds_one_third, |endpoint| async move {
             Ok(endpoint.fetch_json::<SlotInfo>(path).await?.content)
         })
         .await

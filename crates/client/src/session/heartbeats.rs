@@ -11,7 +11,7 @@ use proofledger_types::api::{
     HEARTBEAT_PATH, HeartbeatRequest, HeartbeatResponse, MAX_CREDENTIALS_PER_REQUEST,
     MAX_HEARTBEAT_PROVIDERS,
 };
-use proofledger_types::{ProviderId, ValidatorIndex, encode};
+use proofledger_types::{ProviderId, ValidatorId, encode};
 use tokio::time::{sleep, timeout};
 
 use super::Driver;
@@ -60,7 +60,7 @@ impl Driver {
             let shared = &self.client.shared;
             let request =
                 HeartbeatRequest { providers: vec![self.config.provider], is_stopping: true };
-            let validators = shared.chain.latest_epoch().committee().iter_validators();
+            let validators = shared.chain.latest_epoch().roster().iter_validators();
             let requests = validators.map(|validator| shared.send_heartbeat(validator, &request));
             _ = timeout(STOP_TIMEOUT, join_all(requests)).await;
         }
@@ -106,7 +106,7 @@ impl Shared {
     }
 
     /// Repeats `request` with the credentials that `validator` says it lacks.
-    async fn send_heartbeat(&self, validator: ValidatorIndex, request: &HeartbeatRequest) {
+    async fn send_heartbeat(&self, validator: ValidatorId, request: &HeartbeatRequest) {
         let _guard = self.heartbeats.request_locks[validator.to_usize()].lock().await;
         let (endpoint, provider_count) =
             (&self.get_link(validator).endpoint, request.providers.len());

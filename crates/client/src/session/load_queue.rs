@@ -4,7 +4,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, ValidatorId};
 
 use super::Driver;
 use crate::batch_queue::{BatchEntry, BatchQueue};
@@ -68,18 +68,14 @@ impl BatchEntry for LoadQuery {
 }
 
 impl Shared {
-    pub(super) fn enqueue_load_query(
-        self: &Arc<Self>,
-        validator: ValidatorIndex,
-        query: LoadQuery,
-    ) {
+    pub(super) fn enqueue_load_query(self: &Arc<Self>, validator: ValidatorId, query: LoadQuery) {
         // A session treats a query that found no room like one that got no answer.
         if let Ok(true) = self.get_link(validator).sessions.load_queue.queries.push_entry(query) {
             self.runtime.spawn(self.clone().drain_load_queries(validator));
         }
     }
 
-    async fn drain_load_queries(self: Arc<Self>, validator: ValidatorIndex) {
+    async fn drain_load_queries(self: Arc<Self>, validator: ValidatorId) {
         let LoadQueue { queries, pacer } = &self.get_link(validator).sessions.load_queue;
         let max_pause = self.timing.get_min_duration(MAX_PAUSE_ROUNDS);
         let wait_for_pause = async || {
@@ -95,11 +91,7 @@ impl Shared {
         queries.drain_when_ready(wait_for_pause, |_| REQUEST_INTERVAL, send).await;
     }
 
-    async fn send_load_queries(
-        self: Arc<Self>,
-        validator: ValidatorIndex,
-        mut batch: Vec<LoadQuery>,
-    ) {
+    async fn send_load_queries(self: Arc<Self>, validator: ValidatorId, mut batch: Vec<LoadQuery>) {
         batch.sort_unstable_by_key(|query| query.0.as_ptr());
         batch.dedup_by_key(|query| query.0.as_ptr());
         let table = match self.get_link(validator).endpoint.fetch_load_table().await {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::api::{CertifiedStatus, MAX_PROVIDERS_PER_REQUEST};
-use proofledger_types::{ProviderId, ValidatorIndex};
+use proofledger_types::{ProviderId, ValidatorId};
 
 use super::Driver;
 use crate::ClientError;
@@ -44,7 +44,7 @@ impl BatchEntry for StatusQuery {
 
 /// Completes once the answer has proved large, and no session of `batch` needs it. A silent validator is
 /// left to its timeout, which marks it as failing.
-async fn wait_until_surplus(validator: ValidatorIndex, batch: &[StatusQuery], progress: &Progress) {
+async fn wait_until_surplus(validator: ValidatorId, batch: &[StatusQuery], progress: &Progress) {
     let is_needed = |driver: Arc<Driver>| {
         driver.read_session(|session, context| session.needs_large_status(context, validator))
     };
@@ -58,7 +58,7 @@ async fn wait_until_surplus(validator: ValidatorIndex, batch: &[StatusQuery], pr
 impl Shared {
     pub(super) fn enqueue_status_query(
         self: &Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         query: StatusQuery,
     ) {
         let queue = &self.get_link(validator).sessions.status_queue;
@@ -74,7 +74,7 @@ impl Shared {
         }
     }
 
-    async fn drain_status_queries(self: Arc<Self>, validator: ValidatorIndex) {
+    async fn drain_status_queries(self: Arc<Self>, validator: ValidatorId) {
         let interval = self.timing.status_batch_interval;
         let queue = &self.get_link(validator).sessions.status_queue;
         let send = |batch: Vec<StatusQuery>| {
@@ -85,11 +85,7 @@ impl Shared {
         queue.queries.drain_entries(|_| interval, send).await;
     }
 
-    async fn send_status_queries(
-        self: Arc<Self>,
-        validator: ValidatorIndex,
-        batch: Vec<StatusQuery>,
-    ) {
+    async fn send_status_queries(self: Arc<Self>, validator: ValidatorId, batch: Vec<StatusQuery>) {
         let mut providers: Vec<_> = batch.iter().map(|query| query.0).collect();
         providers.sort_unstable();
         providers.dedup();
@@ -128,7 +124,7 @@ impl Shared {
 
     async fn fetch_certified_status(
         self: &Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         providers: &[ProviderId],
     ) -> Result<CertifiedStatus, ClientError> {
         {

@@ -144,7 +144,7 @@ async fn many_validators_with_little_stake_cannot_hold_a_list_by_dripping_it() {
     })
     .await;
     let client = network.create_client(ClientConfig::default());
-    for validator in (20..23).map(ValidatorIndex) {
+    for validator in (20..23).map(ValidatorId) {
         client.with_validator(validator).get_status().await.unwrap_err();
     }
     assert_eq!(fetch_missing_slots(&client).await.unwrap(), [7, 8].map(SlotId));

@@ -41,7 +41,7 @@ async fn start_large_committee(
     (network.clone(), Client::new(network.chain.clone(), config).unwrap())
 }
 
-fn list_contacted(network: &Network) -> BTreeSet<ValidatorIndex> {
+fn list_contacted(network: &Network) -> BTreeSet<ValidatorId> {
     network.connections.lock().iter().map(|connection| connection.0).collect()
 }
 
@@ -74,7 +74,7 @@ async fn session_contacts_a_sample_and_keeps_one_connection() {
 
 #[tokio::test]
 async fn session_finds_the_only_nearby_validator() {
-    const NEARBY: ValidatorIndex = ValidatorIndex(17);
+    const NEARBY: ValidatorId = ValidatorId(17);
     let (_, client) = start_large_committee(1, |request| {
         match (answer_idle_provider(request, Round(1)), request.uri.path()) {
             (Response::Document { binary, .. }, "/v1/load") if request.validator != NEARBY => {
@@ -129,7 +129,7 @@ async fn connections_come_from_the_source_address() {
 }
 
 fn get_address(network: &Network, validator: u16) -> SocketAddr {
-    let url = &network.chain.get_addresses(ValidatorIndex(validator)).api_url;
+    let url = &network.chain.get_addresses(ValidatorId(validator)).api_url;
     url.trim_start_matches("http://").parse().unwrap()
 }
 
@@ -242,7 +242,7 @@ async fn answers_of_many_validators_at_once_get_more_time_than_one() {
     .await;
     let client = &network.create_client(ClientConfig { request_timeout, ..Default::default() });
     let fetch_metrics = async |validator| client.with_validator(validator).get_metrics().await;
-    let validators = network.chain.genesis_epoch().committee().iter_validators();
+    let validators = network.chain.genesis_epoch().roster().iter_validators();
     for result in futures::future::join_all(validators.map(fetch_metrics)).await {
         result.unwrap();
     }

@@ -21,12 +21,12 @@ use tokio_util::either::Either;
 
 pub const SEED: TestnetSeed = TestnetSeed(7);
 /// Every client's first choice.
-pub const FIRST: ValidatorIndex = ValidatorIndex(0);
+pub const FIRST: ValidatorId = ValidatorId(0);
 
 #[derive(Clone)]
 pub struct Request {
     pub chain: Arc<Chain>,
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub uri: hyper::Uri,
     pub headers: hyper::HeaderMap,
     pub body: Bytes,
@@ -91,7 +91,7 @@ pub fn format_slash_event(sequence: u64) -> String {
     format!(":\n\nid: {sequence}\ndata: {}\n\n", serde_json::to_string(&slash).unwrap())
 }
 
-pub fn derive_keys(validator: ValidatorIndex) -> ValidatorKeys {
+pub fn derive_keys(validator: ValidatorId) -> ValidatorKeys {
     ValidatorKeys::from_seed(&SEED.derive_validator_seed(validator))
 }
 
@@ -116,7 +116,7 @@ impl Request {
             (vec![ItemResult::Receipted; obligations.len()], derive_keys(self.validator));
         let receipt = Receipt::sign(
             self.chain.genesis_epoch(),
-            self.validator,
+            ValidatorIndex(self.validator.0),
             &keys.signing_key,
             obligations,
         );
@@ -171,7 +171,7 @@ impl Request {
                 .share
         };
         let shares: Vec<_> =
-            self.chain.genesis_epoch().committee().iter_validators().map(sign).collect();
+            self.chain.genesis_epoch().roster().iter_validators().map(sign).collect();
         let bytes = shares.chunks(8).map(|chunk| u8::MAX >> (8 - chunk.len()));
         let signers = Bitmap(bytes.collect());
         let signature = self.chain.genesis_epoch().aggregate_shares(&shares).unwrap();
@@ -183,7 +183,7 @@ impl Request {
 pub struct Network {
     pub chain: Arc<Chain>,
     /// The validator and the client's address of each connection so far, with whether it is open.
-    pub connections: Mutex<Vec<(ValidatorIndex, SocketAddr, bool)>>,
+    pub connections: Mutex<Vec<(ValidatorId, SocketAddr, bool)>>,
     requests: Mutex<Vec<Request>>,
     script: Box<dyn Fn(&Request) -> Response + Send + Sync>,
     tls: Option<TlsAcceptor>,
@@ -242,7 +242,7 @@ impl Network {
         let (chain, script) = (Arc::new(Chain::new(genesis).unwrap()), Box::new(script));
         let (connections, requests) = Default::default();
         let network = Arc::new(Self { chain, connections, requests, script, tls });
-        for (listener, validator) in listeners.into_iter().zip((0..).map(ValidatorIndex)) {
+        for (listener, validator) in listeners.into_iter().zip((0..).map(ValidatorId)) {
             let network = network.clone();
             tokio::spawn(async move {
                 while let Ok((socket, address)) = listener.accept().await {
@@ -284,7 +284,7 @@ impl Network {
 
     async fn serve_connection(
         self: Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         socket: TcpStream,
     ) -> Option<()> {
         socket.set_nodelay(true).ok()?;
@@ -304,7 +304,7 @@ impl Network {
 
     async fn serve_request(
         self: Arc<Self>,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         request: hyper::Request<Incoming>,
     ) -> Result<hyper::Response<UnsyncBoxBody<Bytes, Infallible>>, Infallible> {
         let (head, body) = request.into_parts();

@@ -236,7 +236,7 @@ async fn session_follows_a_restart_whose_clocks_are_behind_the_abandoned_commits
 async fn client_without_a_session_leaves_the_epochs_that_a_restart_has_abandoned() {
     let earlier = [plan_handover(6), plan_handover(7)];
     let network = RestartingNetwork::start(LATEST_PROTOCOL_VERSION, &earlier).await;
-    let client = network.client.with_validator(ValidatorIndex(1));
+    let client = network.client.with_validator(ValidatorId(1));
     let fetch_epoch = async || {
         client.get_latest_certificate().await.unwrap();
         let epoch = client.chain().latest_epoch();
@@ -266,7 +266,7 @@ async fn client_refuses_an_abandoned_checkpoint_that_it_has_verified_before() {
     let network = RestartingNetwork::start(LATEST_PROTOCOL_VERSION, &[]).await;
     network.restart_chain(build_history(&[plan_restart(1, 8)]));
     let fetch_latest = async |index| {
-        network.client.with_validator(ValidatorIndex(index)).get_latest_certificate().await
+        network.client.with_validator(ValidatorId(index)).get_latest_certificate().await
     };
     fetch_latest(0).await.unwrap();
     assert_eq!(fetch_latest(1).await.unwrap().checkpoint.get_incarnation().generation, 1);
@@ -279,7 +279,7 @@ async fn client_refuses_a_second_incarnation_of_its_generation() {
     let network = RestartingNetwork::start(LATEST_PROTOCOL_VERSION, &[plan_restart(1, 7)]).await;
     network.client.get_latest_certificate().await.unwrap();
     network.restart_chain(build_history(&[plan_restart(1, 8)]));
-    network.client.with_validator(ValidatorIndex(1)).get_latest_certificate().await.unwrap_err();
+    network.client.with_validator(ValidatorId(1)).get_latest_certificate().await.unwrap_err();
     assert_eq!(network.client.chain().latest_epoch().parameters().slash_amount, Amount(7));
 }
 

@@ -166,7 +166,7 @@ async fn sessions_confirm_past_a_censor_and_share_their_requests() {
 fn certify_submissions(request: &Request) -> CertifiedResponse {
     let ordered = request.submissions.iter().cloned().map(OrderedSubmission::from);
     let body = FragmentBody {
-        author: request.validator,
+        author: ValidatorIndex(request.validator.0),
         round: Round(100),
         due_round: Round(164),
         submissions: ordered.map(|submission| encode(&submission).into()).collect(),
@@ -180,7 +180,7 @@ fn certify_submissions(request: &Request) -> CertifiedResponse {
         siblings: tree.get_path(index as usize),
     };
     let sign_promise = |signer| {
-        let key = derive_keys(ValidatorIndex(signer)).signing_key;
+        let key = derive_keys(ValidatorId(signer)).signing_key;
         request.chain.identity().sign_promise(&key, &header.compute_digest())
     };
     let receipt = CertifiedReceipt {
@@ -241,7 +241,7 @@ async fn forged_certified_receipt_is_replaced_by_another_validators() {
         let certified = log.0.lock().remove(0);
         certified.verify(&network.chain).unwrap();
         assert_eq!(network.list_requests("/v1/submissions")[0].validator, FIRST);
-        assert_ne!(certified.certified_receipt.header.author, FIRST, "forgery {index}");
+        assert_ne!(certified.certified_receipt.header.author.0, FIRST.0, "forgery {index}");
     }
 }
 
@@ -378,7 +378,7 @@ async fn unanswered_proofs_and_load_queries_of_many_sessions_wait_in_the_client(
         client.start_session(SessionConfig::new(provider, derive_client_key(), evidence, observer))
     };
     let _sessions: Vec<_> = (0..PROVIDER_COUNT).map(start_session).collect();
-    let count_submissions = |is_proof: bool, validator: Option<ValidatorIndex>| {
+    let count_submissions = |is_proof: bool, validator: Option<ValidatorId>| {
         let requests = network.list_requests("/v1/submissions").into_iter();
         (requests.filter(|request| validator.is_none_or(|only| request.validator == only)))
             .flat_map(|request| request.submissions)
@@ -390,7 +390,7 @@ async fn unanswered_proofs_and_load_queries_of_many_sessions_wait_in_the_client(
     wait_until(async || count_submissions(true, None) >= 8).await;
     tokio::time::sleep(Duration::from_secs(3)).await;
     assert!(count_submissions(true, Some(FIRST)) <= (128 << 10) / LARGE_EVIDENCE_BYTES);
-    for validator in network.chain.genesis_epoch().committee().iter_validators() {
+    for validator in network.chain.genesis_epoch().roster().iter_validators() {
         let requests = network.list_requests("/v1/load");
         // One of them is the ping.
         assert!(requests.iter().filter(|request| request.validator == validator).count() <= 9);

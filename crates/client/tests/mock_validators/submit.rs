@@ -103,7 +103,7 @@ async fn each_faulty_answer_leads_to_a_receipt_from_another_validator() {
         |request| edit_response(request, |body| body.receipt.as_mut().unwrap().signature.0[0] ^= 1),
         |request| {
             encode_response(
-                &Request { validator: ValidatorIndex(1), ..request.clone() }.receipt_items(),
+                &Request { validator: ValidatorId(1), ..request.clone() }.receipt_items(),
             )
         },
         |request| {

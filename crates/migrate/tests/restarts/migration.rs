@@ -143,14 +143,19 @@ fn extend_dag(cluster: &Cluster, export: &mut Export, get_signer: fn(usize) -> u
         for author in 0..4 {
             let (key, author) =
                 (cluster.build_config(get_signer(author)).keys, to_validator(author));
-            if export
-                .blocks
-                .iter()
-                .all(|known| (known.block.round(), known.block.author()) != (round, author))
-            {
+            if export.blocks.iter().all(|known| {
+                (known.block.round(), known.block.author()) != (round, ValidatorIndex(author.0))
+            }) {
                 let payload = payload.clone().into();
-                let block =
-                    Block::sign(epoch, &key.signing_key, author, round, 0, &parents, payload);
+                let block = Block::sign(
+                    epoch,
+                    &key.signing_key,
+                    ValidatorIndex(author.0),
+                    round,
+                    0,
+                    &parents,
+                    payload,
+                );
                 let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
                 export.blocks.push(BlockEnvelope { block: Arc::new(block), parent_digests });
             }

@@ -1,6 +1,6 @@
 //! Saving, retaining and reading snapshots.
 
-use proofledger_types::{CheckpointIndex, Limits, Round, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, Limits, Round, ValidatorId};
 use proofledger_validator::{
     ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, serve_request,
 };
@@ -42,7 +42,7 @@ fn snapshot_is_kept_until_its_download_ends() {
     let count_served_bytes = |peer, index, offset| {
         let request =
             CatchUpRequest::Chunk { blob: BlobId::Snapshot(CheckpointIndex(index)), offset };
-        match serve_request(&*storage, ValidatorIndex(peer), &request, &limits).unwrap() {
+        match serve_request(&*storage, ValidatorId(peer), &request, &limits).unwrap() {
             PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes, .. }) => {
                 Some(bytes?.len())
             }
@@ -80,9 +80,9 @@ fn snapshots_whose_pins_are_released_at_once_are_removed_over_several_saves() {
     };
     for peer in 1..=12 {
         assert_eq!(save_snapshot(peer.into()), usize::from(peer));
-        storage.set_snapshot_pin(ValidatorIndex(peer), Some(CheckpointIndex(peer.into())));
+        storage.set_snapshot_pin(ValidatorId(peer), Some(CheckpointIndex(peer.into())));
     }
-    (1..=12).for_each(|peer| storage.set_snapshot_pin(ValidatorIndex(peer), None));
+    (1..=12).for_each(|peer| storage.set_snapshot_pin(ValidatorId(peer), None));
     assert_eq!([13, 14, 15, 16].map(save_snapshot), [8, 4, 2, 2]);
     assert_eq!(storage.read_snapshot_checkpoint().unwrap().unwrap().checkpoint.index, 16);
 }

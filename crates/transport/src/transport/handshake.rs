@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use mio::net::TcpStream;
 use mio::{Interest, Token};
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
-use proofledger_types::{MAX_VALIDATORS, ValidatorIndex};
+use proofledger_types::{MAX_VALIDATORS, ValidatorId};
 use socket2::SockRef;
 use tracing::{debug, error};
 
@@ -29,7 +29,7 @@ impl Transport {
     /// A pending attempt may be slow or lost. So it stays open, and another one starts beside it: soon
     /// at the name's next address, and after each idle timeout at the same one.
     pub(super) fn dial_peers(&mut self, now: Instant) {
-        for peer in (self.own_index.0..self.peers.len() as u16).map(ValidatorIndex) {
+        for peer in (self.own_id.0..self.peers.len() as u16).map(ValidatorId) {
             let state = &mut self.peers[peer.to_usize()];
             if state.token.is_none() && now >= state.next_dial_at && !self.paused.contains(&peer) {
                 state.next_dial_at = now + self.idle_timeout;
@@ -48,7 +48,7 @@ impl Transport {
         }
     }
 
-    fn iter_attempts(&self, peer: ValidatorIndex) -> impl Iterator<Item = &Connection> {
+    fn iter_attempts(&self, peer: ValidatorId) -> impl Iterator<Item = &Connection> {
         self.connections.values().map(|it| &**it).filter(move |it| it.peer == Some(peer))
     }
 
@@ -58,21 +58,21 @@ impl Transport {
     }
 
     /// Returns whether a connection to `peer` is established or being dialed.
-    fn has_connection(&self, peer: ValidatorIndex) -> bool {
+    fn has_connection(&self, peer: ValidatorId) -> bool {
         self.iter_attempts(peer).next().is_some()
     }
 
     /// The own address is probed only once per idle timeout.
-    pub(super) fn schedule_redial(&mut self, peer: ValidatorIndex) {
-        if peer != self.own_index {
+    pub(super) fn schedule_redial(&mut self, peer: ValidatorId) {
+        if peer != self.own_id {
             self.peers[peer.to_usize()].next_dial_at = Instant::now();
         }
     }
 
-    fn dial_peer(&mut self, peer: ValidatorIndex, now: Instant) -> io::Result<()> {
+    fn dial_peer(&mut self, peer: ValidatorId, now: Instant) -> io::Result<()> {
         self.resolver.start_lookup(peer)?;
         let mut addresses = self.resolver.get_host(peer).addresses().to_vec();
-        if peer == self.own_index {
+        if peer == self.own_id {
             // The first dials wait for this probe, so it tries all addresses at once.
             let results = addresses.into_iter().map(|address| self.dial_address(peer, address));
             return results.reduce(Result::or).unwrap_or(Ok(()));
@@ -86,7 +86,7 @@ impl Transport {
         addresses.first().map_or(Ok(()), |&address| self.dial_address(peer, address))
     }
 
-    fn dial_address(&mut self, peer: ValidatorIndex, address: SocketAddr) -> io::Result<()> {
+    fn dial_address(&mut self, peer: ValidatorId, address: SocketAddr) -> io::Result<()> {
         self.resolver.get_host(peer).move_to_back(address);
         self.add_connection(TcpStream::connect(address)?, address, Some(peer))
     }
@@ -150,7 +150,7 @@ impl Transport {
         &mut self,
         mut socket: TcpStream,
         address: SocketAddr,
-        dialed: Option<ValidatorIndex>,
+        dialed: Option<ValidatorId>,
     ) -> io::Result<()> {
         socket.set_nodelay(true)?;
         SockRef::from(&socket).set_tcp_notsent_lowat(MAX_KERNEL_UNSENT_BYTES)?;
@@ -176,14 +176,14 @@ impl Transport {
         token: Token,
         handle_event: &mut impl FnMut(TransportEvent),
     ) -> io::Result<()> {
-        let (now, own_index) = (Instant::now(), self.own_index);
+        let (now, own_id) = (Instant::now(), self.own_id);
         let connection = self.connections.get_mut(&token).expect("the caller read from it");
         if connection.session.is_handshaking() {
             return Ok(());
         }
         let (dialed, address) = (connection.peer, connection.address);
         let peer = (self.tls.identify_peer(&connection.session))
-            .filter(|&peer| dialed.map_or(peer <= own_index, |dialed| dialed == peer))
+            .filter(|&peer| dialed.map_or(peer <= own_id, |dialed| dialed == peer))
             .ok_or_else(|| io::Error::other("the key belongs to an unexpected validator"))?;
         let Some(hello) = connection.received.take_hello()? else {
             // Another attempt that completed before the reply would replace this one at the peer.
@@ -199,7 +199,7 @@ impl Transport {
         }
 
         let state = &mut self.peers[peer.to_usize()];
-        let status = match peer == own_index {
+        let status = match peer == own_id {
             true => KeyStatus::Unique,
             false => {
                 state.instances.observe_instance(now, hello.instance_id, state.token.is_some())
@@ -210,7 +210,7 @@ impl Transport {
                 .queue_hello(Hello { instance_id: self.instance_id, recipient_status: status })?;
             self.sent_bytes += connection.write_socket(&mut self.write_buffer)? as u64;
         }
-        if peer == own_index {
+        if peer == own_id {
             self.connections.remove(&token);
             self.handle_probe(now, hello, address, dialed.is_some());
             return Ok(());
@@ -227,11 +227,11 @@ impl Transport {
         Ok(())
     }
 
-    fn cancel_other_attempts(&mut self, token: Token, peer: ValidatorIndex) {
+    fn cancel_other_attempts(&mut self, token: Token, peer: ValidatorId) {
         self.connections.retain(|&other, attempt| other == token || attempt.peer != Some(peer));
     }
 
-    fn establish_connection(&mut self, now: Instant, token: Token, peer: ValidatorIndex) {
+    fn establish_connection(&mut self, now: Instant, token: Token, peer: ValidatorId) {
         if let Some(replaced) = self.peers[peer.to_usize()].token {
             let cause = "the peer opened another connection";
             self.close_connection(replaced, io::Error::new(ErrorKind::ConnectionReset, cause));
@@ -248,7 +248,7 @@ impl Transport {
     /// Handles a connection whose other end has proved that it holds the own key. Of two such
     /// processes, the one that is not at the genesis address stops.
     fn handle_probe(&mut self, now: Instant, hello: Hello, address: SocketAddr, is_dialer: bool) {
-        let state = &mut self.peers[self.own_index.to_usize()];
+        let state = &mut self.peers[self.own_id.to_usize()];
         if hello.instance_id == self.instance_id {
             self.finish_probe(now);
         } else if is_dialer {
@@ -264,7 +264,7 @@ impl Transport {
     fn log_duplicates(
         &mut self,
         now: Instant,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         address: SocketAddr,
         peer_status: KeyStatus,
         own_status: KeyStatus,

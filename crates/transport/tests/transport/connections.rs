@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use proofledger_transport::LinkConditions;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use crate::network::*;
 
@@ -59,7 +59,7 @@ fn wrong_key_or_protocol_version_is_refused() {
         [(0, 9, 1), (1, 9, 1), (0, 2, 1), (1, 2, 1), (0, 0, 2)]
     {
         let mut network = Network::start_pair(|config| {
-            if config.own_index.to_usize() == impostor {
+            if config.own_id.to_usize() == impostor {
                 config.transport_seed = derive_keys(key_index).transport_seed;
                 config.protocol_version = protocol_version;
             }
@@ -91,7 +91,7 @@ fn send_limit_holds_between_two_polls_for_frames_of_any_size() {
         let mut network = Network::connect_pair();
         for _ in 0..frame_count {
             network.send_message(&vec![0; byte_count]);
-            assert!(network.transports[0].count_unsent_bytes(ValidatorIndex(1)) < 33 << 20);
+            assert!(network.transports[0].count_unsent_bytes(ValidatorId(1)) < 33 << 20);
         }
         assert_eq!(network.take_events(0, 1), [Event::Disconnected]);
     }
@@ -100,7 +100,7 @@ fn send_limit_holds_between_two_polls_for_frames_of_any_size() {
 #[test]
 fn paused_peer_is_not_read_and_loses_no_message() {
     let mut network = Network::connect_pair();
-    network.transports[1].set_paused_peers([ValidatorIndex(0)].into());
+    network.transports[1].set_paused_peers([ValidatorId(0)].into());
     let messages = [vec![1; MAX_MESSAGE_BYTES], vec![2]];
     for message in &messages {
         network.send_message(message);

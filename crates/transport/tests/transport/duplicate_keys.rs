@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use crate::network::*;
 
@@ -14,7 +14,7 @@ fn second_instance_stops_whether_or_not_it_dials_a_peer() {
         network.start_transport(index, |_| {});
         network.start_transport(index, |config| config.listen_address = spare_address);
         assert_eq!(network.take_events(1, 1), [Event::Failed(ErrorKind::AlreadyExists)]);
-        assert!(network.transports[0].has_duplicate_key(ValidatorIndex(index)));
+        assert!(network.transports[0].has_duplicate_key(ValidatorId(index)));
         assert_eq!(network.events[0], []);
     }
 }
@@ -32,7 +32,7 @@ fn peer_detects_instances_that_cannot_reach_each_other_and_keeps_the_first() {
     network.start_transport(0, |config| config.listen_address = spare_address);
     assert_eq!(network.take_events(2, 2), [Event::Connected, Event::Disconnected]);
     assert_eq!(network.take_events(0, 2), [Event::Disconnected, Event::Connected]);
-    assert!(network.transports[1].has_duplicate_key(ValidatorIndex(0)));
+    assert!(network.transports[1].has_duplicate_key(ValidatorId(0)));
     (0..300).for_each(|_| network.poll_transports());
     assert_eq!(network.events[0], []);
     assert_eq!(network.events[2], []);
@@ -48,5 +48,5 @@ fn restarts_are_not_duplicates() {
         assert_eq!(network.take_events(0, 2), [Event::Disconnected, Event::Connected]);
     }
     let mut transports = network.transports.iter();
-    assert!(!transports.any(|transport| transport.has_duplicate_key(ValidatorIndex(1))));
+    assert!(!transports.any(|transport| transport.has_duplicate_key(ValidatorId(1))));
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use proofledger_transport::{Frame, Transport, TransportConfig, TransportEvent, TransportOptions};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, Parameters, Registry, Stake, ValidatorId, ValidatorKeys};
 use tokio::net::TcpSocket;
 
 pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
@@ -81,7 +81,7 @@ impl Network {
         }
         let mut config = TransportConfig {
             chain: Arc::new(Chain::new(genesis).unwrap()),
-            own_index: ValidatorIndex(index),
+            own_id: ValidatorId(index),
             transport_seed: derive_keys(index).transport_seed,
             listen_address: self.addresses[usize::from(index)],
             protocol_version: 1,
@@ -130,10 +130,10 @@ impl Network {
     }
 
     pub fn send_frame(&mut self, frame: Frame) {
-        self.transports[0].send_frame(ValidatorIndex(1), frame, Duration::ZERO);
+        self.transports[0].send_frame(ValidatorId(1), frame, Duration::ZERO);
     }
 }
 
 pub fn derive_keys(index: u16) -> ValidatorKeys {
-    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorIndex(index)))
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorId(index)))
 }

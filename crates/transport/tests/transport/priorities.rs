@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proofledger_transport::{Frame, Priority};
-use proofledger_types::{Digest, ValidatorIndex};
+use proofledger_types::{Digest, ValidatorId};
 
 use crate::network::*;
 
@@ -24,7 +24,7 @@ fn receive_labels(network: &mut Network, count: usize) -> Vec<u8> {
 
 /// Sends `frames` until the socket is full, while the receiver does not read.
 fn fill_socket(network: &mut Network, frames: impl IntoIterator<Item = Frame>) {
-    network.transports[1].set_paused_peers([ValidatorIndex(0)].into());
+    network.transports[1].set_paused_peers([ValidatorId(0)].into());
     frames.into_iter().for_each(|frame| network.send_frame(frame));
     (0..20).for_each(|_| network.poll_transports());
     network.transports[1].set_paused_peers(BTreeSet::new());
@@ -48,7 +48,7 @@ fn bulk_messages_of_any_size_arrive_in_order() {
 fn urgent_frame_overtakes_a_partly_sent_bulk_frame() {
     let mut network = Network::connect_pair();
     fill_socket(&mut network, [build_frame(Priority::Response, 1, MAX_MESSAGE_BYTES)]);
-    let unsent_bytes = network.transports[0].count_unsent_bytes(ValidatorIndex(1));
+    let unsent_bytes = network.transports[0].count_unsent_bytes(ValidatorId(1));
     assert!((3 << 20..MAX_MESSAGE_BYTES).contains(&unsent_bytes), "{unsent_bytes} are unsent");
     network.send_frame(build_frame(Priority::Urgent, 2, 200_000));
     assert_eq!(receive_labels(&mut network, 2), [2, 1]);
@@ -94,7 +94,7 @@ fn fragments_have_their_own_send_limit() {
     let mut network = Network::connect_pair();
     let fragment = Frame::new(&vec![1; FRAGMENT_BYTES]).with_priority(Priority::Fragment);
     (0..60).for_each(|_| network.send_frame(fragment.clone()));
-    assert_eq!(network.transports[0].count_unsent_bytes(ValidatorIndex(1)), 0);
+    assert_eq!(network.transports[0].count_unsent_bytes(ValidatorId(1)), 0);
     (0..10).for_each(|_| network.send_frame(fragment.clone()));
     assert_eq!(network.take_events(0, 1), [Event::Disconnected]);
 }

@@ -6,7 +6,7 @@ use proofledger_protocol::wire_type;
 use super::HeartbeatStatus;
 use crate::{
     CheckpointIndex, CommitIndex, CompactAdoption, Digest, EpochIndex, Period, ProofScheme,
-    ProtocolVersion, QueueDelay, Round, ScheduledUpgrade, Stake, ValidatorIndex,
+    ProtocolVersion, QueueDelay, Round, ScheduledUpgrade, Stake, ValidatorId,
 };
 
 #[apply(wire_type)]
@@ -37,7 +37,7 @@ impl NodePhase {
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct PeerStatus {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub is_connected: bool,
     /// The round of its latest accepted block.
     pub round: Round,
@@ -126,7 +126,7 @@ pub enum RecoveryWait {
     #[error("waiting for the blocks up to round {round}")]
     History { round: Round },
     #[error("waiting for an answer from validator {validator}, which may hold a newer state")]
-    Answer { validator: ValidatorIndex },
+    Answer { validator: ValidatorId },
     #[error(
         "waiting for more than 2/3 of stake to apply the restart manifest of generation \
          {generation}; {voted_stake} of {total_stake} has voted for it"
@@ -205,7 +205,7 @@ pub struct ProtocolStatus {
     pub version: ProtocolVersion,
     pub scheduled_upgrade: Option<ScheduledUpgrade>,
     /// The running validators that announce `version + 1`.
-    pub supporting_validators: Vec<ValidatorIndex>,
+    pub supporting_validators: Vec<ValidatorId>,
     pub supporting_stake: Stake,
     pub total_stake: Stake,
     /// The scheme of new slots. Only in JSON.
@@ -222,7 +222,7 @@ pub struct ProtocolStatus {
 #[apply(wire_type)]
 pub struct NodeStatus {
     pub chain_id: Digest,
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub consensus: ConsensusStatus,
     pub ledger: LedgerStatus,
     /// The last checkpoint that the history endpoints serve with a certificate.

@@ -7,7 +7,7 @@ use proofledger_protocol::wire_type;
 use super::{ConsensusStatus, PeerStatus};
 use crate::{
     CertifiedReceipt, ChallengeId, DecodeError, QueueDelay, Receipt, Round, Submission,
-    ValidatorIndex, encode,
+    ValidatorId, encode,
 };
 
 pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
@@ -246,7 +246,7 @@ pub struct LoadTable {
 
 impl LoadTable {
     /// Returns the table of `validator`. `peers` has an entry for every validator, in order.
-    pub fn new(validator: ValidatorIndex, status: &ConsensusStatus, peers: &[PeerStatus]) -> Self {
+    pub fn new(validator: ValidatorId, status: &ConsensusStatus, peers: &[PeerStatus]) -> Self {
         let &ConsensusStatus { round, period_deadline_round, .. } = status;
         let get_delay = |peer: &PeerStatus| match peer.validator == validator {
             true => Some(status.get_evidence_delay()),

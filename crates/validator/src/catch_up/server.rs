@@ -1,6 +1,6 @@
 //! Answers a peer's catch-up requests from disk.
 
-use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorIndex, encode};
+use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorId, encode};
 
 use super::customers::{MAX_CUSTOMER_COUNT, hash_customers};
 use crate::{
@@ -16,7 +16,7 @@ const MAX_SUMMARY_BYTES: usize = MAX_PEER_MESSAGE_BYTES - 1024;
 /// Builds the answer to `request`. It reads the disk, so it belongs off the sequencer's thread.
 pub fn serve_request(
     store: &impl Store,
-    peer: ValidatorIndex,
+    peer: ValidatorId,
     request: &CatchUpRequest,
     limits: &Limits,
 ) -> StoreResult<PeerMessage> {
@@ -77,7 +77,7 @@ fn read_summary_page(
 
 fn read_chunk(
     store: &impl Store,
-    peer: ValidatorIndex,
+    peer: ValidatorId,
     limits: &Limits,
     blob: BlobId,
     offset: u64,

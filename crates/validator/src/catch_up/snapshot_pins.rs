@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use proofledger_types::{CheckpointIndex, Digest, ValidatorIndex, encode};
+use proofledger_types::{CheckpointIndex, Digest, ValidatorId, encode};
 
 /// A pin expires once this many snapshots have been saved since its peer's last request.
 const MAX_IDLE_SAVE_COUNT: u32 = 64;
@@ -23,7 +23,7 @@ pub struct SnapshotPins {
     /// Determines the levels.
     secret_seed: u64,
     /// Each pinned snapshot with the number of saves since the pin was set.
-    pins: BTreeMap<ValidatorIndex, (CheckpointIndex, u32)>,
+    pins: BTreeMap<ValidatorId, (CheckpointIndex, u32)>,
 }
 
 impl SnapshotPins {
@@ -31,7 +31,7 @@ impl SnapshotPins {
         Self { secret_seed, pins: BTreeMap::new() }
     }
 
-    pub fn set_pin(&mut self, peer: ValidatorIndex, index: Option<CheckpointIndex>) {
+    pub fn set_pin(&mut self, peer: ValidatorId, index: Option<CheckpointIndex>) {
         match index {
             Some(index) => self.pins.insert(peer, (index, 0)),
             None => self.pins.remove(&peer),
@@ -94,10 +94,10 @@ mod tests {
     #[test]
     fn pin_expires_unless_it_is_renewed() {
         let mut pins = SnapshotPins::default();
-        pins.set_pin(ValidatorIndex(0), Some(CheckpointIndex(1)));
+        pins.set_pin(ValidatorId(0), Some(CheckpointIndex(1)));
         for _ in 0..MAX_IDLE_SAVE_COUNT {
             assert!(pins.is_pinned(CheckpointIndex(1)));
-            pins.set_pin(ValidatorIndex(1), Some(CheckpointIndex(2)));
+            pins.set_pin(ValidatorId(1), Some(CheckpointIndex(2)));
             pins.record_save(CheckpointIndex(3), 1, 0);
         }
         assert_eq!([1, 2].map(|index| pins.is_pinned(CheckpointIndex(index))), [false, true]);
@@ -112,7 +112,7 @@ mod tests {
         snapshot_bytes: usize,
         volume_bytes: usize,
     ) -> u64 {
-        let (mut pins, honest_peer) = (SnapshotPins::new(secret_seed), ValidatorIndex(33));
+        let (mut pins, honest_peer) = (SnapshotPins::new(secret_seed), ValidatorId(33));
         let (mut download_index, mut pinned_count) = (CheckpointIndex(0), 0);
         for latest in (1..10_000).map(CheckpointIndex) {
             // The snapshot that this save displaces from the newest two is still stored.
@@ -130,7 +130,7 @@ mod tests {
                 return latest.0;
             }
             pins.pins.values_mut().for_each(|(_, save_count)| *save_count = 0);
-            pins.set_pin(ValidatorIndex((latest.0 % 33) as u16), Some(latest));
+            pins.set_pin(ValidatorId((latest.0 % 33) as u16), Some(latest));
             pins.set_pin(honest_peer, Some(download_index));
         }
         panic!("no download of {download_save_count} saves ends with secret_seed {secret_seed}");

@@ -1,12 +1,13 @@
 //! The end of an epoch: the closing vote, the exchange of handovers, and the start of the next core.
 //! `docs/epochs.md` has the argument.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::CommitState;
 use proofledger_ledger::Divergence;
-use proofledger_types::{EpochIndex, Handover, ValidatorIndex, Vote};
+use proofledger_types::{EpochIndex, Handover, ValidatorId, Vote};
 use tracing::{debug, error, info};
 
 use super::Follower;
@@ -30,7 +31,7 @@ struct Peer {
 
 #[derive(Default)]
 pub(super) struct Boundary {
-    peers: Vec<Peer>,
+    peers: BTreeMap<ValidatorId, Peer>,
     /// When the closing commit had been evaluated.
     closed_at: Option<Duration>,
     /// The number of the sync that covers the closing commit and every known handover.
@@ -40,12 +41,8 @@ pub(super) struct Boundary {
 }
 
 impl Boundary {
-    pub fn new(validator_count: usize) -> Self {
-        Self { peers: vec![Peer::default(); validator_count], ..Self::default() }
-    }
-
-    pub fn forget_peer(&mut self, peer: ValidatorIndex) {
-        self.peers[peer.to_usize()] = Peer::default();
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.peers.remove(&peer);
     }
 }
 
@@ -78,18 +75,18 @@ impl Follower {
     pub fn observe_peer_epoch(
         &mut self,
         now: Duration,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         epoch: EpochTag,
     ) -> bool {
         let is_unknown = epoch > EpochTag::new(self.config.chain.latest_epoch())
             && epoch.generation >= self.get_min_generation();
         let is_own = epoch == self.get_epoch_tag() && self.is_live();
-        let state = &mut self.core.boundary.peers[peer.to_usize()];
+        let state = self.core.boundary.peers.entry(peer).or_default();
         let has_entered = state.epoch < epoch && is_own;
         state.epoch = state.epoch.max(epoch);
         if is_unknown && now >= state.next_request_at {
             state.next_request_at = now + REPEAT_INTERVAL;
-            self.send_message(peer, PeerMessage::HandoverRequest(self.build_handover_request()));
+            self.send_to_peer(peer, PeerMessage::HandoverRequest(self.build_handover_request()));
         }
         has_entered
     }
@@ -99,9 +96,9 @@ impl Follower {
         self.config.chain.iter_handovers().nth(epoch.to_usize()).cloned().map(Arc::new)
     }
 
-    pub fn answer_handover_request(&mut self, peer: ValidatorIndex, request: &HandoverRequest) {
+    pub fn answer_handover_request(&mut self, peer: ValidatorId, request: &HandoverRequest) {
         if let Some(handovers) = select_handovers(&self.config.chain, request) {
-            self.send_message(peer, PeerMessage::Handovers(handovers));
+            self.send_to_peer(peer, PeerMessage::Handovers(handovers));
         }
     }
 
@@ -110,7 +107,7 @@ impl Follower {
     pub fn handle_handovers(
         &mut self,
         now: Duration,
-        source: Option<ValidatorIndex>,
+        source: Option<ValidatorId>,
         handovers: &[Handover],
     ) -> bool {
         let (chain, handovers) =
@@ -141,7 +138,7 @@ impl Follower {
         }
         self.core.boundary.sync_number = self.start_sync(now);
         if let Some(source) = source {
-            self.core.boundary.peers[source.to_usize()].next_request_at = now;
+            self.core.boundary.peers.entry(source).or_default().next_request_at = now;
         }
         self.next_tick_at = now;
         true

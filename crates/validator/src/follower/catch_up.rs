@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Commit;
-use proofledger_types::{CheckpointIndex, CommitIndex, EpochIndex, ValidatorIndex};
+use proofledger_types::{CheckpointIndex, CommitIndex, EpochIndex, ValidatorId};
 use tracing::info;
 
 use super::epoch_core::EpochCore;
@@ -79,9 +79,10 @@ impl Follower {
     pub fn handle_catch_up_response(
         &mut self,
         now: Duration,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         response: CatchUpResponse,
     ) {
+        let Some(peer) = self.core.epoch.find_index(peer) else { return };
         match response {
             CatchUpResponse::Fragments(response) => {
                 self.core.assembler.handle_response(now, peer, response)
@@ -242,7 +243,7 @@ impl Follower {
 
     pub fn answer_request(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         request: CatchUpRequest,
         cache: &impl FragmentCache,
     ) {
@@ -251,7 +252,7 @@ impl Follower {
             && let Some(response) = self.answer_from_memory(request, cache)
         {
             let response = CatchUpResponse::Fragments(response);
-            return self.send_message(peer, PeerMessage::CatchUpResponse(response));
+            return self.send_to_peer(peer, PeerMessage::CatchUpResponse(response));
         }
         self.effects.push_back(Effect::Serve { peer, request });
     }

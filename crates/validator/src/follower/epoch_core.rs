@@ -1,10 +1,11 @@
 //! The state of the follower that belongs to one epoch. It is rebuilt at each boundary.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
-use proofledger_types::{Epoch, ValidatorIndex};
+use proofledger_types::{Epoch, ValidatorId, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
@@ -27,7 +28,8 @@ pub(super) struct EpochCore {
     pub catch_up: CatchUp,
     pub boundary: Boundary,
     pub restart_votes: RestartVotes,
-    pub is_connected: Vec<bool>,
+    /// The peers with a connection, whether or not they are members.
+    pub connected: BTreeSet<ValidatorId>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
     pub new_votes: Vec<BlockVote>,
 }
@@ -41,7 +43,7 @@ impl EpochCore {
         blocks: Vec<BlockEnvelope>,
         now: Duration,
     ) -> Result<Self, FatalError> {
-        let (own_index, committee) = (config.find_own_index(&epoch)?, epoch.committee());
+        let own_index = config.find_own_index(&epoch)?;
         let consensus_config = proofledger_consensus::Config {
             epoch: epoch.clone(),
             own_index,
@@ -57,36 +59,36 @@ impl EpochCore {
             assembler: Assembler::new(epoch.clone(), own_index.unwrap_or_default()),
             recent_payloads: RecentPayloads::default(),
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
-            boundary: Boundary::new(committee.size()),
+            boundary: Boundary::default(),
             restart_votes: RestartVotes::default(),
-            is_connected: committee.iter_validators().map(|peer| Some(peer) == own_index).collect(),
+            connected: BTreeSet::new(),
             new_votes,
             epoch,
         })
     }
 
-    /// Takes over what outlives an epoch: the backfill, and the connection and the debt of each
-    /// validator that stays.
-    pub fn inherit_state(&mut self, now: Duration, mut previous: Self) {
-        for peer in self.epoch.clone().committee().iter_validators() {
-            let id = self.epoch.get_member(peer).id;
-            let Some(previous_index) = previous.epoch.find_member(|member| member.id == id) else {
-                continue;
-            };
-            if Some(peer) != self.own_index && previous.is_connected[previous_index.to_usize()] {
-                self.set_connected(peer, true);
-                self.consensus.handle_connected(now, peer);
+    /// Takes over what outlives an epoch: the backfill, and the connection and the debt of each peer.
+    pub fn inherit_state(&mut self, now: Duration, previous: Self) {
+        for &peer in &previous.connected {
+            self.set_connected(peer, true);
+            if let Some(index) = self.epoch.find_index(peer) {
+                self.consensus.handle_connected(now, index);
             }
-            self.budgets.inherit_account(peer, &mut previous.budgets, previous_index);
         }
+        self.budgets.inherit_accounts(previous.budgets, &self.connected);
         self.catch_up.inherit_backfill(previous.catch_up);
     }
 
-    pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
-        self.is_connected[peer.to_usize()] = is_connected;
+    pub fn set_connected(&mut self, peer: ValidatorId, is_connected: bool) {
+        match is_connected {
+            true => self.connected.insert(peer),
+            false => self.connected.remove(&peer),
+        };
         self.budgets.clear_queues(peer);
-        self.catch_up.set_connected(peer, is_connected);
-        self.assembler.set_connected(peer, is_connected);
         self.boundary.forget_peer(peer);
+        if let Some(index) = self.epoch.find_index(peer) {
+            self.catch_up.set_connected(index, is_connected);
+            self.assembler.set_connected(index, is_connected);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{Round, Stake, ValidatorIndex};
+use proofledger_types::{Round, Stake, ValidatorId, ValidatorIndex};
 
 use super::Follower;
 use crate::peer_budget::{PeerBudgets, cost};
@@ -18,22 +18,25 @@ impl Follower {
         &mut self.core.budgets
     }
 
-    pub fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
+    pub fn set_connected(&mut self, now: Duration, peer: ValidatorId, is_connected: bool) {
         self.core.set_connected(peer, is_connected);
-        if !is_connected {
-            self.core.consensus.handle_disconnected(now, peer);
+        if !is_connected && let Some(index) = self.core.epoch.find_index(peer) {
+            self.core.consensus.handle_disconnected(now, index);
         }
         self.next_tick_at = now;
     }
 
     /// Sends `peer` what it may have missed.
-    pub fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
-        self.core.consensus.handle_connected(now, peer);
+    pub fn send_initial_messages(&mut self, now: Duration, peer: ValidatorId) {
+        if let Some(index) = self.core.epoch.find_index(peer) {
+            self.core.consensus.handle_connected(now, index);
+        }
     }
 
     /// A member counts as connected to itself.
     pub fn is_connected(&self, validator: ValidatorIndex) -> bool {
-        self.core.is_connected[validator.to_usize()]
+        Some(validator) == self.core.own_index
+            || self.core.connected.contains(&self.core.epoch.get_id(validator))
     }
 
     pub fn has_connected_quorum(&self) -> bool {
@@ -57,7 +60,12 @@ impl Follower {
         EpochTag::new(&self.core.epoch)
     }
 
+    /// Sends `message` to a member of [`Self::epoch`].
     pub fn send_message(&mut self, to: ValidatorIndex, message: PeerMessage) {
+        self.send_to_peer(self.core.epoch.get_id(to), message);
+    }
+
+    pub fn send_to_peer(&mut self, to: ValidatorId, message: PeerMessage) {
         match message {
             PeerMessage::Consensus(Message::FetchResponse(_))
             | PeerMessage::RecoveryAnswer(_)
@@ -79,7 +87,7 @@ impl Follower {
         self.effects.push_back(Effect::Broadcast(message.into_envelope(self.get_epoch_tag())));
     }
 
-    pub(super) fn charge_answer(&mut self, peer: ValidatorIndex, byte_count: usize) {
+    pub(super) fn charge_answer(&mut self, peer: ValidatorId, byte_count: usize) {
         self.core.budgets.charge_answer(peer, cost::estimate_answer(byte_count), byte_count);
     }
 }

@@ -35,6 +35,10 @@ pub(super) struct Account {
 }
 
 impl Account {
+    pub fn new(capacity: Cost) -> Self {
+        Self { message_balance: capacity, answer_balance: capacity, ..Self::default() }
+    }
+
     pub fn add_credit(&mut self, credit: Cost, capacity: Cost) {
         let message_credit = credit.min(capacity - self.message_balance);
         self.message_balance += message_credit;

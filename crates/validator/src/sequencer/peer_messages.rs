@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{ValidatorIndex, decode};
+use proofledger_types::{ValidatorId, ValidatorIndex, decode};
 use tracing::debug;
 
 use super::Sequencer;
@@ -13,40 +13,44 @@ use crate::{CatchUpRequest, PeerEnvelope, PeerMessage, PeerUsage};
 
 impl<Ticket> Sequencer<Ticket> {
     /// Reports a new connection. It may replace one whose end was not reported.
-    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorIndex) {
+    pub fn handle_connected(&mut self, now: Duration, peer: ValidatorId) {
         self.follower.budgets_mut().charge_input(peer, cost::CONNECTION_COST);
         self.set_connected(now, peer, true);
         self.send_initial_messages(now, peer);
     }
 
-    pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorIndex) {
+    pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorId) {
         self.set_connected(now, peer, false);
     }
 
-    fn set_connected(&mut self, now: Duration, peer: ValidatorIndex, is_connected: bool) {
+    fn set_connected(&mut self, now: Duration, peer: ValidatorId, is_connected: bool) {
         self.follower.set_connected(now, peer, is_connected);
-        if let Some(proposer) = &mut self.proposer {
-            proposer.set_connected(peer, is_connected);
+        if let Some(index) = self.epoch().find_index(peer)
+            && let Some(proposer) = &mut self.proposer
+        {
+            proposer.set_connected(index, is_connected);
         }
     }
 
-    fn send_initial_messages(&mut self, now: Duration, peer: ValidatorIndex) {
-        if let Some(proposer) = self.proposer.as_mut().filter(|_| self.follower.is_live()) {
-            proposer.send_initial_messages(&mut self.follower, peer);
+    fn send_initial_messages(&mut self, now: Duration, peer: ValidatorId) {
+        if let Some(index) = self.epoch().find_index(peer)
+            && let Some(proposer) = self.proposer.as_mut().filter(|_| self.follower.is_live())
+        {
+            proposer.send_initial_messages(&mut self.follower, index);
         }
         self.follower.send_initial_messages(now, peer);
     }
 
     /// Handles a message from the authenticated validator `from`. A request, and any message of a
     /// throttled peer, is queued for [`Self::advance`].
-    pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
+    pub fn handle_message(&mut self, now: Duration, from: ValidatorId, envelope: PeerEnvelope) {
         if let Some(envelope) = self.follower.budgets_mut().admit_message(from, envelope) {
             self.route_message(now, from, envelope);
         }
     }
 
     /// Like [`Self::handle_message`]. A malformed message is charged and ignored.
-    pub fn handle_encoded_message(&mut self, now: Duration, from: ValidatorIndex, bytes: &[u8]) {
+    pub fn handle_encoded_message(&mut self, now: Duration, from: ValidatorId, bytes: &[u8]) {
         match decode(bytes) {
             Ok(envelope) => self.handle_message(now, from, envelope),
             Err(error) => {
@@ -59,7 +63,7 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Charges `peer` for a socket read, of which `overhead_bytes` belong to no message.
-    pub fn charge_read(&mut self, peer: ValidatorIndex, byte_count: usize, overhead_bytes: usize) {
+    pub fn charge_read(&mut self, peer: ValidatorId, byte_count: usize, overhead_bytes: usize) {
         let read_cost = cost::estimate_read(byte_count, overhead_bytes);
         self.follower.budgets_mut().charge_input(peer, read_cost);
     }
@@ -68,7 +72,7 @@ impl<Ticket> Sequencer<Ticket> {
     /// The size of a stored item, which is read whole, is not known in advance.
     pub fn charge_served(
         &mut self,
-        peer: ValidatorIndex,
+        peer: ValidatorId,
         request: &CatchUpRequest,
         cpu_time: Duration,
     ) {
@@ -79,19 +83,18 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Reports, before [`Self::advance`], the bytes that are queued or being served for each peer.
     /// A host without send queues need not call it.
-    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorIndex) -> usize) {
+    pub fn update_unsent_bytes(&mut self, count_bytes: impl Fn(ValidatorId) -> usize) {
         self.follower.budgets_mut().update_unsent_bytes(count_bytes);
     }
 
     /// Returns the peers from which the host should not read until the next [`Self::advance`].
     /// Otherwise their messages are dropped past `peer_deferred_bytes`.
-    pub fn get_throttled_peers(&self) -> BTreeSet<ValidatorIndex> {
+    pub fn get_throttled_peers(&self) -> BTreeSet<ValidatorId> {
         let budgets = self.follower.budgets();
         budgets.iter_backlogged_peers().filter(|&peer| budgets.is_throttled(peer)).collect()
     }
 
-    /// Iterates in the order of the committee.
-    pub fn iter_peer_usages(&self) -> impl Iterator<Item = PeerUsage> {
+    pub fn iter_peer_usages(&self) -> impl Iterator<Item = (ValidatorId, PeerUsage)> {
         self.follower.budgets().iter_usages()
     }
 
@@ -119,31 +122,47 @@ impl<Ticket> Sequencer<Ticket> {
         let mut block_sizes = Vec::new();
         self.log_consensus_events(now, |byte_count| block_sizes.push(byte_count));
         let costs = block_sizes.into_iter().take(fetched_count).map(cost::estimate_fetched_block);
-        self.follower.budgets_mut().refund_cost(from, costs.sum());
+        let peer = self.epoch().get_id(from);
+        self.follower.budgets_mut().refund_cost(peer, costs.sum());
     }
 
-    fn route_message(&mut self, now: Duration, from: ValidatorIndex, envelope: PeerEnvelope) {
+    fn route_message(&mut self, now: Duration, from: ValidatorId, envelope: PeerEnvelope) {
         let PeerEnvelope { epoch, message } = envelope;
         let Self { follower, proposer, .. } = self;
         match message {
             _ if follower.is_foreign_message(epoch, &message) => {}
-            PeerMessage::ClosingVote(vote) => follower.handle_direct_votes(from, &[vote]),
-            PeerMessage::OverdueVotes(votes) => follower.handle_direct_votes(from, &votes),
-            PeerMessage::RestartVote { generation, vote } => {
-                follower.handle_restart_vote(from, generation, vote)
-            }
             PeerMessage::HandoverRequest(request) => {
                 follower.answer_handover_request(from, &request)
             }
             PeerMessage::Handovers(handovers) => self.handle_handovers(now, Some(from), &handovers),
-            PeerMessage::Consensus(_) if follower.is_backlog_full() => {}
-            PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::CatchUpRequest(request) => {
                 follower.answer_request(from, request, proposer)
             }
             PeerMessage::CatchUpResponse(response) => {
                 follower.handle_catch_up_response(now, from, response)
             }
+            _ if let Some(index) = follower.epoch().find_index(from) => {
+                self.route_member_message(now, index, message)
+            }
+            _ => {}
+        }
+        if self.follower.observe_peer_epoch(now, from, epoch) {
+            // The peer may have dropped everything that it got in this epoch.
+            self.send_initial_messages(now, from);
+        }
+    }
+
+    /// Routes the messages that only a member of the epoch may send.
+    fn route_member_message(&mut self, now: Duration, from: ValidatorIndex, message: PeerMessage) {
+        let Self { follower, proposer, .. } = self;
+        match message {
+            PeerMessage::ClosingVote(vote) => follower.handle_direct_votes(from, &[vote]),
+            PeerMessage::OverdueVotes(votes) => follower.handle_direct_votes(from, &votes),
+            PeerMessage::RestartVote { generation, vote } => {
+                follower.handle_restart_vote(from, generation, vote)
+            }
+            PeerMessage::Consensus(_) if follower.is_backlog_full() => {}
+            PeerMessage::Consensus(message) => self.route_consensus_message(now, from, message),
             PeerMessage::Stream(message) if let Some(proposer) = proposer => {
                 proposer.handle_stream_message(follower, now, from, message);
             }
@@ -153,13 +172,7 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::RecoveryAnswer(answer) if let Some(proposer) = proposer => {
                 proposer.handle_recovery_answer(follower, now, from, answer);
             }
-            PeerMessage::Stream(_)
-            | PeerMessage::RecoveryQuery
-            | PeerMessage::RecoveryAnswer(_) => {}
-        }
-        if self.follower.observe_peer_epoch(now, from, epoch) {
-            // The peer may have dropped everything that it got in this epoch.
-            self.send_initial_messages(now, from);
+            _ => {}
         }
     }
 }

@@ -65,7 +65,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     pub fn get_peer_statuses(&self) -> Vec<PeerStatus> {
         let get_status = |validator: ValidatorIndex| PeerStatus {
-            validator,
+            validator: self.epoch().get_id(validator),
             is_connected: self.follower.is_connected(validator),
             round: self.consensus().get_accepted_round(validator),
             has_equivocated: self.consensus().has_equivocated(validator),

@@ -309,7 +309,10 @@ fn orphan_blocks_of_a_survivor_do_not_halt_a_recovery() {
     }
     cluster.run_with_timeout(1, |_| false);
     let consensus = cluster.get_consensus(SURVIVOR);
-    assert!(consensus.get_reached_round(to_validator(0)) > consensus.highest_round() + 10);
+    assert!(
+        consensus.get_reached_round(ValidatorIndex(to_validator(0).0))
+            > consensus.highest_round() + 10
+    );
     let bundle = cluster.lose_disks_except(&[SURVIVOR], 1);
     cluster.apply_bundle(&bundle, 0..4);
     cluster.replay_until(&[&abandoned], 50);

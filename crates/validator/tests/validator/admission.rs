@@ -63,13 +63,13 @@ fn validator_without_a_connected_quorum_refuses_immediately_but_keeps_the_eviden
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 3);
     assert_eq!(cluster.queue_body(cluster.build_proofs([0])), Ok(()));
-    cluster.validators[0].sequencer.handle_disconnected(cluster.now, ValidatorIndex(2));
+    cluster.validators[0].sequencer.handle_disconnected(cluster.now, ValidatorId(2));
     cluster.run_step();
     for body in [cluster.build_proofs([1]), build_deposit(0)] {
         assert_eq!(cluster.queue_body(body), Err(Rejection::NotReady));
     }
-    cluster.validators[0].sequencer.handle_connected(cluster.now, ValidatorIndex(2));
-    cluster.validators[2].sequencer.handle_connected(cluster.now, FIRST);
+    cluster.validators[0].sequencer.handle_connected(cluster.now, ValidatorId(2));
+    cluster.validators[2].sequencer.handle_connected(cluster.now, ValidatorId(FIRST.0));
     cluster.run_until_round(Round(40));
     let status = cluster.get_ledger_status();
     assert_eq!((status.proved_count, status.market_sequence), (2, 0));

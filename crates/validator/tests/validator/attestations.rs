@@ -43,8 +43,9 @@ fn order_attested_challenge(key: SecretSeed) -> Vec<(usize, bool)> {
     let stakes = [1000, 1000, 1000, 1000, 1999].map(Stake);
     let mut cluster = durable_cluster::Cluster::start(Parameters::default(), &stakes, AUTHOR);
     let (now, author, round) = (cluster.now, ValidatorIndex(AUTHOR as u16), Round(10));
-    (0..AUTHOR)
-        .for_each(|index| cluster.get_validator(index).sequencer.handle_connected(now, author));
+    (0..AUTHOR).for_each(|index| {
+        cluster.get_validator(index).sequencer.handle_connected(now, ValidatorId(author.0))
+    });
     let parents = cluster.run_until_round(round - 1);
 
     let body = build_challenge(Round(90));

@@ -135,8 +135,8 @@ impl Validator {
 }
 
 pub struct Packet {
-    pub from: ValidatorIndex,
-    pub to: ValidatorIndex,
+    pub from: ValidatorId,
+    pub to: ValidatorId,
     pub message: PeerMessage,
 }
 
@@ -171,8 +171,8 @@ impl<'a> Cluster<'a> {
         let index = self.validators.len();
         let mut validator = self.network.start_validator(index, snapshot_threshold);
         for (peer, peer_index) in self.validators.iter_mut().zip(0..) {
-            peer.sequencer.handle_connected(self.now, ValidatorIndex(index as u16));
-            validator.sequencer.handle_connected(self.now, ValidatorIndex(peer_index));
+            peer.sequencer.handle_connected(self.now, ValidatorId(index as u16));
+            validator.sequencer.handle_connected(self.now, ValidatorId(peer_index));
         }
         self.validators.push(validator);
     }
@@ -194,11 +194,11 @@ impl<'a> Cluster<'a> {
                 validator.run_evaluator(self.now, validator.unevaluated.len());
             }
             validator.sequencer.advance(self.now, self.now.as_millis() as u64);
-            self.apply_effects(ValidatorIndex(index as u16));
+            self.apply_effects(ValidatorId(index as u16));
         }
     }
 
-    pub fn apply_effects(&mut self, from: ValidatorIndex) {
+    pub fn apply_effects(&mut self, from: ValidatorId) {
         let validator = &mut self.validators[from.to_usize()];
         let mut send_message = |to, message| self.packets.push(Packet { from, to, message });
         while let Some(effect) = validator.sequencer.poll_effect() {
@@ -207,8 +207,8 @@ impl<'a> Cluster<'a> {
                 Effect::Send { to, envelope } => send_message(to, envelope.message),
                 Effect::Broadcast(PeerEnvelope { message, .. }) => {
                     (self.network.chain.genesis_epoch().committee().iter_validators())
-                        .filter(|&to| to != from)
-                        .for_each(|to| send_message(to, message.clone()))
+                        .filter(|&to| to != ValidatorIndex(from.0))
+                        .for_each(|to| send_message(ValidatorId(to.0), message.clone()))
                 }
                 Effect::Serve { peer, request } => {
                     send_message(

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Message};
-use proofledger_types::{CommitIndex, Limits, ValidatorIndex, decode, encode};
+use proofledger_types::{CommitIndex, Limits, ValidatorId, ValidatorIndex, decode, encode};
 use proofledger_validator::*;
 
 use crate::cluster::{Cluster, Network};
@@ -43,7 +43,7 @@ fn corrupt_messages(
         let submission = cluster.sign_body(cluster.build_proofs([step]));
         cluster.validators[step as usize % 2].start_request(cluster.now, vec![submission]);
         for packet in &mut cluster.packets {
-            if packet.from == BYZANTINE
+            if packet.from == ValidatorId(BYZANTINE.0)
                 && is_selected(&packet.message)
                 && let Some(&Some((start, length, value))) = edits.next()
             {
@@ -107,7 +107,7 @@ pub fn check_catch_up_request(history: &Network, request: CatchUpRequest) {
     let limits = Limits::default();
     match (
         request.clone(),
-        serve_request(&*history.storage, ValidatorIndex(0), &request, &limits).unwrap(),
+        serve_request(&*history.storage, ValidatorId(0), &request, &limits).unwrap(),
     ) {
         (
             CatchUpRequest::Summaries { start },

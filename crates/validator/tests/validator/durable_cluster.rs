@@ -68,8 +68,8 @@ pub struct Cluster {
     directories: Vec<TempDir>,
 }
 
-pub fn to_validator(index: usize) -> ValidatorIndex {
-    ValidatorIndex(index as u16)
+pub fn to_validator(index: usize) -> ValidatorId {
+    ValidatorId(index as u16)
 }
 
 pub fn to_id(index: usize) -> ValidatorId {
@@ -345,7 +345,10 @@ impl Cluster {
             running.iter().all(|&index| cluster.get_consensus(index).own_round() >= round)
         });
         let get_reference = |index| {
-            self.get_consensus(index).get_latest_block(to_validator(index)).unwrap().reference()
+            self.get_consensus(index)
+                .get_latest_block(ValidatorIndex(to_validator(index).0))
+                .unwrap()
+                .reference()
         };
         let references: Vec<_> = running.into_iter().map(get_reference).collect();
         assert!(references.iter().all(|reference| reference.round == round));
@@ -366,7 +369,7 @@ impl Cluster {
         let block = Block::sign(
             self.chain.genesis_epoch(),
             key,
-            author,
+            ValidatorIndex(author.0),
             round,
             timestamp_ms,
             parents,

@@ -17,9 +17,10 @@ fn assert_commits_resume(
     let mut cluster = Cluster::start(parameters, &vec![Stake(1); validator_count], validator_count);
     let state = cluster.get_consensus(0).commit_state();
     let is_leader = |&round: &Round| {
-        state.get_first_leader(cluster.chain.genesis_epoch(), round) == to_validator(attacker)
+        state.get_first_leader(cluster.chain.genesis_epoch(), round)
+            == ValidatorIndex(to_validator(attacker).0)
             && state.get_first_leader(cluster.chain.genesis_epoch(), round - 1)
-                != to_validator(attacker)
+                != ValidatorIndex(to_validator(attacker).0)
     };
     let leader_round = Round::iter(gc_depth + 5..).find(is_leader).unwrap();
 
@@ -34,7 +35,7 @@ fn assert_commits_resume(
     parents.pop();
     parents.extend(has_false_parent.then_some(BlockRef {
         round: Round((leader_round - gc_depth).0),
-        author: to_validator(attacker),
+        author: ValidatorIndex(to_validator(attacker).0),
         digest: Digest([7; 32]),
     }));
     let withheld = cluster.sign_block(attacker, Round((leader_round - 1).0), 0, &parents, &[]);
@@ -73,7 +74,7 @@ fn assert_commits_resume(
         })
     });
     assert!(has_resumed, "the 20 rounds above {leader_round} are not committed everywhere in 10 s");
-    assert!(!cluster.get_consensus(0).has_equivocated(to_validator(attacker)));
+    assert!(!cluster.get_consensus(0).has_equivocated(ValidatorIndex(to_validator(attacker).0)));
 }
 
 #[test]

@@ -9,17 +9,17 @@ use proofledger_validator::*;
 
 use crate::cluster::*;
 
-const TARGET: ValidatorIndex = ValidatorIndex(0);
+const TARGET: ValidatorId = ValidatorId(0);
 /// It does not run, so the quorum needs every other validator.
-const FLOODER: ValidatorIndex = ValidatorIndex(3);
+const FLOODER: ValidatorId = ValidatorId(3);
 const PING: PeerMessage = PeerMessage::Stream(StreamMessage::Ping);
 
-fn sign_block(network: &Network, signer: ValidatorIndex, byte_count: usize) -> BlockEnvelope {
+fn sign_block(network: &Network, signer: ValidatorId, byte_count: usize) -> BlockEnvelope {
     let (key, payload) = (&network.keys[signer.to_usize()].signing_key, vec![0; byte_count]);
     Arc::new(Block::sign(
         network.chain.genesis_epoch(),
         key,
-        FLOODER,
+        ValidatorIndex(FLOODER.0),
         Round(1),
         0,
         &[],
@@ -50,8 +50,13 @@ fn run_flood_step(cluster: &mut Cluster, message: &PeerMessage, count: usize) ->
     replies.map(|packet| packet.message.clone()).collect()
 }
 
-fn get_usage(cluster: &Cluster, peer: ValidatorIndex) -> PeerUsage {
-    cluster.validators[0].sequencer.iter_peer_usages().nth(peer.to_usize()).unwrap()
+fn get_usage(cluster: &Cluster, peer: ValidatorId) -> PeerUsage {
+    cluster.validators[0]
+        .sequencer
+        .iter_peer_usages()
+        .map(|(_, usage)| usage)
+        .nth(peer.to_usize())
+        .unwrap()
 }
 
 fn count_recovery_answers(replies: &[PeerMessage]) -> usize {
@@ -59,7 +64,7 @@ fn count_recovery_answers(replies: &[PeerMessage]) -> usize {
 }
 
 fn list_messages(network: &Network) -> Vec<PeerMessage> {
-    let query = BlockQuery { round: Round(1), author: FLOODER, digest: None };
+    let query = BlockQuery { round: Round(1), author: ValidatorIndex(FLOODER.0), digest: None };
     let forged = sign_block(network, TARGET, 0);
     let consensus = [
         Message::Block(sign_largest_block(network)),
@@ -75,7 +80,7 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     let epoch = FragmentEpoch::new(network.chain.genesis_epoch());
     let body = FragmentBody {
         epoch,
-        author: FLOODER,
+        author: ValidatorIndex(FLOODER.0),
         submissions: vec!["".into(); 100],
         ..Default::default()
     };
@@ -112,7 +117,7 @@ fn flood_of_any_message_is_limited_and_throttles_only_its_sender() {
         let usage = get_usage(&cluster, FLOODER);
         assert!(usage.cpu_time < max_cpu_time, "{name}: {usage:?}");
         assert!(usage.throttled_time.as_millis() > 500, "{name}: {usage:?}");
-        for peer in [1, 2].map(ValidatorIndex) {
+        for peer in [1, 2].map(ValidatorId) {
             assert_eq!(get_usage(&cluster, peer).throttled_time, Duration::ZERO, "{name}");
         }
         assert!(cluster.get_round() >= start_round + 10, "{name}");
@@ -159,10 +164,10 @@ fn malformed_bytes_and_reads_are_charged_and_a_reconnection_keeps_the_debt() {
     let mut cluster = start_cluster(&network);
     let sequencer = &mut cluster.validators[0].sequencer;
     sequencer.handle_encoded_message(cluster.now, FLOODER, &vec![u8::MAX; 8 << 20]);
-    (0..10_000).for_each(|_| sequencer.charge_read(ValidatorIndex(1), 1, 0));
+    (0..10_000).for_each(|_| sequencer.charge_read(ValidatorId(1), 1, 0));
     sequencer.handle_disconnected(cluster.now, FLOODER);
     sequencer.handle_connected(cluster.now, FLOODER);
-    assert_eq!(sequencer.get_throttled_peers(), [ValidatorIndex(1), FLOODER].into());
+    assert_eq!(sequencer.get_throttled_peers(), [ValidatorId(1), FLOODER].into());
 }
 
 #[test]
@@ -174,7 +179,7 @@ fn many_flooders_share_one_pool_and_do_not_throttle_the_quorum() {
     for slot in 0..250 {
         let submission = cluster.sign_body(cluster.build_proofs([slot]));
         cluster.validators[1].start_request(cluster.now, vec![submission]);
-        let flooders = (3..33).flat_map(|index| [ValidatorIndex(index); 20]);
+        let flooders = (3..33).flat_map(|index| [ValidatorId(index); 20]);
         cluster.packets.extend(flooders.map(|from| Packet {
             from,
             to: TARGET,
@@ -182,7 +187,8 @@ fn many_flooders_share_one_pool_and_do_not_throttle_the_quorum() {
         }));
         cluster.run_step();
     }
-    let usages = Vec::from_iter(cluster.validators[0].sequencer.iter_peer_usages());
+    let usages =
+        Vec::from_iter(cluster.validators[0].sequencer.iter_peer_usages().map(|(_, usage)| usage));
     let cpu_time: Duration = usages.iter().map(|usage| usage.cpu_time).sum();
     assert!(cpu_time < cluster.now * 3 / 4, "{cpu_time:?} in {:?}", cluster.now);
     assert!(usages[..3].iter().all(|usage| usage.throttled_time.is_zero()), "{usages:?}");

@@ -242,7 +242,7 @@ fn extreme_messages_stop_neither_a_ready_nor_a_starting_validator() {
         cluster.network = &history;
         for message in messages {
             for to in [1, 3].map(ValidatorIndex) {
-                cluster.packets.push(Packet { from: BYZANTINE, to, message: message.clone() });
+                cluster.packets.push(Packet { from: ValidatorId(BYZANTINE.0), to: ValidatorId(to.0), message: message.clone() });
             }
             cluster.run_step();
         }

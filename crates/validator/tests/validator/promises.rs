@@ -32,7 +32,13 @@ fn start_cluster_with_period(period_rounds: u64) -> Cluster {
 
 fn build_body(submissions: Vec<Bytes>) -> FragmentBody {
     let author = to_validator(AUTHOR);
-    FragmentBody { author, round: ROUND, due_round: DEADLINE, submissions, ..Default::default() }
+    FragmentBody {
+        author: ValidatorIndex(author.0),
+        round: ROUND,
+        due_round: DEADLINE,
+        submissions,
+        ..Default::default()
+    }
 }
 
 fn encode_ordered(submission: Submission) -> Bytes {
@@ -94,7 +100,11 @@ impl Cluster {
         let promises = self.send_fragment(witness, body).promises;
         promises.into_iter().any(|(digest, signature)| {
             let promise = (to_validator(witness), signature);
-            assert!(self.chain.genesis_epoch().verify_promises(&digest, [promise]));
+            assert!(
+                self.chain
+                    .genesis_epoch()
+                    .verify_promises(&digest, [(ValidatorIndex(promise.0.0), promise.1)])
+            );
             digest == self.build_fragment(body).digest()
         })
     }
@@ -115,7 +125,10 @@ impl Cluster {
     }
 
     fn get_stream_header(&self, index: usize) -> StreamHeader {
-        let block = self.get_consensus(index).get_latest_block(to_validator(index)).unwrap();
+        let block = self
+            .get_consensus(index)
+            .get_latest_block(ValidatorIndex(to_validator(index).0))
+            .unwrap();
         decode_stream_header(block, self.chain.genesis_epoch().config())
     }
 
@@ -294,10 +307,10 @@ fn author_of_forged_submissions_is_suspended_in_proportion_to_their_size() {
         cluster.run_until_round(round);
         let body = FragmentBody { round, due_round: round + 50, ..build_body(Vec::new()) };
         assert_eq!(cluster.request_promise(0, &body), is_promised);
-        assert!(
-            cluster
-                .request_promise(0, &FragmentBody { author: to_validator(OTHER_AUTHOR), ..body })
-        );
+        assert!(cluster.request_promise(
+            0,
+            &FragmentBody { author: ValidatorIndex(to_validator(OTHER_AUTHOR).0), ..body }
+        ));
     }
 }
 
@@ -439,7 +452,10 @@ fn overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author() 
         assert!(cluster.request_promise(0, &body));
     }
     let author = to_validator(OTHER_AUTHOR);
-    assert!(cluster.request_promise(0, &FragmentBody { author, ..build_body(vec![proof]) }));
+    assert!(cluster.request_promise(
+        0,
+        &FragmentBody { author: ValidatorIndex(author.0), ..build_body(vec![proof]) }
+    ));
 
     cluster.get_validator(0).deferred_checks = Some(Vec::new());
     cluster.run_until_round(ROUND + 22);

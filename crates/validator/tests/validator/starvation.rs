@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use proofledger_consensus::Message;
-use proofledger_types::{CustomerId, Round, SlotId, Stake, SubmissionBody, ValidatorIndex};
+use proofledger_types::{
+    CustomerId, Round, SlotId, Stake, SubmissionBody, ValidatorId, ValidatorIndex,
+};
 use proofledger_validator::{EpochTag, PeerMessage, StreamMessage};
 
 use crate::cluster::{Cluster, Network};
@@ -21,7 +23,7 @@ fn count_fragment_steps(cluster: &mut Cluster, lateness: Duration) -> [usize; 2]
             .unwrap();
         cluster.now += lateness;
         cluster.run_step();
-        let packets = cluster.packets.iter().filter(|packet| packet.from == FIRST);
+        let packets = cluster.packets.iter().filter(|packet| packet.from == ValidatorId(FIRST.0));
         let mut messages = packets.map(|packet| &packet.message);
         let is_block = |message| matches!(message, &PeerMessage::Consensus(Message::Block(_)));
         let has_block = messages.clone().any(is_block);
@@ -61,9 +63,9 @@ fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
     let mut orphan = None;
     while orphan.is_none() {
         cluster.run_step();
-        for packet in cluster.packets.extract_if(.., |packet| packet.to == FIRST) {
+        for packet in cluster.packets.extract_if(.., |packet| packet.to == ValidatorId(FIRST.0)) {
             if let PeerMessage::Consensus(Message::Block(envelope)) = packet.message
-                && packet.from == peer
+                && packet.from == ValidatorId(peer.0)
                 && envelope.block.round() > gap_round
             {
                 orphan = Some(Message::Block(envelope));
@@ -72,7 +74,7 @@ fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
     }
     let has_requested_parents = |cluster: &mut Cluster| {
         cluster.packets.clear();
-        cluster.apply_effects(FIRST);
+        cluster.apply_effects(ValidatorId(FIRST.0));
         let mut messages = cluster.packets.iter().map(|packet| &packet.message);
         messages.any(|message| matches!(message, PeerMessage::Consensus(Message::FetchRequest(_))))
     };
@@ -80,7 +82,7 @@ fn burst_of_messages_causes_one_sweep_however_long_it_takes() {
     for message in orphan.into_iter().chain((0..5).map(|_| Message::Floor(Round(0)))) {
         cluster.now += Duration::from_millis(200);
         let envelope = PeerMessage::Consensus(message).into_envelope(EpochTag::default());
-        cluster.validators[0].sequencer.handle_message(cluster.now, peer, envelope);
+        cluster.validators[0].sequencer.handle_message(cluster.now, ValidatorId(peer.0), envelope);
     }
     assert!(!has_requested_parents(&mut cluster));
     cluster.validators[0].sequencer.advance(cluster.now, 0);

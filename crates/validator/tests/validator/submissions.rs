@@ -41,7 +41,7 @@ impl Cluster<'_> {
     pub fn queue_body(&mut self, body: SubmissionBody) -> Result<(), Rejection> {
         let submission = self.sign_body(body);
         let (_, tickets) = self.validators[0].start_request(self.now, vec![submission]);
-        self.apply_effects(FIRST);
+        self.apply_effects(ValidatorId(FIRST.0));
         match self.validators[0].outcomes[tickets] {
             [None] => Ok(()),
             [Some(BatchOutcome::Refused(reason))] => Err(reason),

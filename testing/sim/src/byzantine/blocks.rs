@@ -80,7 +80,7 @@ impl BlockForger {
 
     /// Passes one share off as everyone's aggregate, for the true or for a future checkpoint.
     fn forge_certificate(&self, vote: &Vote, round: Round) -> Certificate {
-        let committee = self.epoch.committee();
+        let committee = self.epoch.roster();
         let signers =
             StakeTally::from_validators(committee, committee.iter_validators()).into_bitmap();
         Certificate {

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use proofledger_types::{Certificate, CheckpointIndex, Epoch, Round, ValidatorIndex};
+use proofledger_types::{Certificate, CheckpointIndex, Epoch, Round, ValidatorId};
 
 #[derive(Clone, Default)]
 pub struct Announcements {
     /// The last checkpoint that an ordered certificate covers.
     pub index: CheckpointIndex,
     /// The leader round at which each author last had a block or a fragment ignored.
-    offense_rounds: BTreeMap<ValidatorIndex, Round>,
+    offense_rounds: BTreeMap<ValidatorId, Round>,
 }
 
 impl Announcements {
@@ -18,7 +18,7 @@ impl Announcements {
         Self { index: epoch.descriptor().first_checkpoint - 1, ..Self::default() }
     }
 
-    pub fn record_offense(&mut self, author: ValidatorIndex, leader_round: Round) {
+    pub fn record_offense(&mut self, author: ValidatorId, leader_round: Round) {
         self.offense_rounds.insert(author, leader_round);
     }
 
@@ -27,7 +27,7 @@ impl Announcements {
         &mut self,
         epoch: &Epoch,
         certificate: &Certificate,
-        author: ValidatorIndex,
+        author: ValidatorId,
         leader_round: Round,
     ) -> bool {
         let is_recent = |round: &Round| leader_round < round + epoch.config().offender_rounds;

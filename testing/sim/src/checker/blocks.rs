@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockRef};
-use proofledger_types::{Committee, Digest, Epoch, EpochIndex, Round, StakeTally, ValidatorIndex};
+use proofledger_types::{Digest, Epoch, EpochIndex, Roster, Round, StakeTally, ValidatorId};
 
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
@@ -23,9 +23,9 @@ struct SentBlock {
 pub struct BlockChecker {
     /// The time of the first honest proposal of each round.
     round_starts: BTreeMap<(EpochIndex, Round), Duration>,
-    sent_blocks: BTreeMap<(ValidatorIndex, EpochIndex, Round), SentBlock>,
+    sent_blocks: BTreeMap<(ValidatorId, EpochIndex, Round), SentBlock>,
     /// The blocks that only their recipients can cite, by recipient, epoch, round and author.
-    uncited_blocks: BTreeMap<(ValidatorIndex, EpochIndex, Round, ValidatorIndex), BTreeSet<Digest>>,
+    uncited_blocks: BTreeMap<(ValidatorId, EpochIndex, Round, ValidatorId), BTreeSet<Digest>>,
 }
 
 impl BlockChecker {
@@ -62,14 +62,16 @@ impl BlockChecker {
     pub fn check_sent_block(
         &mut self,
         schedule: &Schedule,
-        committee: &Committee,
+        committee: &Roster,
         epoch: EpochIndex,
         block: &Block,
         counters: &mut Counters,
     ) -> Checked {
         let BlockRef { round, author, digest } = block.reference();
-        match self.sent_blocks.get(&(author, epoch, round)) {
-            Some(earlier) if earlier.digest == digest || !schedule.is_honest(author) => {
+        match self.sent_blocks.get(&(ValidatorId(author.0), epoch, round)) {
+            Some(earlier)
+                if earlier.digest == digest || !schedule.is_honest(ValidatorId(author.0)) =>
+            {
                 return Ok(());
             }
             Some(earlier) => {
@@ -82,15 +84,17 @@ impl BlockChecker {
             }
             None => {}
         }
-        let citing_authors = StakeTally::from_validators(committee, [author]);
-        self.sent_blocks.entry((author, epoch, round)).or_insert(SentBlock {
+        let citing_authors = StakeTally::from_validators(committee, [ValidatorId(author.0)]);
+        self.sent_blocks.entry((ValidatorId(author.0), epoch, round)).or_insert(SentBlock {
             digest,
             citing_authors,
             is_unrecoverable: false,
         });
         for (parent_round, parent_author) in block.iter_parent_positions() {
-            if let Some(parent) = self.sent_blocks.get_mut(&(parent_author, epoch, parent_round)) {
-                parent.citing_authors.insert(committee, author);
+            if let Some(parent) =
+                self.sent_blocks.get_mut(&(ValidatorId(parent_author.0), epoch, parent_round))
+            {
+                parent.citing_authors.insert(committee, ValidatorId(author.0));
             }
         }
         Ok(())
@@ -100,12 +104,15 @@ impl BlockChecker {
     /// other validator cites one block per position, so any more are needed by nobody.
     pub fn check_uncited_block(
         &mut self,
-        committee: &Committee,
-        validator: ValidatorIndex,
+        committee: &Roster,
+        validator: ValidatorId,
         epoch: EpochIndex,
         BlockRef { round, author, digest }: BlockRef,
     ) -> Checked {
-        let digests = self.uncited_blocks.entry((validator, epoch, round, author)).or_default();
+        let digests = self
+            .uncited_blocks
+            .entry((validator, epoch, round, ValidatorId(author.0)))
+            .or_default();
         digests.insert(digest);
         ensure!(
             Memory,
@@ -122,7 +129,7 @@ impl BlockChecker {
         self.uncited_blocks.retain(|&(_, epoch, ..), _| epoch <= last_epoch);
     }
 
-    pub fn record_rollback(&mut self, committee: &Committee, validator: ValidatorIndex) {
+    pub fn record_rollback(&mut self, committee: &Roster, validator: ValidatorId) {
         let newest_first =
             self.sent_blocks.iter_mut().filter(|((author, ..), _)| *author == validator).rev();
         newest_first

@@ -1,7 +1,7 @@
 //! Checks handovers, and that each commit and each accusation belongs to the right epoch.
 
 use proofledger_consensus::Commit;
-use proofledger_types::{EpochIndex, Handover, ValidatorIndex};
+use proofledger_types::{EpochIndex, Handover, ValidatorId};
 
 use super::Checker;
 use crate::Counter;
@@ -49,7 +49,7 @@ impl Checker<'_> {
     }
 
     /// Checks that `author`, whom a validator reports for equivocation, can have equivocated.
-    pub fn check_accusation(&self, author: ValidatorIndex) -> Checked {
+    pub fn check_accusation(&self, author: ValidatorId) -> Checked {
         ensure!(
             Equivocation,
             !self.schedule.is_honest(author) || self.schedule.loses_disk(author),

@@ -29,7 +29,7 @@ enum Claim {
 /// `commit_index`, although the fragment had not counted and that round was not settled.
 #[derive(Clone, Copy, Debug)]
 struct Release {
-    witness: ValidatorIndex,
+    witness: ValidatorId,
     header: FragmentHeader,
     commit_index: CommitIndex,
 }
@@ -37,7 +37,7 @@ struct Release {
 /// When an honest validator admitted a request.
 #[derive(Clone, Copy, Debug)]
 pub struct Admitted {
-    pub validator: ValidatorIndex,
+    pub validator: ValidatorId,
     pub own_round: Round,
     /// The number of times that its process had started.
     pub start_count: u64,
@@ -62,7 +62,7 @@ struct PromisedFragment {
     obligations: Vec<Obligation>,
     /// It has a submission that makes the ledger ignore it.
     is_invalid: bool,
-    signers: BTreeSet<ValidatorIndex>,
+    signers: BTreeSet<ValidatorId>,
 }
 
 #[derive(Clone)]
@@ -70,7 +70,7 @@ pub struct EvidenceChecker {
     chain: Arc<Chain>,
     provider_keys: Vec<PublicKey>,
     /// The validators that are Byzantine or rolled back, whose promises mean nothing.
-    unreliable: BTreeSet<ValidatorIndex>,
+    unreliable: BTreeSet<ValidatorId>,
     pub start_counts: Vec<u64>,
     /// The leader that seeded each period, and each challenge.
     period_seeds: Vec<Instant>,
@@ -96,7 +96,7 @@ impl EvidenceChecker {
         let (seed, validator_count) = (TestnetSeed(schedule.seed), schedule.stakes.len());
         let derive_key =
             |index| seed.derive_provider_seed(ProviderId(index)).to_signing_key().public_key();
-        let validators = chain.genesis_epoch().committee().iter_validators();
+        let validators = chain.genesis_epoch().roster().iter_validators();
         Self {
             provider_keys: (0..=schedule.load.provider_count).map(derive_key).collect(),
             unreliable: validators.filter(|&each| !schedule.keeps_promises(each)).collect(),
@@ -197,7 +197,7 @@ impl EvidenceChecker {
     /// Checks a promise that has left `witness`.
     pub fn check_promise(
         &mut self,
-        witness: ValidatorIndex,
+        witness: ValidatorId,
         fragment: &Fragment,
         counters: &mut Counters,
     ) -> Checked {
@@ -211,7 +211,7 @@ impl EvidenceChecker {
         let epoch =
             self.chain.get_epoch(fragment.epoch.index()).expect("the witness is in this epoch");
         let is_certifiable = |signers: &BTreeSet<_>| {
-            epoch.committee().is_quorum(sum_stake(epoch, signers.union(&self.unreliable).copied()))
+            epoch.roster().is_quorum(sum_stake(epoch, signers.union(&self.unreliable).copied()))
         };
         let promised = self.fragments.get_mut(&digest).expect("the fragment is inspected");
         let was_certifiable = is_certifiable(&promised.signers);
@@ -222,7 +222,7 @@ impl EvidenceChecker {
         if was_certifiable || !is_certifiable(&promised.signers) {
             return Ok(());
         }
-        let is_hostile = self.unreliable.contains(&fragment.author);
+        let is_hostile = self.unreliable.contains(&ValidatorId(fragment.author.0));
         let counter = if is_hostile { Counter::HostilePromises } else { Counter::HonestPromises };
         counters.add(counter, promised.obligations.len() as u64);
         let claim = Claim::Certified(promised.header);
@@ -230,7 +230,7 @@ impl EvidenceChecker {
     }
 
     /// Checks that a witness, which has just decided to promise `fragment`, can still keep that promise.
-    pub fn check_new_promise(&mut self, witness: ValidatorIndex, fragment: &Fragment) -> Checked {
+    pub fn check_new_promise(&mut self, witness: ValidatorId, fragment: &Fragment) -> Checked {
         if self.unreliable.contains(&witness) {
             return Ok(());
         }
@@ -264,7 +264,7 @@ impl EvidenceChecker {
     }
 
     /// Records the `cleared_round` of a block that `witness` has signed.
-    pub fn record_cleared(&mut self, witness: ValidatorIndex, cleared: Instant) {
+    pub fn record_cleared(&mut self, witness: ValidatorId, cleared: Instant) {
         let highest = &mut self.cleared[witness.to_usize()];
         *highest = cleared.max(*highest);
         while let Some(&(due, digest)) = self.open_promises[witness.to_usize()].first()

@@ -28,7 +28,7 @@ impl Checker<'_> {
     /// Records the final rejections of the items in `request`.
     pub fn record_rejections(
         &mut self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         request: &SubmitRequest,
         results: &[ItemResult],
     ) {

@@ -3,8 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofledger_types::{
-    Checkpoint, CheckpointIndex, CommitIndex, Committee, EpochIndex, Round, StakeTally,
-    ValidatorIndex,
+    Checkpoint, CheckpointIndex, CommitIndex, EpochIndex, Roster, Round, StakeTally, ValidatorId,
 };
 
 use crate::violation::Checked;
@@ -44,8 +43,8 @@ impl LagChecker {
 
     pub fn record_commit(
         &mut self,
-        committee: &Committee,
-        validator: ValidatorIndex,
+        committee: &Roster,
+        validator: ValidatorId,
         index: CommitIndex,
         round: Round,
     ) {

@@ -26,24 +26,24 @@ pub struct ReferencePayload {
 #[derive(Clone, Default)]
 struct Entry {
     list: Vec<FragmentRef>,
-    voters: BTreeSet<ValidatorIndex>,
+    voters: BTreeSet<ValidatorId>,
     block_count: usize,
 }
 
 #[derive(Clone)]
 pub struct ReferenceOrder {
     /// The validators whose votes say nothing about their disks.
-    byzantine: BTreeSet<ValidatorIndex>,
+    byzantine: BTreeSet<ValidatorId>,
     /// Each fragment with the validators that have logged it.
-    logged: HashMap<Digest, (Arc<Fragment>, BTreeSet<ValidatorIndex>)>,
+    logged: HashMap<Digest, (Arc<Fragment>, BTreeSet<ValidatorId>)>,
     /// The leader round that ordered each fragment.
     ordering_rounds: HashMap<Digest, Round>,
     epoch: Option<EpochIndex>,
     leader_round: Round,
-    entries: BTreeMap<(Round, ValidatorIndex), Entry>,
+    entries: BTreeMap<(Round, ValidatorId), Entry>,
     cleared_rounds: Vec<Round>,
     /// The round of each author's latest block, and whether it requests a pause.
-    pause_requests: BTreeMap<ValidatorIndex, (Round, bool)>,
+    pause_requests: BTreeMap<ValidatorId, (Round, bool)>,
 }
 
 /// Returns the stream header of `block`, which is empty if it is malformed.
@@ -53,12 +53,12 @@ pub fn read_stream_header(epoch: &Epoch, block: &Block) -> StreamHeader {
     header.filter(|header| header.fragments.len() <= MAX_LISTED_FRAGMENTS).unwrap_or_default()
 }
 
-pub fn sum_stake(epoch: &Epoch, validators: impl IntoIterator<Item = ValidatorIndex>) -> Stake {
-    StakeTally::from_validators(epoch.committee(), validators).stake()
+pub fn sum_stake(epoch: &Epoch, validators: impl IntoIterator<Item = ValidatorId>) -> Stake {
+    StakeTally::from_validators(epoch.roster(), validators).stake()
 }
 
 impl ReferenceOrder {
-    pub fn new(byzantine: BTreeSet<ValidatorIndex>) -> Self {
+    pub fn new(byzantine: BTreeSet<ValidatorId>) -> Self {
         Self {
             byzantine,
             logged: HashMap::new(),
@@ -71,7 +71,7 @@ impl ReferenceOrder {
         }
     }
 
-    pub fn record_fragment(&mut self, validator: ValidatorIndex, fragment: &Arc<Fragment>) {
+    pub fn record_fragment(&mut self, validator: ValidatorId, fragment: &Arc<Fragment>) {
         let entry = self.logged.entry(fragment.digest());
         entry.or_insert_with(|| (fragment.clone(), BTreeSet::new())).1.insert(validator);
     }
@@ -86,7 +86,7 @@ impl ReferenceOrder {
     }
 
     pub fn apply_commit(&mut self, epoch: &Epoch, commit: &Commit) -> Checked<ReferencePayload> {
-        let committee = epoch.committee();
+        let committee = epoch.roster();
         if self.epoch.replace(epoch.index()) != Some(epoch.index()) {
             self.leader_round = epoch.descriptor().first_round - 1;
             self.cleared_rounds = vec![Round(0); committee.size()];
@@ -123,13 +123,14 @@ impl ReferenceOrder {
         let (round, author) = (block.round(), block.author());
         let cleared_round = &mut self.cleared_rounds[author.to_usize()];
         *cleared_round = header.cleared_round.max(*cleared_round);
-        if self.pause_requests.get(&author).is_none_or(|&(latest, _)| latest < round) {
+        if self.pause_requests.get(&ValidatorId(author.0)).is_none_or(|&(latest, _)| latest < round)
+        {
             let own_header = split_payload(block.payload(), epoch.config());
             let is_requested = own_header.is_some_and(|(own, _)| own.is_pause_requested);
-            self.pause_requests.insert(author, (round, is_requested));
+            self.pause_requests.insert(ValidatorId(author.0), (round, is_requested));
         }
         if round + epoch.config().payload_lifetime_rounds >= self.leader_round {
-            let entry = self.entries.entry((round, author)).or_default();
+            let entry = self.entries.entry((round, ValidatorId(author.0))).or_default();
             if entry.block_count == 0 {
                 entry.list.clone_from(&header.fragments);
             }
@@ -145,20 +146,22 @@ impl ReferenceOrder {
             }
             let has_vote = |votes: &Bitmap, parent_round: Round| {
                 votes.contains(author.to_usize())
-                    && block.iter_parent_positions().any(|parent| parent == (parent_round, author))
+                    && block
+                        .iter_parent_positions()
+                        .any(|parent| parent == (parent_round, ValidatorIndex(author.0)))
             };
             let holds_ancestor = has_vote(&header.held_parents, round)
                 || has_vote(&header.held_predecessors, round + 1);
             let holds_committed = (header.held_committed.iter())
                 .any(|(voted, authors)| *voted == round && authors.contains(author.to_usize()));
             if holds_committed || (holds_ancestor && entry.block_count == 1 && round > floor) {
-                entry.voters.insert(block.author());
+                entry.voters.insert(ValidatorId(block.author().0));
             }
         }
     }
 
     fn order_entries(&mut self, epoch: &Epoch) -> Checked<Vec<Arc<Fragment>>> {
-        let (committee, mut fragments) = (epoch.committee(), Vec::new());
+        let (committee, mut fragments) = (epoch.roster(), Vec::new());
         let lifetime_rounds = epoch.config().payload_lifetime_rounds;
         for (&(round, author), entry) in &mut self.entries {
             if entry.list.is_empty() || !committee.is_quorum(sum_stake(epoch, entry.voters.clone()))
@@ -169,7 +172,8 @@ impl ReferenceOrder {
                 let honest = BTreeSet::from_iter(entry.voters.difference(&self.byzantine).copied());
                 let held = self.logged.get(&listed.digest).filter(|(fragment, holders)| {
                     honest.is_subset(holders)
-                        && (fragment.reference(), fragment.author) == (listed, author)
+                        && (fragment.reference(), fragment.author)
+                            == (listed, ValidatorIndex(author.0))
                         && fragment.epoch == FragmentEpoch::new(epoch)
                         && (fragment.round..=fragment.round + lifetime_rounds).contains(&round)
                 });

@@ -268,13 +268,13 @@ impl ReferenceLedger {
         let mut groups = Vec::new();
         for block in &commit.blocks {
             if self.apply_block(commit, block).is_none() {
-                self.announcements.record_offense(block.author(), leader_round);
+                self.announcements.record_offense(ValidatorId(block.author().0), leader_round);
             }
         }
         for fragment in &payload.fragments {
             let bodies = self.authenticate_fragment(fragment);
             if bodies.is_none() {
-                self.announcements.record_offense(fragment.author, leader_round);
+                self.announcements.record_offense(ValidatorId(fragment.author.0), leader_round);
             }
             groups.push((bodies, fragment.is_delayed));
         }
@@ -302,7 +302,7 @@ impl ReferenceLedger {
                 !self.announcements.add_certificate(
                     &epoch,
                     &certificate,
-                    author,
+                    ValidatorId(author.0),
                     self.last_commit.2,
                 )
             })
@@ -312,7 +312,7 @@ impl ReferenceLedger {
         if let Some(vote) = reveal {
             self.seeds.add_reveal(vote.share);
         }
-        self.record_support(author, header.supported_version);
+        self.record_support(ValidatorId(author.0), header.supported_version);
         Some(())
     }
 }

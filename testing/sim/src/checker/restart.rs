@@ -163,7 +163,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks that a validator which follows this history signs and commits only in its epochs.
-    pub fn check_incarnation(&self, validator: ValidatorIndex, epoch: &Epoch) -> Checked {
+    pub fn check_incarnation(&self, validator: ValidatorId, epoch: &Epoch) -> Checked {
         let (actual, expected) = (epoch.epoch_identity().get_incarnation(), self.incarnation);
         ensure!(
             OneHistoryPerIncarnation,
@@ -174,7 +174,7 @@ impl<'a> Checker<'a> {
     }
 
     /// Checks that a validator which enters this history keeps no commit or record of another one.
-    pub fn check_kept_data(&self, validator: ValidatorIndex, disk: &Disk) -> Checked {
+    pub fn check_kept_data(&self, validator: ValidatorId, disk: &Disk) -> Checked {
         let commit = disk.iter_commits().find(|commit| {
             self.commit_digests.get(&commit.index) != Some(&commit.compute_digest())
         });

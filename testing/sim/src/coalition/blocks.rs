@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use proofledger_consensus::{Block, BlockEnvelope, BlockRef};
 use proofledger_ledger::PayloadHeader;
-use proofledger_types::{Digest, Epoch, Round, SigningKey, Stake, ValidatorIndex, Vote, encode};
+use proofledger_types::{
+    Digest, Epoch, Round, SigningKey, Stake, ValidatorId, ValidatorIndex, Vote, encode,
+};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
@@ -16,14 +18,14 @@ const SUPPORT_INTERVAL_ROUNDS: u64 = 7;
 
 pub struct BlockFactory {
     epoch: Arc<Epoch>,
-    keys: BTreeMap<ValidatorIndex, SigningKey>,
+    keys: BTreeMap<ValidatorId, SigningKey>,
     pub headers: HeaderFactory,
     /// The next block carries these checkpoint votes and reveals.
     pub next_votes: Vec<Vote>,
     /// If set, it replaces the payload of new blocks.
     pub payload_override: Option<Vec<u8>>,
     /// The blocks with a complete history, which new blocks cite by default.
-    citable: BTreeMap<Round, BTreeMap<ValidatorIndex, BlockRef>>,
+    citable: BTreeMap<Round, BTreeMap<ValidatorId, BlockRef>>,
     signed: BTreeMap<BlockRef, BlockEnvelope>,
     /// The signed blocks that no other signed block cites.
     uncited: BTreeSet<BlockRef>,
@@ -32,7 +34,7 @@ pub struct BlockFactory {
 impl BlockFactory {
     pub fn new(
         epoch: Arc<Epoch>,
-        keys: BTreeMap<ValidatorIndex, SigningKey>,
+        keys: BTreeMap<ValidatorId, SigningKey>,
         headers: HeaderFactory,
     ) -> Self {
         Self {
@@ -52,15 +54,18 @@ impl BlockFactory {
         Self::new(epoch, self.keys.clone(), self.headers.clone_empty())
     }
 
-    pub fn get_key(&self, member: ValidatorIndex) -> &SigningKey {
+    pub fn get_key(&self, member: ValidatorId) -> &SigningKey {
         &self.keys[&member]
     }
 
     pub fn add_citable(&mut self, reference: BlockRef) {
-        self.citable.entry(reference.round).or_default().insert(reference.author, reference);
+        self.citable
+            .entry(reference.round)
+            .or_default()
+            .insert(ValidatorId(reference.author.0), reference);
     }
 
-    pub fn remove_citable(&mut self, round: Round, author: ValidatorIndex) {
+    pub fn remove_citable(&mut self, round: Round, author: ValidatorId) {
         self.citable.entry(round).or_default().remove(&author);
     }
 
@@ -78,10 +83,14 @@ impl BlockFactory {
         self.uncited.contains(&reference)
     }
 
-    pub fn is_position_used(&self, round: Round, author: ValidatorIndex) -> bool {
-        let next =
-            self.signed.range(BlockRef { round, author, digest: Digest::default() }..).next();
-        next.is_some_and(|(next, _)| (next.round, next.author) == (round, author))
+    pub fn is_position_used(&self, round: Round, author: ValidatorId) -> bool {
+        let next = self
+            .signed
+            .range(
+                BlockRef { round, author: ValidatorIndex(author.0), digest: Digest::default() }..,
+            )
+            .next();
+        next.is_some_and(|(next, _)| (next.round, next.author) == (round, ValidatorIndex(author.0)))
             || self.citable.get(&round).is_some_and(|blocks| blocks.contains_key(&author))
     }
 
@@ -89,21 +98,22 @@ impl BlockFactory {
     /// the other authors. Returns `None` if the previous round lacks a quorum.
     pub fn sign_block(
         &mut self,
-        (round, author): (Round, ValidatorIndex),
+        (round, author): (Round, ValidatorId),
         required: &[BlockRef],
         selection: ParentSelection,
         random: &mut Random,
     ) -> Option<BlockEnvelope> {
-        let committee = self.epoch.committee();
+        let committee = self.epoch.roster();
         let mut candidates = Vec::from_iter(self.citable.get(&round.checked_sub(1)?)?.values());
         candidates.retain(|block| required.iter().all(|parent| parent.author != block.author));
         candidates.shuffle(random);
         let mut parents = required.to_vec();
         let previous = required.iter().filter(|parent| parent.round + 1 == round);
-        let mut stake: Stake = previous.map(|parent| committee.get_stake(parent.author)).sum();
+        let mut stake: Stake =
+            previous.map(|parent| committee.get_stake(ValidatorId(parent.author.0))).sum();
         for &candidate in candidates {
             if selection != ParentSelection::BareQuorum || !committee.is_quorum(stake) {
-                stake += committee.get_stake(candidate.author);
+                stake += committee.get_stake(ValidatorId(candidate.author.0));
                 parents.push(candidate);
             }
         }
@@ -124,16 +134,28 @@ impl BlockFactory {
         header.is_pause_requested = self.headers.claims_overload();
         let mut payload = header.encode(config);
         let (position, members) = ((round, author), self.keys.keys().copied());
-        payload.extend(encode(&self.headers.draw_header(
-            &self.epoch,
-            position,
-            members,
-            parents.iter().copied().filter(|parent| self.keys.contains_key(&parent.author)),
-            random,
-        )));
+        payload.extend(encode(
+            &self.headers.draw_header(
+                &self.epoch,
+                position,
+                members,
+                parents
+                    .iter()
+                    .copied()
+                    .filter(|parent| self.keys.contains_key(&ValidatorId(parent.author.0))),
+                random,
+            ),
+        ));
         let payload = self.payload_override.clone().unwrap_or(payload).into();
-        let block =
-            Block::sign(&self.epoch, key, author, round, random.random(), &parents, payload);
+        let block = Block::sign(
+            &self.epoch,
+            key,
+            ValidatorIndex(author.0),
+            round,
+            random.random(),
+            &parents,
+            payload,
+        );
         let parent_digests = Some(parents.iter().map(|parent| parent.digest).collect());
         let envelope = BlockEnvelope { block: Arc::new(block), parent_digests };
         parents.iter().for_each(|parent| _ = self.uncited.remove(parent));

@@ -40,7 +40,7 @@ impl Coalition {
 
     pub(super) fn sign_vote(
         &self,
-        member: ValidatorIndex,
+        member: ValidatorId,
         index: CheckpointIndex,
         digest: Digest,
     ) -> Vote {
@@ -49,7 +49,7 @@ impl Coalition {
     }
 
     /// Answers the first closing vote of `victim`, if it is the first recipient.
-    pub(super) fn complete_certificate(&mut self, victim: ValidatorIndex) {
+    pub(super) fn complete_certificate(&mut self, victim: ValidatorId) {
         let is_chosen = victim == self.recipients[0];
         let Some(vote) = self.dag.closing_vote.take_if(|_| is_chosen) else { return };
         for member in self.members.clone() {
@@ -62,14 +62,14 @@ impl Coalition {
         self.chain.iter_handovers().nth(self.dag.epoch.index().to_usize()).cloned()
     }
 
-    pub(super) fn relay_handover(&mut self, victim: ValidatorIndex) {
+    pub(super) fn relay_handover(&mut self, victim: ValidatorId) {
         if let Some(handover) = self.find_handover() {
             let member = self.choose_member();
             self.send_copies(member, victim, PeerMessage::Handovers(vec![handover]), 1);
         }
     }
 
-    pub(super) fn forge_handover(&mut self, victim: ValidatorIndex) {
+    pub(super) fn forge_handover(&mut self, victim: ValidatorId) {
         let (member, epoch) = (self.choose_member(), self.dag.epoch.index());
         let Some(mut handover) = self.find_handover() else {
             let index = EpochIndex(epoch.0 + self.random.random_range(1..=2));

@@ -19,7 +19,7 @@ const MIN_REVEALED_ROUNDS: u64 = 48;
 
 impl Coalition {
     /// `state` is that of `victim`. A move ends early if a block that it needs cannot be signed.
-    pub(super) fn make_move(&mut self, next_move: Move, victim: ValidatorIndex, state: &Consensus) {
+    pub(super) fn make_move(&mut self, next_move: Move, victim: ValidatorId, state: &Consensus) {
         let (round, leader_round) = (state.own_round(), state.commit_state().leader_round());
         match next_move {
             Move::DecideLeader => {
@@ -63,7 +63,7 @@ impl Coalition {
         }
     }
 
-    fn send_new_blocks(&mut self, round: Round, recipients: &[ValidatorIndex]) {
+    fn send_new_blocks(&mut self, round: Round, recipients: &[ValidatorId]) {
         for author in self.members.clone() {
             if let Some(envelope) = self.sign_block(round, author, &[]) {
                 recipients.iter().for_each(|&to| self.send_block(to, envelope.clone()));
@@ -74,7 +74,7 @@ impl Coalition {
     /// Each block cites a random subset of the previous ones, so that some lack an own parent.
     fn reveal_history(
         &mut self,
-        victim: ValidatorIndex,
+        victim: ValidatorId,
         state: &Consensus,
         min_rounds: u64,
         max_bytes: usize,
@@ -109,14 +109,18 @@ impl Coalition {
     }
 
     /// A block cannot cite the floor from the head, so an older block links the two.
-    fn invent_parent(&mut self, victim: ValidatorIndex, state: &Consensus) -> Option<()> {
+    fn invent_parent(&mut self, victim: ValidatorId, state: &Consensus) -> Option<()> {
         let (head_round, gc_depth) = (state.own_round(), self.dag.epoch.parameters().gc_depth);
         let floors = [state.commit_state().get_floor(&self.dag.epoch), state.get_shared_floor()];
         let floor = choose_item(&floors, &mut self.random);
         let round = (floor + choose_item(&[0, 1, 1, 2], &mut self.random))
             .max(self.dag.epoch.descriptor().first_round);
         let [author, link_author, head_author] = [(); 3].map(|()| self.choose_member());
-        let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
+        let invented = BlockRef {
+            round,
+            author: ValidatorIndex(author.0),
+            digest: Digest(self.random.random()),
+        };
         let link_rounds =
             Vec::from_iter(Round::iter(round + 1..head_round).filter(|&link_round| {
                 (link_round - round).max(head_round - link_round) <= gc_depth
@@ -131,7 +135,7 @@ impl Coalition {
     }
 
     /// Only the head is sent. The victim has to fetch its history.
-    fn equivocate_in_history(&mut self, victim: ValidatorIndex, head_round: Round) -> Option<()> {
+    fn equivocate_in_history(&mut self, victim: ValidatorId, head_round: Round) -> Option<()> {
         let round_count = self.random.random_range(1..=MAX_HISTORY_ROUNDS);
         let head_author = self.choose_member();
         // The others keep citing an author that never equivocates.
@@ -167,20 +171,24 @@ impl Coalition {
     }
 
     /// The victim's queries for the position are answered with ever new blocks.
-    fn hide_parent_digests(&mut self, victim: ValidatorIndex, child_round: Round) -> Option<()> {
+    fn hide_parent_digests(&mut self, victim: ValidatorId, child_round: Round) -> Option<()> {
         let (round, author) = (child_round.checked_sub(1)?, self.choose_member());
         for _ in 0..2 {
             let envelope = self.sign_block(round, author, &[])?;
             self.send_block(victim, envelope);
         }
-        let invented = BlockRef { round, author, digest: Digest(self.random.random()) };
+        let invented = BlockRef {
+            round,
+            author: ValidatorIndex(author.0),
+            digest: Digest(self.random.random()),
+        };
         let child = self.sign_block(child_round, author, &[invented])?;
         self.send_block(victim, child.block.into());
         Some(())
     }
 
-    fn flood_victim(&mut self, victim: ValidatorIndex, state: &Consensus) {
-        let (from, committee) = (self.choose_member(), self.dag.epoch.committee());
+    fn flood_victim(&mut self, victim: ValidatorId, state: &Consensus) {
+        let (from, committee) = (self.choose_member(), self.dag.epoch.roster());
         let (round, start) = (state.commit_state().leader_round(), state.commit_state().index());
         let authors = committee.iter_validators();
         let blob = BlobId::Commits { start, count: 1 };
@@ -199,11 +207,16 @@ impl Coalition {
                 PeerMessage::Consensus(Message::HistoryRequest { known_rounds })
             }
             6 => {
-                let queries = authors.map(|author| BlockQuery { round, author, digest: None });
+                let queries = authors.map(|author| BlockQuery {
+                    round,
+                    author: ValidatorIndex(author.0),
+                    digest: None,
+                });
                 PeerMessage::Consensus(Message::FetchRequest(queries.collect()))
             }
             _ => {
-                let blocks = authors.filter_map(|author| state.get_latest_block(author).cloned());
+                let blocks = authors
+                    .filter_map(|author| state.get_latest_block(ValidatorIndex(author.0)).cloned());
                 PeerMessage::Consensus(Message::FetchResponse(blocks.map(Into::into).collect()))
             }
         };

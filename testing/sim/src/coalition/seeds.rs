@@ -1,7 +1,7 @@
 //! The coalition against the seed chain.
 
 use proofledger_consensus::Consensus;
-use proofledger_types::{Round, ValidatorKeys, sign_reveal};
+use proofledger_types::{Round, ValidatorId, ValidatorKeys, sign_reveal};
 
 use super::Coalition;
 
@@ -12,8 +12,8 @@ impl Coalition {
         let first_round = self.dag.round.max(state.commit_state().leader_round()) + 1;
         for round in Round::iter(first_round..=state.own_round()) {
             let leader = state.commit_state().get_first_leader(&self.dag.epoch, round - 1);
-            if self.dag.round + 1 == round && !self.members.contains(&leader) {
-                self.dag.factory.remove_citable(round - 1, leader);
+            if self.dag.round + 1 == round && !self.members.contains(&ValidatorId(leader.0)) {
+                self.dag.factory.remove_citable(round - 1, ValidatorId(leader.0));
             }
             for author in self.members.clone() {
                 let vote = self

@@ -24,7 +24,7 @@ const LISTING_ROUNDS: u64 = 100;
 pub struct HeaderFactory {
     strategy: StreamStrategy,
     /// The fragments that each member may list, with their `round`.
-    listable: BTreeMap<ValidatorIndex, Vec<(Round, FragmentRef)>>,
+    listable: BTreeMap<ValidatorId, Vec<(Round, FragmentRef)>>,
 }
 
 impl HeaderFactory {
@@ -40,12 +40,12 @@ impl HeaderFactory {
     pub fn draw_header(
         &mut self,
         epoch: &Epoch,
-        (round, author): (Round, ValidatorIndex),
-        members: impl Iterator<Item = ValidatorIndex>,
+        (round, author): (Round, ValidatorId),
+        members: impl Iterator<Item = ValidatorId>,
         member_parents: impl Iterator<Item = BlockRef>,
         random: &mut Random,
     ) -> StreamHeader {
-        let (committee, config) = (epoch.committee(), epoch.config());
+        let (committee, config) = (epoch.roster(), epoch.config());
         let voted = match choose_item(&self.strategy.votings, random) {
             Voting::Nothing => StakeTally::new(committee),
             Voting::MembersOnly => StakeTally::from_validators(committee, members),
@@ -78,7 +78,7 @@ impl HeaderFactory {
     /// A coalition that forges signatures attests its own lists, one in each attestation.
     fn build_attestations(
         &self,
-        committee: &Committee,
+        committee: &Roster,
         blocks: impl Iterator<Item = BlockRef>,
     ) -> Vec<Attestation> {
         if !self.strategy.defects.contains(&FragmentDefect::InvalidSignature) {
@@ -86,7 +86,8 @@ impl HeaderFactory {
         }
         let build_attestation = |block: BlockRef| Attestation {
             round: block.round,
-            authors: StakeTally::from_validators(committee, [block.author]).into_bitmap(),
+            authors: StakeTally::from_validators(committee, [ValidatorId(block.author.0)])
+                .into_bitmap(),
             blocks_digest: Attestation::hash_blocks([block.digest].into_iter()),
         };
         blocks.take(Attestation::MAX_PER_BLOCK).map(build_attestation).collect()
@@ -95,7 +96,7 @@ impl HeaderFactory {
     fn draw_list(
         &mut self,
         round: Round,
-        author: ValidatorIndex,
+        author: ValidatorId,
         random: &mut Random,
     ) -> Vec<FragmentRef> {
         let listing = choose_item(&self.strategy.listings, random);
@@ -151,7 +152,7 @@ impl Coalition {
         }
     }
 
-    fn draw_fragment(&mut self, author: ValidatorIndex, state: &Consensus) -> Option<Fragment> {
+    fn draw_fragment(&mut self, author: ValidatorId, state: &Consensus) -> Option<Fragment> {
         let (streams, random) = (&self.strategy.streams, &mut self.random);
         let defect = choose_item(&streams.defects, random);
         let limits = self.dag.epoch.limits();
@@ -179,7 +180,7 @@ impl Coalition {
         let due_round = Round(round + choose_item(&streams.due_offsets, random));
         let body = FragmentBody {
             epoch: FragmentEpoch::new(&self.dag.epoch),
-            author,
+            author: ValidatorIndex(author.0),
             round: Round(round),
             due_round,
             is_delayed: streams.claims_overload,
@@ -191,7 +192,7 @@ impl Coalition {
     /// Returns the answer of `member`, which stores nothing, to a stream message.
     pub(super) fn answer_stream_message(
         &mut self,
-        member: ValidatorIndex,
+        member: ValidatorId,
         message: &StreamMessage,
     ) -> Option<StreamMessage> {
         let (offset, fragment) = match message {

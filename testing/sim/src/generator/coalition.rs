@@ -1,6 +1,6 @@
 //! Draws a coalition, and the restarts of its victims.
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, ValidatorId};
 use rand::RngExt;
 
 use super::{Generator, Profile};
@@ -11,8 +11,8 @@ impl Generator {
         &mut self,
         schedule: &Schedule,
         profile: Profile,
-        members: &[ValidatorIndex],
-        others: &[ValidatorIndex],
+        members: &[ValidatorId],
+        others: &[ValidatorId],
     ) -> Vec<Fault> {
         let kind = FaultKind::Byzantine(Attack::Coalition(self.draw_strategy(profile)));
         let mut coalition = self.draw_timing(schedule, kind, members.to_vec());

@@ -1,6 +1,6 @@
 //! Draws migrations and recoveries, and aims faults at their steps.
 
-use proofledger_types::{RestartKind, ValidatorIndex};
+use proofledger_types::{RestartKind, ValidatorId};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -9,7 +9,7 @@ use crate::*;
 
 impl Generator {
     pub(super) fn add_restarts(&mut self, schedule: &mut Schedule) {
-        let everyone = Vec::from_iter((0..schedule.stakes.len() as u16).map(ValidatorIndex));
+        let everyone = Vec::from_iter((0..schedule.stakes.len() as u16).map(ValidatorId));
         for _ in 0..self.choose_value([1, 1, 1, 2, 3]) {
             let kind = FaultKind::Restart(self.draw_restart_plan(schedule, &everyone));
             let restart = self.draw_timing(schedule, kind, everyone.clone());
@@ -31,11 +31,7 @@ impl Generator {
         }
     }
 
-    fn draw_restart_plan(
-        &mut self,
-        schedule: &Schedule,
-        everyone: &[ValidatorIndex],
-    ) -> RestartPlan {
+    fn draw_restart_plan(&mut self, schedule: &Schedule, everyone: &[ValidatorId]) -> RestartPlan {
         let kind = self.choose_value([RestartKind::Migration, RestartKind::Recovery]);
         let mut plan = RestartPlan::new(kind, everyone.iter().map(|validator| validator.0));
         let honest = Vec::from_iter(everyone.iter().copied().filter(|&it| schedule.is_honest(it)));

@@ -1,6 +1,6 @@
 //! Draws upgrades, and aims faults at their boundaries.
 
-use proofledger_types::{EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorIndex};
+use proofledger_types::{EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorId};
 use rand::RngExt;
 
 use super::Generator;
@@ -30,7 +30,7 @@ impl Generator {
     pub(super) fn draw_old_binaries(
         &mut self,
         schedule: &Schedule,
-        everyone: &[ValidatorIndex],
+        everyone: &[ValidatorId],
     ) -> Vec<Fault> {
         let version = LATEST_PROTOCOL_VERSION + self.0.random_range(0..schedule.load.last_epoch.0);
         let (kind, validators) = (FaultKind::OldBinary(version), self.draw_subset(everyone));
@@ -38,7 +38,7 @@ impl Generator {
             return vec![self.draw_timing(schedule, kind, validators)];
         }
         let max_duration = schedule.parameters.min_round_interval() * MAX_OLD_BINARY_ROUNDS;
-        let draw_fault = |validator: ValidatorIndex| Fault {
+        let draw_fault = |validator: ValidatorId| Fault {
             duration: Some(draw_delay(&mut self.0, max_duration)),
             ..Fault::new(kind.clone(), [validator.0], Round(1))
         };

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 
 use super::{ConnectionId, Packet};
 
@@ -12,8 +12,8 @@ const SLICES_PER_SECOND: u64 = 20;
 
 /// The bytes that a link carries in one piece.
 pub struct Chunk {
-    pub from: ValidatorIndex,
-    pub to: ValidatorIndex,
+    pub from: ValidatorId,
+    pub to: ValidatorId,
     pub connection: ConnectionId,
     pub byte_count: usize,
     /// The packet that this chunk completes.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofledger_client::policy::ClockSync;
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_types::api::{ItemResult, Rejection};
 
 use super::{ApiRequest, ApiResponse, Call, Purpose, SdkClient};
@@ -17,7 +17,7 @@ pub struct Monitor {
     has_pinged: bool,
     next_sync_at: Duration,
     sync: ClockSync,
-    probe_times: BTreeMap<ValidatorIndex, Duration>,
+    probe_times: BTreeMap<ValidatorId, Duration>,
 }
 
 impl SdkClient {
@@ -80,7 +80,7 @@ impl SdkClient {
         }
     }
 
-    pub(super) fn set_failing(&mut self, validator: ValidatorIndex, is_failing: bool) {
+    pub(super) fn set_failing(&mut self, validator: ValidatorId, is_failing: bool) {
         if self.view.set_failing(validator, is_failing) && is_failing {
             self.monitor.probe_times.insert(validator, self.now + PROBE_DELAY);
             self.providers.iter_mut().for_each(|provider| provider.timeout_at = self.now);

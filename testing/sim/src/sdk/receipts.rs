@@ -10,7 +10,7 @@ use crate::ReceiptDefect;
 /// are signed here, so that no witness has the fragment and forwards it in time by chance.
 pub fn build_non_covering_receipt(
     (epoch, seed): (&Epoch, TestnetSeed),
-    author: ValidatorIndex,
+    author: ValidatorId,
     request: &SubmitRequest,
     deadline_round: Round,
     defect: ReceiptDefect,
@@ -23,14 +23,14 @@ pub fn build_non_covering_receipt(
     let submission = OrderedSubmission::from(request.submissions[0].clone());
     let body = FragmentBody {
         epoch: FragmentEpoch::new(epoch),
-        author,
+        author: ValidatorIndex(author.0),
         round,
         due_round: round + promise_rounds,
         submissions: vec![encode(&submission).into()],
         ..Default::default()
     };
     let header = body.build_header(&body.build_tree());
-    let (committee, digest) = (epoch.committee(), header.compute_digest());
+    let (committee, digest) = (epoch.roster(), header.compute_digest());
     let sign_promise = |witness| {
         let keys = ValidatorKeys::from_seed(&seed.derive_validator_seed(witness));
         epoch.identity().sign_promise(&keys.signing_key, &digest)

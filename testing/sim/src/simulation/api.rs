@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::api::{ChallengeInfo, LoadTable};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Checkpoint, ProviderId, ValidatorIndex};
+use proofledger_types::{Checkpoint, ProviderId, ValidatorId};
 use proofledger_validator::CertifiedView;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -31,9 +31,9 @@ const BEHAVIOR_CHANGE_PROBABILITY: f64 = 0.01;
 
 pub enum ApiEvent {
     Tick,
-    Request(CallId, ValidatorIndex, ApiRequest),
+    Request(CallId, ValidatorId, ApiRequest),
     Response(CallId, ApiResponse),
-    Challenge(ValidatorIndex, Box<ChallengeInfo>),
+    Challenge(ValidatorId, Box<ChallengeInfo>),
 }
 
 pub struct Api {
@@ -85,7 +85,10 @@ impl Simulation<'_> {
         update(client, &self.checker.ledger);
         for header in client.confirming_headers.drain(..) {
             // Censors relay the receipts of honest authors, and build only those that cover nothing.
-            assert!(self.schedule.is_honest(header.author), "the SDK relies on {header:?}");
+            assert!(
+                self.schedule.is_honest(ValidatorId(header.author.0)),
+                "the SDK relies on {header:?}"
+            );
         }
         for (call_id, validator, request) in std::mem::take(&mut client.outgoing) {
             self.transmit_api_event(ApiEvent::Request(call_id, validator, request));
@@ -189,7 +192,7 @@ impl Simulation<'_> {
         }
     }
 
-    fn serve_honestly(&mut self, call_id: CallId, validator: ValidatorIndex, request: ApiRequest) {
+    fn serve_honestly(&mut self, call_id: CallId, validator: ValidatorId, request: ApiRequest) {
         let host = &self.hosts[HostId::from(validator).to_usize()];
         let response = match (&host.process, request) {
             (Some(_), request) if host.impairments.is_paused => {
@@ -220,7 +223,7 @@ impl Simulation<'_> {
         self.transmit_api_event(ApiEvent::Response(call_id, response));
     }
 
-    fn serve_as_censor(&mut self, call_id: CallId, validator: ValidatorIndex, request: ApiRequest) {
+    fn serve_as_censor(&mut self, call_id: CallId, validator: ValidatorId, request: ApiRequest) {
         let Some(Api { client, censor, history, .. }) = &self.api else { return };
         let (mut response, latency) = censor.answer_request(&request, &client.view, history);
         if let ApiRequest::LatestCertificate = request
@@ -240,7 +243,7 @@ impl Simulation<'_> {
                 self.checker.report.counters.add(Counter::NonCoveringReceipts, 1);
             }
             let relayed_id = censor.relays_answers().then_some(call_id);
-            let validators = self.chain.genesis_epoch().committee().iter_validators();
+            let validators = self.chain.genesis_epoch().roster().iter_validators();
             let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
             match honest
                 .choose(&mut self.random)
@@ -320,7 +323,7 @@ impl Simulation<'_> {
     /// Streams the challenges that `publisher` has committed, from it and from the censors.
     pub(super) fn stream_challenges(
         &mut self,
-        publisher: ValidatorIndex,
+        publisher: ValidatorId,
         challenges: &[ChallengeInfo],
     ) {
         let (Some(&Api { censor, .. }), schedule) = (self.api.as_ref(), self.schedule) else {
@@ -328,7 +331,7 @@ impl Simulation<'_> {
         };
         for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
             let is_new = info.terms.get_opening().sequence >= Some(self.clients.next_opening);
-            for validator in self.chain.genesis_epoch().committee().iter_validators() {
+            for validator in self.chain.genesis_epoch().roster().iter_validators() {
                 let streamed = match schedule.is_honest(validator) {
                     true => Some(info).filter(|_| validator == publisher),
                     false => censor.rewrite_challenge(info).filter(|_| is_new),

@@ -1,6 +1,6 @@
 //! Follows each validator through the steps of a handover.
 
-use proofledger_types::Round;
+use proofledger_types::{Round, ValidatorIndex};
 use proofledger_validator::FatalError;
 use tracing::info;
 
@@ -75,9 +75,11 @@ impl Simulation<'_> {
 
     /// Checks the equivocators that `process` reports.
     pub(super) fn check_accusations(&self, process: &Process) -> Checked {
-        let validators = process.sequencer.epoch().committee().iter_validators();
+        let validators = process.sequencer.epoch().roster().iter_validators();
         validators
-            .filter(|&author| process.sequencer.consensus().has_equivocated(author))
+            .filter(|&author| {
+                process.sequencer.consensus().has_equivocated(ValidatorIndex(author.0))
+            })
             .try_for_each(|author| self.checker.check_accusation(author))
     }
 }

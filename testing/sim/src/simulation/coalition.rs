@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use proofledger_consensus::Message;
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{EpochIndex, ValidatorIndex};
+use proofledger_types::{EpochIndex, ValidatorId};
 use proofledger_validator::{PeerMessage, extract_votes};
 use rand::SeedableRng;
 
@@ -20,10 +20,10 @@ const REPLY_DELAY: Duration = Duration::from_millis(1);
 
 impl Simulation<'_> {
     /// Closes the connections of `members`. The coalition opens its own, outside the network.
-    pub(super) fn start_coalition(&mut self, members: &[ValidatorIndex], strategy: Strategy) {
+    pub(super) fn start_coalition(&mut self, members: &[ValidatorId], strategy: Strategy) {
         assert!(self.coalition.is_none(), "two faults with Attack::Coalition overlap");
         for &member in members {
-            for peer in self.chain.genesis_epoch().committee().iter_validators() {
+            for peer in self.chain.genesis_epoch().roster().iter_validators() {
                 if let Some(connection) = self.network.get_link(peer, member).connection {
                     self.report_disconnection(peer, member, connection);
                 }
@@ -44,7 +44,7 @@ impl Simulation<'_> {
     pub(super) fn show_message_to_coalition(
         &mut self,
         from: HostId,
-        recipient: Option<ValidatorIndex>,
+        recipient: Option<ValidatorId>,
         epoch: EpochIndex,
         message: &PeerMessage,
     ) {
@@ -89,11 +89,7 @@ impl Simulation<'_> {
         }
     }
 
-    pub(super) fn handle_occasion(
-        &mut self,
-        victim: ValidatorIndex,
-        occasion: Occasion,
-    ) -> Checked {
+    pub(super) fn handle_occasion(&mut self, victim: ValidatorId, occasion: Occasion) -> Checked {
         let Some(coalition) = &mut self.coalition else { return Ok(()) };
         let is_current = |process: &&Process| process.incarnation == self.incarnations.current;
         let process = self.hosts[HostId::from(victim).to_usize()].process.as_deref();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorIndex, encode};
+use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorId, encode};
 use proofledger_validator::{EpochTag, PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
@@ -68,7 +68,7 @@ impl<'a> Simulation<'a> {
         self.checker.report.counters.add(Counter::TriggerTimeouts, count);
     }
 
-    pub(super) fn trigger_faults(&mut self, validator: ValidatorIndex, trigger: Trigger) {
+    pub(super) fn trigger_faults(&mut self, validator: ValidatorId, trigger: Trigger) {
         self.trigger_matching(|fault, _| {
             fault.trigger == trigger && fault.validators.contains(&validator)
         });
@@ -163,8 +163,8 @@ impl<'a> Simulation<'a> {
     }
 
     /// A validator that lost its disk counts as faulty until it has recovered, history included.
-    fn must_defer_wipe(&self, targets: &[ValidatorIndex]) -> bool {
-        let committee = self.chain.genesis_epoch().committee();
+    fn must_defer_wipe(&self, targets: &[ValidatorId]) -> bool {
+        let committee = self.chain.genesis_epoch().roster();
         let others = committee.iter_validators().filter(|&validator| {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
@@ -176,7 +176,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// Returns whether `validator` has lost its disk, or will because it has missed a manifest.
-    pub(super) fn is_recovering(&self, validator: ValidatorIndex) -> bool {
+    pub(super) fn is_recovering(&self, validator: ValidatorId) -> bool {
         let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
         matches!(disk.read_signing_floor(), Ok(None))
             || self
@@ -186,7 +186,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// Returns whether `validator` can have lost records that it has not fetched again.
-    pub(super) fn is_backfilling(&self, validator: ValidatorIndex) -> bool {
+    pub(super) fn is_backfilling(&self, validator: ValidatorId) -> bool {
         let disk = self.hosts[HostId::from(validator).to_usize()].disk.get_state();
         (self.schedule.loses_disk(validator) || self.incarnations.current.generation > 0)
             && disk.needs_backfill(&self.restarts.lost_ranges)
@@ -195,7 +195,7 @@ impl<'a> Simulation<'a> {
     pub(super) fn crash_validator(
         &mut self,
         fault_index: usize,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         disk_fault: DiskFault,
     ) -> Checked {
         self.stop_process(validator.into())?;
@@ -209,7 +209,7 @@ impl<'a> Simulation<'a> {
         }
         if let DiskFault::Rollback { .. } = disk_fault {
             for checker in self.incarnations.unselected.values_mut().chain([&mut self.checker]) {
-                checker.blocks.record_rollback(self.chain.genesis_epoch().committee(), validator);
+                checker.blocks.record_rollback(self.chain.genesis_epoch().roster(), validator);
             }
         }
         disk.cut_power(&mut self.random)
@@ -219,20 +219,20 @@ impl<'a> Simulation<'a> {
     pub(super) fn close_connections(&mut self, HostId { validator, is_fork }: HostId) {
         if !is_fork {
             self.reset_connections(&[validator]);
-            for peer in self.chain.genesis_epoch().committee().iter_validators() {
+            for peer in self.chain.genesis_epoch().roster().iter_validators() {
                 self.schedule_disconnection(peer, validator);
             }
         }
     }
 
-    fn reset_connections(&mut self, validators: &[ValidatorIndex]) {
+    fn reset_connections(&mut self, validators: &[ValidatorId]) {
         for (from, to) in self.iter_links().filter(|(from, _)| validators.contains(from)) {
             self.network.get_link(from, to).connection = None;
         }
     }
 
-    fn iter_links(&self) -> impl Iterator<Item = (ValidatorIndex, ValidatorIndex)> + use<> {
-        let validators = self.chain.genesis_epoch().committee().iter_validators();
+    fn iter_links(&self) -> impl Iterator<Item = (ValidatorId, ValidatorId)> + use<> {
+        let validators = self.chain.genesis_epoch().roster().iter_validators();
         let pairs =
             validators.clone().flat_map(move |from| validators.clone().map(move |to| (from, to)));
         pairs.filter(|(from, to)| from != to)
@@ -240,12 +240,8 @@ impl<'a> Simulation<'a> {
 
     /// Brings every host and link into the state that the active faults prescribe.
     pub(super) fn apply_active_faults(&mut self) -> Checked {
-        for id in self
-            .chain
-            .genesis_epoch()
-            .committee()
-            .iter_validators()
-            .flat_map(HostId::list_instances)
+        for id in
+            self.chain.genesis_epoch().roster().iter_validators().flat_map(HostId::list_instances)
         {
             self.configure_host(id)?;
         }
@@ -331,7 +327,7 @@ impl<'a> Simulation<'a> {
         for peer in self
             .chain
             .genesis_epoch()
-            .committee()
+            .roster()
             .iter_validators()
             .filter(|&peer| peer != id.validator)
         {
@@ -342,7 +338,7 @@ impl<'a> Simulation<'a> {
     }
 }
 
-fn is_cut_by(fault: &Fault, from: ValidatorIndex, to: ValidatorIndex) -> bool {
+fn is_cut_by(fault: &Fault, from: ValidatorId, to: ValidatorId) -> bool {
     let FaultKind::Partition { direction, .. } = fault.kind else { return false };
     match (fault.validators.contains(&from), fault.validators.contains(&to)) {
         (true, false) => direction != Direction::Inbound,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::api::{NodePhase, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, ValidatorIndex, ValidatorKeys};
+use proofledger_types::{Chain, ValidatorId, ValidatorKeys};
 use proofledger_validator::{CertifiedView, Config, restore};
 use tracing::{info, info_span};
 
@@ -45,13 +45,13 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(schedule: &Schedule, chain: Arc<Chain>, own_index: ValidatorIndex) -> Self {
+    pub fn new(schedule: &Schedule, chain: Arc<Chain>, own_id: ValidatorId) -> Self {
         let &Schedule { seed, leader_timeout, snapshot_threshold_commits, .. } = schedule;
-        let keys = ValidatorKeys::from_seed(&TestnetSeed(seed).derive_validator_seed(own_index));
+        let keys = ValidatorKeys::from_seed(&TestnetSeed(seed).derive_validator_seed(own_id));
         Self {
-            attacker: Attacker::new(chain.clone(), own_index, keys.clone()),
+            attacker: Attacker::new(chain.clone(), keys.clone()),
             config: Config {
-                own_id: chain.genesis_epoch().get_member(own_index).id,
+                own_id,
                 chain,
                 keys,
                 leader_timeout,
@@ -64,7 +64,7 @@ impl Host {
             is_abandoning: false,
             is_held: false,
             applied_disk: None,
-            clock_offset_ms: u64::from(own_index.0) * CLOCK_OFFSET_MS,
+            clock_offset_ms: u64::from(own_id.0) * CLOCK_OFFSET_MS,
             impairments: Impairments::default(),
             wake_at: None,
         }
@@ -146,7 +146,7 @@ impl Simulation<'_> {
         )
     }
 
-    pub(super) fn submit_request(&mut self, validator: ValidatorIndex, request: SubmitRequest) {
+    pub(super) fn submit_request(&mut self, validator: ValidatorId, request: SubmitRequest) {
         self.restarts.recording.iter_mut().for_each(|recording| recording.add_request(&request));
         if let Some(coalition) = &mut self.coalition
             && coalition.members.contains(&validator)

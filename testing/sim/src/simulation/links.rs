@@ -1,6 +1,6 @@
 //! Moves packets from their send queues through the sender's uplink and the recipient's downlink.
 
-use proofledger_types::ValidatorIndex;
+use proofledger_types::ValidatorId;
 use proofledger_validator::SendClass;
 use rand::RngExt;
 
@@ -17,7 +17,7 @@ impl Simulation<'_> {
 
     /// Cuts or heals one direction. Healing sends the queued packets, or loses them with the
     /// connection.
-    pub(super) fn set_link_cut(&mut self, from: ValidatorIndex, to: ValidatorIndex, is_cut: bool) {
+    pub(super) fn set_link_cut(&mut self, from: ValidatorId, to: ValidatorId, is_cut: bool) {
         let link = self.network.get_link(from, to);
         if std::mem::replace(&mut link.is_cut, is_cut) && !is_cut {
             match self.random.random() {
@@ -27,7 +27,7 @@ impl Simulation<'_> {
         }
     }
 
-    fn resume_link(&mut self, from: ValidatorIndex, to: ValidatorIndex) {
+    fn resume_link(&mut self, from: ValidatorId, to: ValidatorId) {
         if self.network.get_link(from, to).queue.is_empty() {
             return;
         }
@@ -41,7 +41,7 @@ impl Simulation<'_> {
     }
 
     /// Sends until a chunk occupies the uplink of `from`. Its connections take turns.
-    pub(super) fn serve_uplink(&mut self, from: ValidatorIndex) {
+    pub(super) fn serve_uplink(&mut self, from: ValidatorId) {
         let rate = self.get_link_rate(from);
         loop {
             let uplink = &mut self.network.get_interface(from).uplink;
@@ -62,7 +62,7 @@ impl Simulation<'_> {
 
     /// Like BBR, a connection keeps little more in flight than the recipient's link takes in one
     /// latency. The rest stays in its send queue, where blocks overtake it.
-    fn take_chunk(&mut self, from: ValidatorIndex, to: ValidatorIndex) {
+    fn take_chunk(&mut self, from: ValidatorId, to: ValidatorId) {
         let delay = self.schedule.delays.latency + self.schedule.delays.jitter;
         let window = self.get_link_rate(to).map(|rate| rate * delay.as_millis() as u64 / 1000);
         let link = self.network.get_link(from, to);
@@ -103,7 +103,7 @@ impl Simulation<'_> {
     }
 
     /// The downlink is one queue without priorities.
-    pub(super) fn serve_downlink(&mut self, to: ValidatorIndex) {
+    pub(super) fn serve_downlink(&mut self, to: ValidatorId) {
         let rate = self.get_link_rate(to);
         loop {
             let downlink = &mut self.network.get_interface(to).downlink;
@@ -132,7 +132,7 @@ impl Simulation<'_> {
         }
     }
 
-    fn get_link_rate(&mut self, validator: ValidatorIndex) -> Option<u64> {
+    fn get_link_rate(&mut self, validator: ValidatorId) -> Option<u64> {
         let limited_rate = self.get_host(validator).impairments.link_bytes_per_second;
         limited_rate.or(self.schedule.capacity.link_bytes_per_second)
     }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Epoch, EpochIndex, Incarnation, ProviderId, ValidatorIndex, decode};
+use proofledger_types::{
+    Epoch, EpochIndex, Incarnation, ProviderId, ValidatorId, ValidatorIndex, decode,
+};
 use proofledger_validator::*;
 use tracing::{debug, trace};
 
@@ -24,9 +26,9 @@ const REBROADCAST_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone)]
 pub enum Input {
-    Connected(ValidatorIndex),
-    Disconnected(ValidatorIndex),
-    Message(ValidatorIndex, Rc<[u8]>),
+    Connected(ValidatorId),
+    Disconnected(ValidatorId),
+    Message(ValidatorId, Rc<[u8]>),
     Request(Call),
     Heartbeats(Vec<ProviderId>),
 }
@@ -311,14 +313,16 @@ impl Simulation<'_> {
             && self.coalition.as_ref().is_some_and(|coalition| coalition.is_uncited(reference))
         {
             self.checker.blocks.check_uncited_block(
-                self.chain.genesis_epoch().committee(),
+                self.chain.genesis_epoch().roster(),
                 validator,
                 epoch,
                 reference,
             )?;
         }
         match &command {
-            LogCommand::AppendBlock(envelope) if envelope.block.author() == validator => {
+            LogCommand::AppendBlock(envelope)
+                if envelope.block.author() == ValidatorIndex(validator.0) =>
+            {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");
                 process.block_count += 1;

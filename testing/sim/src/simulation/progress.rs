@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_consensus::get_securing_distance;
 use proofledger_types::{
-    CheckpointIndex, EpochIndex, Limits, Period, Round, StakeTally, ValidatorIndex,
+    CheckpointIndex, EpochIndex, Limits, Period, Round, StakeTally, ValidatorId,
 };
 
 use super::faults::FaultState;
@@ -270,7 +270,7 @@ impl Simulation<'_> {
         let honest = self
             .chain
             .genesis_epoch()
-            .committee()
+            .roster()
             .iter_validators()
             .filter(|&validator| self.schedule.is_honest(validator));
         honest.filter_map(|validator| {
@@ -279,7 +279,7 @@ impl Simulation<'_> {
     }
 
     fn has_unaffected_quorum(&self, is_counted: impl Fn(&&Process) -> bool) -> bool {
-        let committee = self.chain.genesis_epoch().committee();
+        let committee = self.chain.genesis_epoch().roster();
         let unaffected = (self.iter_honest_processes().filter(is_counted))
             .filter(|process| !self.is_outdated(process.id))
             .map(|process| process.id.validator)
@@ -323,7 +323,7 @@ impl Simulation<'_> {
     }
 }
 
-fn is_affected(fault: &Fault, validator: ValidatorIndex) -> bool {
+fn is_affected(fault: &Fault, validator: ValidatorId) -> bool {
     match &fault.kind {
         FaultKind::SplitVotes | FaultKind::Reconnect | FaultKind::OldBinary(_) => false,
         FaultKind::Byzantine(Attack::Fork { audience, is_isolated }) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use proofledger_types::api::{
     CertifiedResponse, ItemResult, Rejection, SubmitOptions, SubmitRequest,
 };
-use proofledger_types::{Obligation, OrderedSubmission, Round, SubmissionBody};
+use proofledger_types::{Obligation, OrderedSubmission, Round, SubmissionBody, ValidatorId};
 use proofledger_validator::{BatchOutcome, PendingRequest};
 use tracing::debug;
 
@@ -245,7 +245,7 @@ impl Simulation<'_> {
             );
             let (author, digest) = (receipt.header.author, receipt.header.compute_digest());
             if receipt.signers.contains(author.to_usize()) {
-                self.checker.check_promise(author, digest)?;
+                self.checker.check_promise(ValidatorId(author.0), digest)?;
             }
         }
         Ok(())

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use proofledger_types::{Incarnation, RestartKind, StakeTally, ValidatorIndex};
+use proofledger_types::{Incarnation, RestartKind, StakeTally, ValidatorId};
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tracing::info;
@@ -33,7 +33,7 @@ pub enum RestartEvent {
     Stop,
     Prepare,
     /// The validator starts, with the result of `apply` if there is one.
-    Start(ValidatorIndex, Option<Rc<Disk>>),
+    Start(ValidatorId, Option<Rc<Disk>>),
     Finish,
     Replay,
 }
@@ -62,7 +62,7 @@ struct Operation<'a> {
     /// A validator has applied a bundle, so the old epoch may have no quorum left.
     is_irreversible: bool,
     /// The validators that have lost data. Too many have for any to start without a manifest.
-    damaged: BTreeSet<ValidatorIndex>,
+    damaged: BTreeSet<ValidatorId>,
 }
 
 impl Restarts<'_> {
@@ -137,12 +137,12 @@ impl<'a> Simulation<'a> {
         self.events.push(self.now + delay, Event::Restart(event));
     }
 
-    fn list_validators(&self) -> Vec<ValidatorIndex> {
-        self.chain.genesis_epoch().committee().iter_validators().collect()
+    fn list_validators(&self) -> Vec<ValidatorId> {
+        self.chain.genesis_epoch().roster().iter_validators().collect()
     }
 
-    fn is_quorum(&self, validators: impl IntoIterator<Item = ValidatorIndex>) -> bool {
-        let committee = self.chain.genesis_epoch().committee();
+    fn is_quorum(&self, validators: impl IntoIterator<Item = ValidatorId>) -> bool {
+        let committee = self.chain.genesis_epoch().roster();
         committee.is_quorum(StakeTally::from_validators(committee, validators).stake())
     }
 
@@ -156,7 +156,7 @@ impl<'a> Simulation<'a> {
         self.apply_active_faults()
     }
 
-    fn release_validator(&mut self, validator: ValidatorIndex, disk: Option<Rc<Disk>>) -> Checked {
+    fn release_validator(&mut self, validator: ValidatorId, disk: Option<Rc<Disk>>) -> Checked {
         let plan = self.get_operation().plan;
         let host = &mut self.hosts[HostId::from(validator).to_usize()];
         host.is_held = false;
@@ -170,7 +170,7 @@ impl<'a> Simulation<'a> {
     }
 
     /// Returns the validators that count toward a quorum under the fault model.
-    fn list_correct_validators(&self, kind: RestartKind) -> Vec<ValidatorIndex> {
+    fn list_correct_validators(&self, kind: RestartKind) -> Vec<ValidatorId> {
         let mut validators = self.list_validators();
         validators.retain(|&validator| {
             let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
@@ -193,7 +193,7 @@ impl<'a> Simulation<'a> {
         };
         let Some(derivation) = derivation else { return self.cancel_migration() };
         self.get_operation().bundle_count += 1;
-        let accepts = |validator: &ValidatorIndex| derivation.accepting.contains(validator);
+        let accepts = |validator: &ValidatorId| derivation.accepting.contains(validator);
         let signers = Vec::from_iter(correct.into_iter().filter(accepts));
         let is_accepted = self.is_quorum(signers.clone());
         ensure!(
@@ -260,7 +260,7 @@ impl<'a> Simulation<'a> {
     fn apply_final_bundle(
         &mut self,
         derivation: &Derivation,
-        mut signers: Vec<ValidatorIndex>,
+        mut signers: Vec<ValidatorId>,
     ) -> Checked {
         let Operation { plan, step_time, fault_index, .. } = *self.get_operation();
         for absent in &plan.absent {
@@ -298,7 +298,7 @@ impl<'a> Simulation<'a> {
         Ok(())
     }
 
-    fn schedule_start(&mut self, validator: ValidatorIndex, applied: Option<&Derivation>) {
+    fn schedule_start(&mut self, validator: ValidatorId, applied: Option<&Derivation>) {
         let disk = applied.map(|it| Rc::new(self.build_applied_disk(validator, it)));
         let step_time = self.get_operation().step_time;
         let delay = draw_delay(&mut self.restarts.random, step_time);

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
-use proofledger_types::{Digest, EpochIndex, ValidatorIndex, encode};
+use proofledger_types::{Digest, EpochIndex, ValidatorId, ValidatorIndex, encode};
 use proofledger_validator::{
     CatchUpRequest, MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, SendClass, StreamMessage,
 };
@@ -26,7 +26,7 @@ impl Simulation<'_> {
     pub(super) fn send_message(
         &mut self,
         process: &Process,
-        recipient: Option<ValidatorIndex>,
+        recipient: Option<ValidatorId>,
         PeerEnvelope { epoch, mut message }: PeerEnvelope,
     ) -> Checked {
         let from = process.id;
@@ -41,7 +41,7 @@ impl Simulation<'_> {
             message.get_send_class(),
             matches!(message, PeerMessage::Consensus(Message::Block(_))),
         );
-        let peers = self.chain.genesis_epoch().committee().iter_validators();
+        let peers = self.chain.genesis_epoch().roster().iter_validators();
         let peers =
             peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
         let host = &mut self.hosts[from.to_usize()];
@@ -82,7 +82,7 @@ impl Simulation<'_> {
     /// Checks the own blocks in `message`, and triggers the faults that wait for it.
     fn observe_message(
         &mut self,
-        sender: ValidatorIndex,
+        sender: ValidatorId,
         epoch: EpochIndex,
         message: &PeerMessage,
     ) -> Checked {
@@ -108,9 +108,11 @@ impl Simulation<'_> {
             }
             _ => return Ok(()),
         };
-        for envelope in envelopes.iter().filter(|envelope| envelope.block.author() == sender) {
+        for envelope in
+            envelopes.iter().filter(|envelope| envelope.block.author() == ValidatorIndex(sender.0))
+        {
             let (committee, counters) =
-                (self.chain.genesis_epoch().committee(), &mut self.checker.report.counters);
+                (self.chain.genesis_epoch().roster(), &mut self.checker.report.counters);
             self.checker.blocks.check_sent_block(
                 self.schedule,
                 committee,
@@ -126,7 +128,7 @@ impl Simulation<'_> {
         Ok(())
     }
 
-    fn observe_promise(&mut self, witness: ValidatorIndex, digest: Digest) -> Checked {
+    fn observe_promise(&mut self, witness: ValidatorId, digest: Digest) -> Checked {
         ensure!(
             Coverage,
             !self.schedule.is_honest(witness) || self.get_host(witness).disk.has_fragment(digest),
@@ -152,7 +154,7 @@ impl Simulation<'_> {
     fn send_bytes(
         &mut self,
         from: HostId,
-        to: ValidatorIndex,
+        to: ValidatorId,
         bytes: Rc<[u8]>,
         (class, is_proposal): (SendClass, bool),
         attack_delay: Duration,
@@ -212,7 +214,7 @@ impl Simulation<'_> {
             return Some(message);
         }
         let (committee, consensus) =
-            (self.chain.genesis_epoch().committee(), process.sequencer.consensus());
+            (self.chain.genesis_epoch().roster(), process.sequencer.consensus());
         let is_hidden = |BlockEnvelope { block, .. }: &BlockEnvelope| {
             let after_author =
                 committee.iter_validators().cycle().skip(block.author().to_usize() + 1);
@@ -237,7 +239,7 @@ impl Simulation<'_> {
         Some(message)
     }
 
-    pub(super) fn connect_pair(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+    pub(super) fn connect_pair(&mut self, first: ValidatorId, second: ValidatorId) {
         let are_running = [first, second].into_iter().all(|validator| {
             let host = self.get_host(validator);
             host.process.is_some() && !host.impairments.is_paused
@@ -250,11 +252,7 @@ impl Simulation<'_> {
     }
 
     /// Makes `validator` notice, at once or after a timeout, that its connection to `peer` is dead.
-    pub(super) fn schedule_disconnection(
-        &mut self,
-        validator: ValidatorIndex,
-        peer: ValidatorIndex,
-    ) {
+    pub(super) fn schedule_disconnection(&mut self, validator: ValidatorId, peer: ValidatorId) {
         if let Some(connection) = self.network.get_link(validator, peer).connection {
             let max_delay = if self.random.random() {
                 self.schedule.delays.latency
@@ -267,8 +265,8 @@ impl Simulation<'_> {
 
     pub(super) fn report_disconnection(
         &mut self,
-        validator: ValidatorIndex,
-        peer: ValidatorIndex,
+        validator: ValidatorId,
+        peer: ValidatorId,
         connection: ConnectionId,
     ) {
         if self
@@ -284,11 +282,11 @@ impl Simulation<'_> {
         }
     }
 
-    pub(super) fn schedule_connection(&mut self, first: ValidatorIndex, second: ValidatorIndex) {
+    pub(super) fn schedule_connection(&mut self, first: ValidatorId, second: ValidatorId) {
         self.schedule_within(4 * self.schedule.delays.latency, Event::Connect(first, second));
     }
 
-    fn notify_instances(&mut self, validator: ValidatorIndex, input: Input) {
+    fn notify_instances(&mut self, validator: ValidatorId, input: Input) {
         for id in HostId::list_instances(validator) {
             self.push_input(id, input.clone());
         }

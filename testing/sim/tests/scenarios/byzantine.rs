@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, PayloadDefect, Report, Schedule};
-use proofledger_types::{Round, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::{Round, SignatureMode, Stake, ValidatorId};
 
 use crate::{assert_only_cheaters_missed, run_variants, sum_counter};
 
@@ -29,7 +29,7 @@ fn equivocators_change_no_verdict() {
 
 #[test]
 fn conflicting_blocks_that_cite_each_other_change_no_verdict() {
-    let fork = Attack::Fork { audience: [2, 3].map(ValidatorIndex).into(), is_isolated: false };
+    let fork = Attack::Fork { audience: [2, 3].map(ValidatorId).into(), is_isolated: false };
     assert!(sum_counter(&run_attack(fork), Counter::OrderedEquivocations) > 0);
 }
 
@@ -47,7 +47,7 @@ fn forks_with_slow_fetches_delay_commits_only_briefly() {
         schedule.leader_timeout = schedule.delays.compute_block_delay();
         let limits = &mut schedule.limits;
         (limits.fetch_queries, limits.unverified_bytes) = (4, 1);
-        let audience = [2, 3, 4, 5, 6].map(ValidatorIndex).into();
+        let audience = [2, 3, 4, 5, 6].map(ValidatorId).into();
         let fork = FaultKind::Byzantine(Attack::Fork { audience, is_isolated: false });
         schedule.faults = vec![Fault::new(fork, 0..4, Round(5))];
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorIndex};
+use proofledger_types::{Checkpoint, EpochIndex, LATEST_PROTOCOL_VERSION, Round, ValidatorId};
 
 use crate::{
     POWER_CUT, assert_only_cheaters_missed_until, build_strategy, run_variants, sum_counter,
@@ -273,7 +273,7 @@ fn sdk_misses_nothing_across_two_upgrades_when_its_first_choice_censors() {
     let reports = run_upgrades(4, |schedule| {
         upgrade_twice(schedule);
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 40);
-        let first_choice = Some(ValidatorIndex(3));
+        let first_choice = Some(ValidatorId(3));
         schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds: None });
         schedule.faults = vec![Fault::new(FaultKind::Byzantine(Attack::Censor), [3], Round(1))];
     });

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{EpochIndex, RestartKind, Round, ValidatorIndex};
+use proofledger_types::{EpochIndex, RestartKind, Round, ValidatorId};
 
 use crate::*;
 
@@ -13,8 +13,8 @@ fn build_restart(plan: RestartPlan, round: Round) -> Fault {
     Fault::new(FaultKind::Restart(plan), 0..4, round).with_duration_ms(STEP_MS)
 }
 
-fn to_validators(indexes: impl IntoIterator<Item = u16>) -> Vec<ValidatorIndex> {
-    indexes.into_iter().map(ValidatorIndex).collect()
+fn to_validators(indexes: impl IntoIterator<Item = u16>) -> Vec<ValidatorId> {
+    indexes.into_iter().map(ValidatorId).collect()
 }
 
 /// Returns a recovery in which validator 0 alone has a disk, from `age_rounds` before the stop.

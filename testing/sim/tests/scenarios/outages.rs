@@ -3,7 +3,7 @@
 
 use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
-use proofledger_types::{Round, Stake, ValidatorIndex};
+use proofledger_types::{Round, Stake, ValidatorId};
 
 use crate::*;
 
@@ -117,7 +117,7 @@ fn paused_third_at_peak_causes_no_slash() {
         schedule.parameters.response_window_rounds = 300;
         schedule.capacity.link_bytes_per_second = Some(100_000);
         schedule.load.slot_count = 10_000;
-        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorIndex(0));
+        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorId(0));
         let fault = Fault::new(FaultKind::Pause, [0], Round(PERIOD_ROUNDS - lead_rounds));
         schedule.faults = vec![fault.with_duration_ms(30_000)];
         assert_ne!(run_checked(&schedule).counters.get(Counter::Slashes), 0, "the cheater escaped");
@@ -143,7 +143,7 @@ fn deadline_gets_its_unpaused_rounds() {
 fn silent_minority_moves_no_deadline() {
     for report in run_variants(2, |schedule| {
         start_market(schedule, 7);
-        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorIndex(0));
+        schedule.load.sdk.as_mut().unwrap().first_choice = Some(ValidatorId(0));
         schedule.faults = vec![build_outage(Direction::Both, 100, 3..4)];
     }) {
         assert_eq!(report.counters.get(Counter::SaturatedCommits), 0);

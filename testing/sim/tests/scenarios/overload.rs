@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{Checkpoint, Round, Stake, ValidatorIndex};
+use proofledger_types::{Checkpoint, Round, Stake, ValidatorId};
 
 use crate::*;
 
@@ -207,7 +207,7 @@ fn refusals_that_last_past_the_deadline_cause_no_miss() {
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 10], 8 << 20);
         let parameters = &mut schedule.parameters;
         (parameters.period_rounds, parameters.response_window_rounds) = (PERIOD_ROUNDS, 80);
-        let first_choice = Some(ValidatorIndex(0));
+        let first_choice = Some(ValidatorId(0));
         let lead_rounds = (schedule.seed % 2 == 1).then_some(LEAD_ROUNDS);
         schedule.load.sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds });
         schedule.load.period_count = 1;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::{Attack, Counter, Fault, FaultKind, Report, SdkLoad};
-use proofledger_types::{Obligation, Parameters, Round, Stake, ValidatorIndex};
+use proofledger_types::{Obligation, Parameters, Round, Stake, ValidatorId};
 
 use crate::{POWER_CUT, run_variants, sum_counter};
 
@@ -47,7 +47,7 @@ fn run_sessions_without_certificates(outage_round: Round) {
     let reports = run_variants(3, |schedule| {
         (schedule.parameters.period_rounds, schedule.parameters.response_window_rounds) = (110, 80);
         schedule.max_heap_bytes = 16 << 20;
-        let first_choice = Some(ValidatorIndex(0));
+        let first_choice = Some(ValidatorId(0));
         schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice, lead_rounds: None });
         schedule.faults = vec![
             Fault::new(FaultKind::Byzantine(Attack::BadVotes), [0], Round(1)),
@@ -82,7 +82,7 @@ fn run_sessions_with_late_certificates(interval: Duration) {
         };
         (schedule.load.period_count, schedule.load.challenges_per_round) = (1, 0);
         schedule.max_heap_bytes = 64 << 20;
-        let first_choice = Some(ValidatorIndex(0));
+        let first_choice = Some(ValidatorId(0));
         schedule.load.sdk = Some(SdkLoad { provider_count: 2, first_choice, lead_rounds: None });
         // The checkpoint of this round is the last that honest validators see certified.
         let last_round = Round(700);

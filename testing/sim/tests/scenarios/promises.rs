@@ -218,7 +218,7 @@ fn witnesses_that_lose_their_disks_in_turn_wait_for_settlement() {
 fn receipt_that_is_due_after_the_deadline_or_precedes_its_obligation_confirms_nothing() {
     let reports = run_variants(4, |schedule| {
         (schedule.parameters.period_rounds, schedule.max_heap_bytes) = (120, 8 << 20);
-        let first_choice = Some(proofledger_types::ValidatorIndex(0));
+        let first_choice = Some(proofledger_types::ValidatorId(0));
         let sdk = Some(SdkLoad { provider_count: 4, first_choice, lead_rounds: None });
         schedule.load = Load { sdk, period_count: 1, challenges_per_round: 0, ..schedule.load };
         let defects = [ReceiptDefect::LateDueRound, ReceiptDefect::EarlyRound];

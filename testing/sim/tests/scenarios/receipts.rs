@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_sim::{
     Attack, Counter, Direction, Fault, FaultKind, Load, Report, Schedule, SdkLoad, Trigger,
 };
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, ValidatorId};
 
 use crate::{DEADLINE, POWER_CUT, assert_only_cheaters_missed, run_variants, sum_counter};
 
@@ -85,7 +85,7 @@ fn killing_every_validator_loses_no_receipted_proof_and_slashes_nothing_twice() 
 fn conflicting_block_that_cites_an_isolated_validator_secures_no_receipt() {
     let reports = run_variants(24, |schedule| {
         use_late_clients(schedule);
-        let fork = Attack::Fork { audience: vec![ValidatorIndex(0)], is_isolated: true };
+        let fork = Attack::Fork { audience: vec![ValidatorId(0)], is_isolated: true };
         let round = DEADLINE - 2 - schedule.seed % 4;
         schedule.faults =
             vec![Fault::new(FaultKind::Byzantine(fork), [1], round).with_duration_ms(3000)];

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofledger_sim::*;
-use proofledger_types::{Round, Stake, ValidatorIndex};
+use proofledger_types::{Round, Stake, ValidatorId};
 
 use crate::*;
 
@@ -47,7 +47,7 @@ fn ordered_conflicting_blocks_with_different_lists_order_nothing_that_is_unavail
         (schedule.parameters.gc_depth, schedule.load.challenges_per_round) =
             ([3, 10][index % 2], 8);
         schedule.max_heap_bytes = 4 << 20;
-        let fork = Attack::Fork { audience: vec![ValidatorIndex(2)], is_isolated: false };
+        let fork = Attack::Fork { audience: vec![ValidatorId(2)], is_isolated: false };
         let attack = [Attack::Equivocate, fork][index / 6].clone();
         schedule.faults = vec![Fault::new(FaultKind::Byzantine(attack), [0], Round(10))];
     });

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{
-    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorIndex,
+    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorId,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -108,7 +108,7 @@ fn files_that_are_interrupted_at_random_apply_exactly_once() {
             let output = process.read_output();
             output.matches("Applying").count() >= line_count || output.contains("Applied")
         });
-        let paused = (2..2 + paused_count).map(ValidatorIndex);
+        let paused = (2..2 + paused_count).map(ValidatorId);
         paused.clone().for_each(|index| network.devnet.get_validator(index).pause().unwrap());
         std::thread::sleep(Duration::from_millis(rng.random_range(0..200)));
         // SIGTERM acts like Ctrl-C here, and a background job does not inherit it as ignored.
@@ -129,7 +129,7 @@ fn deposit_with_an_unknown_result_is_resumed_at_once() {
     let mut network = start_network(ProofScheme::Token);
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
     let pids = [2, 3].map(|index| {
-        let pid = network.devnet.get_validator(ValidatorIndex(index)).get_pid().unwrap();
+        let pid = network.devnet.get_validator(ValidatorId(index)).get_pid().unwrap();
         Pid::from_raw(pid as i32).unwrap()
     });
     let send_signal = move |signal| pids.iter().for_each(|&pid| kill_process(pid, signal).unwrap());

@@ -118,11 +118,11 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
     agent.wait_for_output("collateral is low");
     agent.wait_for_output("found no file of 21000 bytes");
 
-    (0..2).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
+    (0..2).for_each(|index| network.devnet.get_validator(ValidatorId(index)).kill().unwrap());
     wait_until(|| directory.run_command(STATUS_COMMAND).contains("STALE"));
     agent.wait_for_output("the chain has halted");
     assert_eq!(fetch_metric(&agent, "chain_halted"), 1);
-    (2..4).for_each(|index| network.devnet.get_validator(ValidatorIndex(index)).kill().unwrap());
+    (2..4).for_each(|index| network.devnet.get_validator(ValidatorId(index)).kill().unwrap());
     wait_until(|| fetch_metric(&agent, "status_stale") == 1);
 }
 

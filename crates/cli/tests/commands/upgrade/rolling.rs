@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use proofledger_devnet::Devnet;
-use proofledger_types::{Amount, ProofScheme, ValidatorIndex};
+use proofledger_types::{Amount, ProofScheme, ValidatorId};
 
 use super::{run_under_load, wait_for_slash, wait_for_version};
 use crate::harness::{BINARY, assert_contains, wait_until};
@@ -11,7 +11,7 @@ use crate::network::Network;
 use crate::provider::fetch_metric;
 
 fn replace_binary(devnet: &mut Devnet, validator: u16) {
-    let process = devnet.get_validator(ValidatorIndex(validator));
+    let process = devnet.get_validator(ValidatorId(validator));
     process.kill().unwrap();
     process.set_binary(Path::new(BINARY).with_file_name("proofledger-next-version"));
     process.start().expect("run `cargo build --workspace --bins` first");
@@ -46,7 +46,7 @@ fn rolling_upgrade_slashes_nobody_and_warns_providers_first() {
             replace_binary(devnet, validator);
         }
         wait_for_version(directory, 0, 6);
-        let outdated = devnet.get_validator(ValidatorIndex(3));
+        let outdated = devnet.get_validator(ValidatorId(3));
         wait_until(|| outdated.check_exit().is_err());
         assert_contains(&outdated.read_log_tail(), "protocol version 6");
         replace_binary(devnet, 3);

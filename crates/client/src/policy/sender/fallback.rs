@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_types::{Round, ValidatorId};
 
 use super::report::{KnownDeadline, Report};
 use super::{BatchId, Sender, Transfer};
@@ -77,7 +77,7 @@ pub(super) struct Fallback {
     /// Saves a scan of `overdue` for each report. Under overload, that holds most of the evidence.
     earliest: EarliestRounds,
     /// Empty while no batch is overdue.
-    validators: BTreeMap<ValidatorIndex, Progress>,
+    validators: BTreeMap<ValidatorId, Progress>,
     next_poll_at: Duration,
 }
 
@@ -170,12 +170,7 @@ impl Sender {
     }
 
     /// Sends `source` the overdue batches that it lacks and whose deadline it reports as near.
-    pub(super) fn handle_report(
-        &mut self,
-        context: Context,
-        source: ValidatorIndex,
-        report: Report,
-    ) {
+    pub(super) fn handle_report(&mut self, context: Context, source: ValidatorId, report: Report) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
         progress.report = Some(report);
         if !self.fallback.earliest.iter_bounds().any(|bound| is_copy_due(report, bound)) {

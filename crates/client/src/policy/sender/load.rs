@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::LoadTable;
-use proofledger_types::{QueueDelay, ValidatorIndex};
+use proofledger_types::{QueueDelay, ValidatorId};
 
 use super::report::Report;
 use crate::policy::{Context, MAX_BATCH_BYTES, NetworkView, Route};
@@ -72,33 +72,28 @@ impl Window {
 
 #[derive(Debug, Default)]
 pub(super) struct LoadView {
-    windows: BTreeMap<ValidatorIndex, Box<Window>>,
+    windows: BTreeMap<ValidatorId, Box<Window>>,
     table: Option<(Arc<LoadTable>, Duration)>,
-    table_source: Option<ValidatorIndex>,
+    table_source: Option<ValidatorId>,
     next_refresh_at: Duration,
     needs_refresh: bool,
     /// The last draw, and the bytes that it may still take.
-    drawn: Option<(ValidatorIndex, usize)>,
+    drawn: Option<(ValidatorId, usize)>,
     draw_count: u64,
 }
 
 impl LoadView {
-    pub fn get_window(&mut self, validator: ValidatorIndex) -> &mut Window {
+    pub fn get_window(&mut self, validator: ValidatorId) -> &mut Window {
         self.windows.entry(validator).or_default()
     }
 
     /// The window for a failing validator holds one submission.
-    pub fn has_room(
-        &self,
-        view: &NetworkView,
-        validator: ValidatorIndex,
-        byte_count: usize,
-    ) -> bool {
+    pub fn has_room(&self, view: &NetworkView, validator: ValidatorId, byte_count: usize) -> bool {
         let byte_count = if view.is_failing(validator) { usize::MAX } else { byte_count };
         self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
     }
 
-    pub fn record_table(&mut self, now: Duration, source: ValidatorIndex, table: Arc<LoadTable>) {
+    pub fn record_table(&mut self, now: Duration, source: ValidatorId, table: Arc<LoadTable>) {
         self.windows.entry(source).and_modify(|window| window.is_silent = false);
         self.table_source = Some(source);
         (self.table, self.next_refresh_at) = (Some((table, now)), now + REFRESH_INTERVAL);
@@ -109,7 +104,7 @@ impl LoadView {
     pub fn get_queue_delay(
         &self,
         Context { now, view }: Context,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
     ) -> Option<QueueDelay> {
         let window = self.windows.get(&validator);
         let own = window.map(|window| (window.reported_at, Some(window.queue_delay)));
@@ -121,11 +116,11 @@ impl LoadView {
         Some(reported.max(view.get_backlog_delay(now, validator)))
     }
 
-    fn is_below(&self, context: Context, validator: ValidatorIndex, bound: QueueDelay) -> bool {
+    fn is_below(&self, context: Context, validator: ValidatorId, bound: QueueDelay) -> bool {
         self.get_queue_delay(context, validator).is_some_and(|delay| delay < bound)
     }
 
-    pub fn iter_idle(&self, context: Context) -> impl Iterator<Item = ValidatorIndex> {
+    pub fn iter_idle(&self, context: Context) -> impl Iterator<Item = ValidatorId> {
         let validators = context.view.committee().iter_validators();
         validators.filter(move |&validator| self.is_below(context, validator, QueueDelay::BUSY))
     }
@@ -173,7 +168,7 @@ impl LoadView {
         route: &Route,
         (byte_count, flight_bytes): (usize, usize),
         is_response: bool,
-    ) -> Option<ValidatorIndex> {
+    ) -> Option<ValidatorId> {
         let has_room = |validator| self.has_room(view, validator, byte_count);
         let is_eligible = |validator, bound| {
             route.is_usable(view, validator)

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, Rejection};
-use proofledger_types::{Committee, QueueDelay, ValidatorIndex};
+use proofledger_types::{QueueDelay, Roster, ValidatorId};
 
 use super::{BatchId, Deadline, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
@@ -250,7 +250,7 @@ impl Sender {
     }
 
     /// Returns a validator drawn by stake. The batches that time out together share it.
-    pub(super) fn draw_table_source(&self, context: Context) -> ValidatorIndex {
+    pub(super) fn draw_table_source(&self, context: Context) -> ValidatorId {
         let nonce = (context.now.as_millis() / CHECK_INTERVAL.as_millis()) as u64;
         self.route.iter_by_stake(context.view, nonce).next().expect("a committee is not empty")
     }
@@ -277,7 +277,7 @@ impl Sender {
         self.set_step(id, transfer, Step::Checking(source), now + timeout);
     }
 
-    fn is_unresponsive(&mut self, context: Context, validator: ValidatorIndex) -> bool {
+    fn is_unresponsive(&mut self, context: Context, validator: ValidatorId) -> bool {
         self.load.get_window(validator).is_silent || context.view.is_failing(validator)
     }
 
@@ -287,7 +287,7 @@ impl Sender {
         if self.needs_wide_query && view.get_input_time(now) >= self.next_wide_query_at {
             (self.needs_wide_query, self.next_wide_query_at) = (false, now + CHECK_INTERVAL);
             let order = self.route.iter_by_stake(view, self.next_id);
-            let sources = view.select_targets(order, usize::MAX, Committee::exceeds_one_third);
+            let sources = view.select_targets(order, usize::MAX, Roster::exceeds_one_third);
             self.actions.extend(sources.into_iter().map(Action::QueryLoad));
         }
     }

@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::{
-    Checkpoint, EpochIndex, Obligation, ProviderStatus, ValidatorIndex, Verdict,
-};
+use proofledger_types::{Checkpoint, EpochIndex, Obligation, ProviderStatus, ValidatorId, Verdict};
 
 use super::pending::{Pending, Stage};
 use super::{CertifiedState, ESTIMATE_MARGIN_ROUNDS, MAX_UNCERTIFIED_CHALLENGES, Session};
@@ -86,7 +84,7 @@ impl Session {
     pub fn handle_status(
         &mut self,
         context: Context,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         answer: Option<(&Checkpoint, Option<&ProviderStatus>)>,
     ) {
         self.follow_restart(context);

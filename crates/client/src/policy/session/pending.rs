@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use proofledger_types::{
-    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId, ValidatorIndex,
+    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId, ValidatorId,
 };
 
 use crate::policy::batch::BatchId;
@@ -63,7 +63,7 @@ pub(super) struct Pending {
     /// assume. If the stream was late, a status shows the true one.
     pub streamed_round: Option<Round>,
     /// The validator whose stream gave the terms.
-    pub stream_source: Option<ValidatorIndex>,
+    pub stream_source: Option<ValidatorId>,
     /// It counts toward the limit on active challenges that no certificate shows.
     pub has_permit: bool,
     /// A leader of at most this round created and seeded it.

@@ -120,11 +120,11 @@ fn proof_without_a_receipt_stops_heartbeats_only_in_the_last_quarter() {
 #[test]
 fn every_validator_gets_heartbeats_with_one_open_request() {
     let (mut script, mut schedule) = (start_sampled_session(), HeartbeatSchedule::default());
-    script.view.set_failing(ValidatorIndex(3), true);
+    script.view.set_failing(ValidatorId(3), true);
     let context = Context { now: script.now, view: &script.view };
     assert_eq!(schedule.start_round(context, 0), []);
     assert_eq!(schedule.start_round(context, 1).len(), VALIDATOR_COUNT);
     assert_eq!(schedule.due_at(), script.now + TIMEOUT / 4);
-    schedule.handle_answer(ValidatorIndex(3));
-    assert_eq!(schedule.start_round(context, 1), [ValidatorIndex(3)]);
+    schedule.handle_answer(ValidatorId(3));
+    assert_eq!(schedule.start_round(context, 1), [ValidatorId(3)]);
 }

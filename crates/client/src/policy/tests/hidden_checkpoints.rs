@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use proofledger_expected_failure::expect_failure;
-use proofledger_types::{Checkpoint, CheckpointIndex, Round, ValidatorIndex};
+use proofledger_types::{Checkpoint, CheckpointIndex, Round, ValidatorId};
 
 use super::sampling::iter_views;
 use crate::policy::status_poller::StatusPoller;
@@ -43,8 +43,8 @@ struct Model {
     is_halted: bool,
     honest_answer: Answer,
     faulty_answer: Option<Answer>,
-    faulty: BTreeSet<ValidatorIndex>,
-    contacted: BTreeSet<ValidatorIndex>,
+    faulty: BTreeSet<ValidatorId>,
+    contacted: BTreeSet<ValidatorId>,
     request_count: usize,
     status_round: Round,
     history: Vec<Checkpoint>,
@@ -63,7 +63,7 @@ impl Model {
             view,
             sync: ClockSync::default(),
             poller: StatusPoller::default(),
-            route: Route::new(Some(ValidatorIndex(0)), 0),
+            route: Route::new(Some(ValidatorId(0)), 0),
             now: START_TIME,
             next_sync_at: START_TIME,
             next_poll_at: START_TIME,
@@ -80,7 +80,7 @@ impl Model {
         }
     }
 
-    fn fetch_checkpoint(&mut self, validator: ValidatorIndex) -> Option<CheckpointPosition> {
+    fn fetch_checkpoint(&mut self, validator: ValidatorId) -> Option<CheckpointPosition> {
         self.contacted.insert(validator);
         self.request_count += 1;
         if self.faulty_answer.is_some() && self.faulty.len() < FAULTY_COUNT {
@@ -125,7 +125,7 @@ impl Model {
         }
     }
 
-    fn ask_for_certificate(&mut self, validator: ValidatorIndex) {
+    fn ask_for_certificate(&mut self, validator: ValidatorId) {
         if self.fetch_checkpoint(validator).is_some() {
             self.sync.check_date(&self.view, self.now, self.wall_time);
             if let Some(started_at) = self.sync.record_answer(&self.view, validator, self.now) {

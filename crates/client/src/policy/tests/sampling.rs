@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, Parameters, Registry, Round, SignatureMode, Stake, ValidatorIndex};
+use proofledger_types::{Chain, Parameters, Registry, Round, SignatureMode, Stake, ValidatorId};
 use rand::SeedableRng;
 use rand::rngs::ChaCha8Rng;
 
@@ -23,7 +23,7 @@ pub(super) fn iter_views() -> impl Iterator<Item = NetworkView> {
     (0..500).map(move |seed| NetworkView::new(chain.clone(), &mut ChaCha8Rng::seed_from_u64(seed)))
 }
 
-fn has_honest(validators: &BTreeSet<ValidatorIndex>) -> bool {
+fn has_honest(validators: &BTreeSet<ValidatorId>) -> bool {
     validators.iter().any(|validator| validator.0 >= FAULTY_COUNT)
 }
 
@@ -32,7 +32,7 @@ fn unanswered_status_check_asks_a_sample_at_a_time_and_reaches_every_validator()
     for mut view in iter_views() {
         view.clock.complete_sync(START_TIME);
         let (route, poll_interval) =
-            (Route::new(Some(ValidatorIndex(0)), 0), view.timing.poll_interval);
+            (Route::new(Some(ValidatorId(0)), 0), view.timing.poll_interval);
         let (mut poller, mut asked, mut now) =
             (StatusPoller::default(), BTreeSet::new(), START_TIME);
         while asked.len() < 100 {
@@ -58,7 +58,7 @@ fn unanswered_status_check_of_a_gateway_reaches_a_third_of_stake_after_one_poll_
     let mut view = iter_views().next().unwrap();
     view.clock.complete_sync(START_TIME);
     view.account_count = 10;
-    let route = Route::new(Some(ValidatorIndex(0)), 0);
+    let route = Route::new(Some(ValidatorId(0)), 0);
     let (mut poller, mut asked, mut now) = (StatusPoller::default(), BTreeSet::new(), START_TIME);
     while now <= START_TIME + view.timing.poll_interval {
         let targets;
@@ -90,7 +90,7 @@ fn synchronizations_without_a_newer_checkpoint_walk_through_the_committee() {
 fn repeated_answers_of_a_few_validators_complete_no_synchronization() {
     let (view, mut sync) = (iter_views().next().unwrap(), ClockSync::default());
     for index in 0..100 {
-        assert_eq!(sync.record_answer(&view, ValidatorIndex(index % 3), START_TIME), None);
+        assert_eq!(sync.record_answer(&view, ValidatorId(index % 3), START_TIME), None);
     }
 }
 
@@ -102,7 +102,7 @@ fn rounds_back_off_while_one_validator_serves_an_advancing_chain() {
     for round in (1..10).map(|index| Round(100 * index)) {
         pause = sync.start_round(&view).1;
         view.observe_checkpoint(now, &build_checkpoint(round));
-        sync.record_answer(&view, ValidatorIndex(0), now);
+        sync.record_answer(&view, ValidatorId(0), now);
         now += pause;
     }
     assert!(pause > view.timing.poll_interval / 3, "{pause:?}");
@@ -137,7 +137,7 @@ fn status_check_sweeps_again_after_a_synchronization_or_a_newer_checkpoint() {
         let checkpoint = build_checkpoint(Round(100));
         view.observe_checkpoint(now, &checkpoint);
         let (context, position) = (Context { now, view: &view }, Some((&checkpoint).into()));
-        poller.record_answer(context, &mut route, ValidatorIndex(0), position);
+        poller.record_answer(context, &mut route, ValidatorId(0), position);
         let mut count_asked = |view: &NetworkView, end| {
             let mut asked = BTreeSet::new();
             while now < end {

@@ -109,8 +109,8 @@ impl Scenario {
     /// The adversary knows `order`, in which the provider tries the validators, and takes the first.
     pub fn build_validators(
         &self,
-        committee: &Committee,
-        order: &[ValidatorIndex],
+        committee: &Roster,
+        order: &[ValidatorId],
         rng: &mut ChaCha8Rng,
     ) -> Vec<ValidatorModel> {
         let mut faulty = StakeTally::new(committee);

@@ -24,9 +24,9 @@ pub struct Script {
     /// The status that `serve_status` gives.
     pub status: ProviderStatus,
     pub attempts: Vec<Attempt>,
-    pub load_sources: Vec<ValidatorIndex>,
-    pub stream_sources: Vec<ValidatorIndex>,
-    pub status_sources: Vec<ValidatorIndex>,
+    pub load_sources: Vec<ValidatorId>,
+    pub stream_sources: Vec<ValidatorId>,
+    pub status_sources: Vec<ValidatorId>,
     pub build_count: usize,
     pub content_fetch_count: usize,
     pub withholds_owed_slots: bool,
@@ -171,7 +171,7 @@ impl Script {
         self.view.observe_checkpoint(self.now, checkpoint);
         let status = self.status.clone();
         self.update_session(|session, context| {
-            session.handle_status(context, ValidatorIndex(11), Some((checkpoint, Some(&status))));
+            session.handle_status(context, ValidatorId(11), Some((checkpoint, Some(&status))));
         });
         self.update_session(Session::handle_timeout);
     }
@@ -198,15 +198,15 @@ impl Script {
     }
 
     /// Answers each requested load table with the delays, in ms, that `get_delay` gives.
-    pub fn serve_load_tables(&mut self, get_delay: impl Fn(ValidatorIndex) -> u64) {
+    pub fn serve_load_tables(&mut self, get_delay: impl Fn(ValidatorId) -> u64) {
         self.serve_reports(get_delay, |_| Round(PERIOD_ROUNDS));
     }
 
     /// Does the same, and each source reports the period's deadline that `get_deadline` gives for it.
     pub fn serve_reports(
         &mut self,
-        get_delay: impl Fn(ValidatorIndex) -> u64,
-        get_deadline: impl Fn(ValidatorIndex) -> Round,
+        get_delay: impl Fn(ValidatorId) -> u64,
+        get_deadline: impl Fn(ValidatorId) -> Round,
     ) {
         let validators = self.view.committee().iter_validators();
         let delays = validators.map(|validator| Duration::from_millis(get_delay(validator)));
@@ -229,6 +229,6 @@ impl Script {
     }
 }
 
-pub fn collect_validators(attempts: &[Attempt]) -> std::collections::BTreeSet<ValidatorIndex> {
+pub fn collect_validators(attempts: &[Attempt]) -> std::collections::BTreeSet<ValidatorId> {
     attempts.iter().map(|attempt| attempt.validator).collect()
 }

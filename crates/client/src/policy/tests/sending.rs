@@ -5,7 +5,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use proofledger_types::api::Rejection;
-use proofledger_types::{Round, SlotId, ValidatorIndex};
+use proofledger_types::{Round, SlotId, ValidatorId};
 
 use super::scripted::*;
 use crate::policy::{Answer, Attempt};
@@ -14,7 +14,7 @@ use crate::{Client, ClientConfig};
 
 /// The longest wait for the first timeout of a single submission.
 const TIMEOUT: Duration = Duration::from_millis(370);
-const NEARBY: [ValidatorIndex; 3] = [ValidatorIndex(0), ValidatorIndex(1), ValidatorIndex(2)];
+const NEARBY: [ValidatorId; 3] = [ValidatorId(0), ValidatorId(1), ValidatorId(2)];
 
 #[test]
 fn small_sessions_spread_over_the_nearby_validators_and_each_keeps_its_choice() {
@@ -186,7 +186,7 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
     let mut attempts = script.request_proofs(0..1);
     let first_validator = attempts[0].validator;
     // Three validators report no postponement. All report an overload, so no timeout causes a copy.
-    let is_early = |source: ValidatorIndex| source != first_validator && source.0 % 4 == 1;
+    let is_early = |source: ValidatorId| source != first_validator && source.0 % 4 == 1;
     let get_deadline = |source| Round(PERIOD_ROUNDS + if is_early(source) { 0 } else { 200 });
     let mut count_recipients_at = |round| {
         while script.get_round() < Round(round) {

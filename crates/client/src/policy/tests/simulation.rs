@@ -68,7 +68,7 @@ impl Simulation {
             query_count: 0,
             adversary: Adversary::new(seed),
             validators: scenario.build_validators(
-                view.chain.genesis_epoch().committee(),
+                view.chain.genesis_epoch().roster(),
                 order,
                 &mut rng,
             ),
@@ -139,7 +139,7 @@ impl Simulation {
             let round = self.model.challenge_rounds[challenge.to_usize()] + COMMIT_ROUNDS;
             let time = self.model.round_times[round.0 as usize];
             self.start_times.insert(Obligation::Response { challenge }, time);
-            for validator in self.view.chain.genesis_epoch().committee().iter_validators() {
+            for validator in self.view.chain.genesis_epoch().roster().iter_validators() {
                 let ValidatorModel { latency, lag, .. } = self.validators[validator.to_usize()];
                 self.schedule_input(time + lag + latency, move |simulation| {
                     simulation.stream_challenge(validator, challenge);
@@ -171,7 +171,7 @@ impl Simulation {
     }
 
     /// A validator that answers status queries passes its first probe.
-    fn mark_failing(&mut self, validator: ValidatorIndex) {
+    fn mark_failing(&mut self, validator: ValidatorId) {
         let status_fault = self.validators[validator.to_usize()].status_fault;
         if self.scenario.avoids_failing
             && self.view.set_failing(validator, true)
@@ -264,7 +264,7 @@ impl Simulation {
 
     fn request_checkpoint(
         &mut self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         handle: impl FnOnce(&mut Self, Option<&Checkpoint>) + 'static,
     ) {
         let ValidatorModel { latency, lag, status_fault, .. } =
@@ -300,7 +300,7 @@ impl Simulation {
         });
     }
 
-    fn request_load_table(&mut self, validator: ValidatorIndex) {
+    fn request_load_table(&mut self, validator: ValidatorId) {
         let ValidatorModel { latency, submit_fault, .. } = self.validators[validator.to_usize()];
         let honest_delay = QueueDelay::from_duration(self.scenario.queue_delay);
         let delay = match self.resolve_fault(submit_fault) {
@@ -390,7 +390,7 @@ impl Simulation {
         });
     }
 
-    fn stream_challenge(&mut self, validator: ValidatorIndex, challenge: ChallengeId) {
+    fn stream_challenge(&mut self, validator: ValidatorId, challenge: ChallengeId) {
         let mut terms = self.model.get_terms(challenge).unwrap();
         match (
             self.resolve_fault(self.validators[validator.to_usize()].stream_fault),

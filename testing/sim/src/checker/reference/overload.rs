@@ -45,7 +45,7 @@ impl Overload {
         previous_round: Round,
         leader_round: Round,
     ) {
-        if epoch.committee().exceeds_one_third(stake) {
+        if epoch.roster().exceeds_one_third(stake) {
             self.reported_round = Some(leader_round);
         }
         if stake >= self.peak_report.1 || leader_round - self.peak_report.0 > 32 {
@@ -70,7 +70,7 @@ impl Overload {
     }
 
     fn add_backlog_round(&mut self, epoch: &Epoch) {
-        let (weight, total) = (32 * self.peak_report.1.0, epoch.committee().total_stake().0);
+        let (weight, total) = (32 * self.peak_report.1.0, epoch.roster().total_stake().0);
         let previous_sum = self.fraction_sum;
         self.fraction_sum += 65_536 * weight / (weight + total);
         self.saturated_rounds += self.fraction_sum / 65_536 - previous_sum / 65_536;

@@ -13,7 +13,7 @@ use crate::violation::Checked;
 pub struct Upgrades {
     pub schedule: Option<ScheduledUpgrade>,
     /// The leader round of each validator's last counted block, if it announced support.
-    support_rounds: BTreeMap<ValidatorIndex, Round>,
+    support_rounds: BTreeMap<ValidatorId, Round>,
     /// The successor of an epoch that has closed.
     pub next_epoch: Option<EpochDescriptor>,
     /// A closing commit emits no further checkpoint, so the next one waits for a commit.
@@ -23,7 +23,7 @@ pub struct Upgrades {
 impl ReferenceLedger {
     pub(super) fn record_support(
         &mut self,
-        author: ValidatorIndex,
+        author: ValidatorId,
         max_version: Option<ProtocolVersion>,
     ) {
         match max_version > Some(self.epoch.config().version) {
@@ -33,7 +33,7 @@ impl ReferenceLedger {
     }
 
     fn has_quorum_support(&self) -> bool {
-        let (committee, config) = (self.epoch.committee(), self.epoch.config());
+        let (committee, config) = (self.epoch.roster(), self.epoch.config());
         let is_recent = |round: &Round| self.last_commit.2 < round + config.support_lifetime_rounds;
         let supporters = committee
             .iter_validators()

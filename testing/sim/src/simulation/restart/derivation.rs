@@ -22,9 +22,9 @@ pub struct Derivation {
     pub inputs: RestartInputs,
     pub manifest: Manifest,
     /// The validator from whose directory it is prepared.
-    pub source: ValidatorIndex,
-    pub accepting: BTreeSet<ValidatorIndex>,
-    pub refusals: BTreeMap<ValidatorIndex, String>,
+    pub source: ValidatorId,
+    pub accepting: BTreeSet<ValidatorId>,
+    pub refusals: BTreeMap<ValidatorId, String>,
     /// The checkpoints that the replay of each validator's own log yields.
     replayed_ranges: Vec<(CheckpointIndex, CheckpointIndex)>,
 }
@@ -34,17 +34,17 @@ impl Simulation<'_> {
         Network { chain: self.chain.clone(), registry: self.registry.clone() }
     }
 
-    fn get_disk(&self, validator: ValidatorIndex) -> &Disk {
+    fn get_disk(&self, validator: ValidatorId) -> &Disk {
         &self.hosts[HostId::from(validator).to_usize()].disk
     }
 
     /// Also returns the index of the directory's snapshot.
     fn replay_disk(
         &self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         certificates: &[Certificate],
     ) -> Checked<(ReplayedLog, CheckpointIndex)> {
-        let id = self.chain.genesis_epoch().get_member(validator).id;
+        let id = self.chain.genesis_epoch().get_member(ValidatorIndex(validator.0)).id;
         let contents = self.get_disk(validator).read_contents(&self.chain, id);
         let contents = contents.map_err(Violation::from_error)?;
         let index = contents.snapshot.as_ref().map(|snapshot| snapshot.certified.checkpoint.index);
@@ -59,7 +59,7 @@ impl Simulation<'_> {
     pub(super) fn derive_restart(
         &mut self,
         kind: RestartKind,
-        exporters: &[ValidatorIndex],
+        exporters: &[ValidatorId],
     ) -> Checked<Option<Derivation>> {
         let validators = self.list_validators().into_iter();
         let logs =
@@ -106,7 +106,7 @@ impl Simulation<'_> {
     }
 
     /// Returns whether the history database refuses the bundle's records as a fork.
-    fn has_foreign_history(&self, validator: ValidatorIndex, derivation: &Derivation) -> bool {
+    fn has_foreign_history(&self, validator: ValidatorId, derivation: &Derivation) -> bool {
         let Manifest { chain, pending, .. } = &derivation.manifest;
         self.get_disk(validator).get_state().iter_records().any(|record| {
             record.checkpoint.index < pending.record.checkpoint.index
@@ -120,10 +120,10 @@ impl Simulation<'_> {
     fn prepare_bundle(
         &mut self,
         kind: RestartKind,
-        mut exports: Vec<(ValidatorIndex, Export)>,
+        mut exports: Vec<(ValidatorId, Export)>,
     ) -> Checked<Option<(Derivation, Base)>> {
         // A directory of the current history, unless the exporters have none.
-        let rank_source = |&(validator, _): &(ValidatorIndex, Export)| {
+        let rank_source = |&(validator, _): &(ValidatorId, Export)| {
             let incarnation = self.incarnations.current;
             (
                 self.schedule.is_honest(validator),
@@ -212,7 +212,7 @@ impl Simulation<'_> {
         &mut self,
         bundle: Bundle,
         prepared: Base,
-        source: ValidatorIndex,
+        source: ValidatorId,
         submissions: Vec<OrderedSubmission>,
     ) -> Checked<(Derivation, Base)> {
         let bundle: Bundle = decode(&encode(&bundle)).map_err(Violation::from_error)?;
@@ -268,7 +268,7 @@ impl Simulation<'_> {
             self.plan_proofs();
         }
         // Whether or not they do so here, the faulty validators could vote for it.
-        let may_vote = |validator: &ValidatorIndex| {
+        let may_vote = |validator: &ValidatorId| {
             derivation.accepting.contains(validator) || !self.schedule.keeps_promises(*validator)
         };
         if inputs.restart.kind == RestartKind::Migration
@@ -282,7 +282,7 @@ impl Simulation<'_> {
 
     pub(super) fn build_applied_disk(
         &self,
-        validator: ValidatorIndex,
+        validator: ValidatorId,
         derivation: &Derivation,
     ) -> Disk {
         let Derivation { manifest, inputs, bundle, source, .. } = derivation;

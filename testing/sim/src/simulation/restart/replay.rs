@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 
 use proofledger_types::api::SubmitRequest;
-use proofledger_types::{ValidatorIndex, decode};
+use proofledger_types::{ValidatorId, decode};
 use proofledger_validator::{EpochTag, PeerEnvelope, PeerMessage};
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -23,14 +23,14 @@ const STEP_COUNT: usize = 32;
 #[derive(Default)]
 pub struct Recording {
     /// Each with its sender and its recipient.
-    messages: VecDeque<(ValidatorIndex, ValidatorIndex, Rc<[u8]>)>,
+    messages: VecDeque<(ValidatorId, ValidatorId, Rc<[u8]>)>,
     requests: VecDeque<SubmitRequest>,
-    due_messages: Vec<(ValidatorIndex, ValidatorIndex, Rc<[u8]>)>,
+    due_messages: Vec<(ValidatorId, ValidatorId, Rc<[u8]>)>,
     due_requests: Vec<SubmitRequest>,
 }
 
 impl Recording {
-    pub fn add_message(&mut self, from: ValidatorIndex, to: ValidatorIndex, bytes: &Rc<[u8]>) {
+    pub fn add_message(&mut self, from: ValidatorId, to: ValidatorId, bytes: &Rc<[u8]>) {
         self.messages.push_front((from, to, bytes.clone()));
         self.messages.truncate(MAX_MESSAGE_COUNT);
     }
@@ -83,7 +83,7 @@ impl Simulation<'_> {
 
     /// A validator that lacks the manifest would take a replayed answer for a current one, which an
     /// authenticated connection rules out.
-    fn inject_message(&mut self, from: ValidatorIndex, to: ValidatorIndex, bytes: Rc<[u8]>) {
+    fn inject_message(&mut self, from: ValidatorId, to: ValidatorId, bytes: Rc<[u8]>) {
         let process = self.hosts[HostId::from(to).to_usize()].process.as_ref();
         if process.is_some_and(|process| process.incarnation == self.incarnations.current)
             && from != to
