@@ -4,6 +4,7 @@ mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use proofledger_types::api::{ChallengeInfo, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
@@ -20,6 +21,8 @@ const RETRY_ROUNDS: u64 = 6;
 const ANNOUNCEMENT_ROUNDS: u64 = 8;
 /// Every customer but the first files a challenge at this interval.
 const CHALLENGE_INTERVAL_ROUNDS: u64 = 4;
+/// Timed proofs start this long after their period opens, when all validators are ready.
+const TIMED_START_DELAY: Duration = Duration::from_secs(2);
 
 /// A submission with its remaining attempts.
 struct Task {
@@ -87,6 +90,21 @@ impl Clients {
                 self.plan_proof_batch(ledger, provider, batch);
             }
         }
+    }
+
+    /// Takes the planned proofs if `Load::proofs_per_second` is set, each with its delay.
+    pub fn take_timed_requests(&mut self) -> Vec<(Duration, SubmitRequest)> {
+        let Some(rate) = self.load.proofs_per_second else { return Vec::new() };
+        let interval = Duration::from_secs(self.load.proofs_per_submission as u64) / rate;
+        let is_proof =
+            |task: &mut Task| matches!(task.submission.body, SubmissionBody::Proofs { .. });
+        let proofs = self.tasks.values_mut().flat_map(|tasks| tasks.extract_if(.., is_proof));
+        let requests = proofs.zip(0..).map(|(task, index)| {
+            let request =
+                SubmitRequest { submissions: vec![task.submission], wait_for_commit: false };
+            (TIMED_START_DELAY + interval * index, request)
+        });
+        requests.collect()
     }
 
     /// Drops the tasks that `manifest` may have abandoned, and plans the open period again.

@@ -30,6 +30,8 @@ const LONG_ABSENCE_ROUNDS: u32 = 130;
 const VARIANT_STREAM: u64 = 1 << 63;
 /// Selects a third one, for the restarts.
 const RESTART_STREAM: u64 = 1 << 62;
+/// Selects a fourth one, for the machines that lack CPU time or have uneven disks.
+const MACHINE_STREAM: u64 = 1 << 61;
 
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
@@ -89,6 +91,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
         sdk.first_choice = censor.filter(|_| generator.0.random_bool(0.7));
     }
     Generator(Random::seed_from_u64(seed ^ VARIANT_STREAM)).add_stream_variants(&mut schedule);
+    Generator(Random::seed_from_u64(seed ^ MACHINE_STREAM)).add_slow_machines(&mut schedule);
     let mut generator = Generator(Random::seed_from_u64(seed ^ RESTART_STREAM));
     if generator.0.random_bool(0.3) {
         generator.add_restarts(&mut schedule);

@@ -27,7 +27,7 @@ pub use coalition::{
     Strategy, StreamStrategy, Voting,
 };
 pub use generator::generate_schedule;
-pub use report::{CheckedLimit, Counter, Counters, LimitUsage, Report};
+pub use report::{CheckedLimit, Counter, Counters, LimitUsage, Report, TimedRequest};
 pub use schedule::*;
 pub use simulation::run_schedule;
 pub use violation::{Property, Violation};

@@ -11,7 +11,7 @@ use proofledger_types::ValidatorId;
 use proofledger_validator::SendClass;
 
 use crate::time::draw_delay;
-use crate::{Delays, Random};
+use crate::{Random, Schedule};
 pub use line::Chunk;
 use line::Line;
 pub use send_queue::CHUNK_BYTES;
@@ -93,10 +93,16 @@ pub struct Network {
 }
 
 impl Network {
-    pub fn new(validator_count: usize, delays: &Delays, random: &mut Random) -> Self {
-        let mut draw_link =
-            || Link { latency: draw_delay(random, delays.latency), ..Link::default() };
-        let draw_row = |_| (0..validator_count).map(|_| draw_link()).collect();
+    pub fn new(schedule: &Schedule, random: &mut Random) -> Self {
+        let (validator_count, regions) = (schedule.stakes.len(), &schedule.round_trips_ms);
+        let mut draw_link = |from: usize, to: usize| {
+            let latency = match regions.len() {
+                0 => draw_delay(random, schedule.delays.latency),
+                count => Duration::from_millis(regions[from % count][to % count]) / 2,
+            };
+            Link { latency, ..Link::default() }
+        };
+        let draw_row = |from| (0..validator_count).map(|to| draw_link(from, to)).collect();
         Self {
             interfaces: (0..validator_count).map(|_| Interface::default()).collect(),
             congested_until: Duration::ZERO,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{CheckpointRecord, Obligation, Round};
+use proofledger_types::{CheckpointRecord, Obligation, Round, ValidatorId};
 
 /// An occurrence whose count shows that the schedules reach a code path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +22,8 @@ pub enum Counter {
     /// Obligations in fragments that a quorum promised, by whether their author is honest.
     HonestPromises,
     HostilePromises,
+    /// The steps' messages, of which those for one peer count once.
+    SocketWrites,
     /// Requests for ordered fragments.
     FragmentRequests,
     /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
@@ -117,6 +119,15 @@ impl LimitUsage {
     }
 }
 
+/// An answered request of `Load::proofs_per_second`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimedRequest {
+    pub validator: ValidatorId,
+    pub sent_at: Duration,
+    /// `None` if the answer had no certified receipt.
+    pub receipt_latency: Option<Duration>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// A hash of the time and the bytes of every sent message.
@@ -127,6 +138,7 @@ pub struct Report {
     pub records: Vec<Arc<CheckpointRecord>>,
     /// For each of `records`, when it was first computed and the proofs that had counted since genesis.
     pub counted_proofs: Vec<(Duration, u64)>,
+    pub timed_requests: Vec<TimedRequest>,
     /// The obligations for which the clients chose to send no valid evidence.
     pub cheated_obligations: BTreeSet<Obligation>,
     /// For each checkpoint round, the round of the block that completed its first certificate.

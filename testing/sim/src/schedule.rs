@@ -29,6 +29,10 @@ pub struct Schedule {
     /// The limit on the heap of one honest validator, apart from the commits that it is catching up on.
     pub max_heap_bytes: u64,
     pub delays: Delays,
+    /// The round trips between regions, over which the validators are dealt in turn. If there are
+    /// any, `Delays::latency` must be half of the longest, and no latency is drawn.
+    #[serde(default)]
+    pub round_trips_ms: Vec<Vec<u64>>,
     pub capacity: Capacity,
     pub load: Load,
     pub faults: Vec<Fault>,
@@ -78,6 +82,10 @@ pub struct Load {
     /// The slots with the lowest identifiers, for which no proof is ever sent.
     pub dark_slot_count: u32,
     pub proofs_per_submission: usize,
+    /// Proofs follow the clock instead of the rounds: from 2 s after their period opens, each
+    /// submission is sent once, to a random validator that is ready and not paused.
+    #[serde(default)]
+    pub proofs_per_second: Option<u32>,
     pub challenges_per_round: u32,
     /// Each customer but the first files one challenge in every fourth round.
     pub customer_count: u32,
@@ -258,7 +266,13 @@ pub enum FaultKind {
     /// Replaces `Capacity::link_bytes_per_second`.
     LimitedLinks(u64),
     SlowDisk(Duration),
+    /// One sync in eight takes up to this much longer.
+    UnevenDisk(Duration),
     SlowEvaluator(Duration),
+    /// The whole process stops and runs in turn.
+    CpuSteal(Steal),
+    /// Each socket write takes this much CPU time, during which the process handles no input.
+    SlowSockets(Duration),
     /// The network keeps each leader's block from just over 1/3 of stake until they have proposed
     /// the next round, so rounds advance without commits. It ignores `Fault::validators`.
     SplitVotes,
@@ -274,6 +288,13 @@ pub enum FaultKind {
     /// Cuts the power of all validators, which `Fault::validators` must list, and restarts the chain
     /// from a manifest. Each step of the operators takes up to `Fault::duration`.
     Restart(RestartPlan),
+}
+
+/// The means of the random times for which a hypervisor stops a process, and lets it run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Steal {
+    pub mean_stop: Duration,
+    pub mean_run: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -399,6 +420,7 @@ impl Schedule {
                 evaluation: Duration::from_millis(5),
                 wake_up: Duration::from_millis(2),
             },
+            round_trips_ms: Vec::new(),
             capacity: Capacity::default(),
             load: Load {
                 period_count: 2,
@@ -406,6 +428,7 @@ impl Schedule {
                 slot_count: 64,
                 dark_slot_count: 1,
                 proofs_per_submission: 1,
+                proofs_per_second: None,
                 challenges_per_round: 1,
                 customer_count: 1,
                 has_market_operations: false,

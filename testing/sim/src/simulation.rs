@@ -3,6 +3,7 @@
 mod api;
 mod boundary;
 mod coalition;
+mod cpu;
 mod faults;
 mod host;
 mod incarnations;
@@ -65,6 +66,8 @@ enum Event {
         connection: ConnectionId,
     },
     Submit(ValidatorId, SubmitRequest),
+    /// A proof of `Load::proofs_per_second` is due.
+    SubmitTimed(SubmitRequest),
     Occasion(ValidatorId, Occasion),
     /// The coalition's answers are due.
     CoalitionReply,
@@ -121,7 +124,7 @@ impl<'a> Simulation<'a> {
             now: Duration::ZERO,
             last_commit_at: Duration::ZERO,
             events: EventQueue::new(),
-            network: Network::new(schedule.stakes.len(), &schedule.delays, &mut random),
+            network: Network::new(schedule, &mut random),
             hosts: host_ids.map(|id| Host::new(schedule, chain.clone(), id.validator)).collect(),
             block_pool: BlockPool::default(),
             clients: Clients::new(chain.clone(), seed, load, Random::from_rng(&mut random)),
@@ -181,6 +184,7 @@ impl<'a> Simulation<'a> {
                 self.report_disconnection(validator, peer, connection)
             }
             Event::Submit(validator, request) => self.submit_request(validator, request),
+            Event::SubmitTimed(request) => self.submit_timed_request(request),
             Event::Occasion(victim, occasion) => self.handle_occasion(victim, occasion)?,
             Event::CoalitionReply => self.execute_coalition_actions()?,
             Event::Api(event) => self.handle_api_event(event),
@@ -197,6 +201,9 @@ impl<'a> Simulation<'a> {
     /// Plans the proofs of the period that the reference ledger has just opened.
     fn plan_proofs(&mut self) {
         self.clients.plan_proofs(&self.checker.ledger);
+        for (delay, request) in self.clients.take_timed_requests() {
+            self.events.push(self.now + delay, Event::SubmitTimed(request));
+        }
         self.update_sdk(|client, ledger| client.plan_proofs(ledger));
     }
 

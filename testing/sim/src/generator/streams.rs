@@ -1,6 +1,6 @@
 //! Draws what the streams need: long deadlines, finite machines and attackers.
 
-use proofledger_types::ProofScheme;
+use proofledger_types::{ProofScheme, ValidatorId};
 use rand::RngExt;
 
 use super::Generator;
@@ -42,6 +42,25 @@ impl Generator {
             if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &mut fault.kind {
                 strategy.streams.listings.push(Listing::Forged);
             }
+        }
+    }
+
+    /// Makes any validators of one schedule in four lack CPU time, or gives them uneven disks.
+    pub(super) fn add_slow_machines(&mut self, schedule: &mut Schedule) {
+        let interval = schedule.parameters.min_round_interval();
+        let everyone = Vec::from_iter((0..schedule.stakes.len() as u16).map(ValidatorId));
+        for _ in 0..self.choose_value([0, 0, 0, 0, 0, 0, 1, 3]) {
+            let mean_stop = interval * self.choose_value([1, 5, 20]) / 10;
+            let steal = Steal { mean_stop, mean_run: interval * self.choose_value([1, 4]) / 10 };
+            let kind = self.choose_value([
+                FaultKind::CpuSteal(steal),
+                FaultKind::CpuSteal(steal),
+                FaultKind::UnevenDisk(4 * mean_stop),
+                FaultKind::SlowSockets(mean_stop / everyone.len() as u32),
+            ]);
+            let validators = self.draw_subset(&everyone);
+            let fault = self.draw_timing(schedule, kind, validators);
+            schedule.faults.push(fault);
         }
     }
 

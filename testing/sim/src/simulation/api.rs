@@ -200,7 +200,7 @@ impl Simulation<'_> {
                 return self.events.push(self.now + 5 * TICK_INTERVAL, Event::Api(event));
             }
             (Some(_), ApiRequest::Submit(request, options)) => {
-                let call = Call { request, options, call_id: Some(call_id) };
+                let call = Call { request, options, call_id: Some(call_id), timed_at: None };
                 return self.push_input(validator.into(), Input::Request(call));
             }
             (Some(process), ApiRequest::CertifiedStatus | ApiRequest::LatestCertificate) => {
@@ -250,7 +250,7 @@ impl Simulation<'_> {
                 .filter(|_| censor.should_forward(&mut self.random))
             {
                 Some(validator) => {
-                    let call = Call { request, options, call_id: relayed_id };
+                    let call = Call { request, options, call_id: relayed_id, timed_at: None };
                     self.push_input(validator.into(), Input::Request(call));
                     if relayed_id.is_some() {
                         return;

@@ -12,7 +12,7 @@ use super::{Event, Simulation};
 use crate::disk::Disk;
 use crate::network::HostId;
 use crate::violation::Checked;
-use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Trigger};
+use crate::{Attack, Counter, Direction, DiskFault, Fault, FaultKind, Steal, Trigger};
 
 /// A fault starts this many rounds after its `round` even if its trigger has not occurred.
 const TRIGGER_TIMEOUT_ROUNDS: u64 = 15;
@@ -36,7 +36,10 @@ pub struct Impairments {
     pub send_delay: Duration,
     pub link_bytes_per_second: Option<u64>,
     sync_delay: Duration,
+    pub max_sync_stall: Duration,
     evaluation_delay: Duration,
+    pub steal: Option<Steal>,
+    pub socket_write_time: Duration,
 }
 
 impl<'a> Simulation<'a> {
@@ -272,6 +275,9 @@ impl<'a> Simulation<'a> {
                 FaultKind::SlowLinks(delay) => impairments.send_delay += delay,
                 FaultKind::LimitedLinks(rate) => impairments.link_bytes_per_second = Some(rate),
                 FaultKind::SlowDisk(delay) => impairments.sync_delay += delay,
+                FaultKind::UnevenDisk(delay) => impairments.max_sync_stall += delay,
+                FaultKind::CpuSteal(steal) => impairments.steal = Some(steal),
+                FaultKind::SlowSockets(time) => impairments.socket_write_time += time,
                 FaultKind::SlowEvaluator(delay) => impairments.evaluation_delay += delay,
                 FaultKind::Byzantine(ref attack) => attacks.push(attack.clone()),
                 FaultKind::Partition { .. }

@@ -8,10 +8,13 @@ use proofledger_types::api::{NodePhase, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{Chain, ValidatorId, ValidatorKeys};
 use proofledger_validator::{CertifiedView, Config, restore};
+use rand::seq::IteratorRandom;
 use tracing::{info, info_span};
 
+use super::cpu::Cpu;
 use super::faults::Impairments;
 use super::process::{Input, Process};
+use super::requests::Call;
 use super::{Event, Simulation};
 use crate::byzantine::Attacker;
 use crate::disk::Disk;
@@ -39,6 +42,7 @@ pub struct Host {
     /// The lead of its wall clock, which must affect nothing.
     pub clock_offset_ms: u64,
     pub impairments: Impairments,
+    pub cpu: Cpu,
     pub attacker: Attacker,
     /// The time of the only `Event::Wake` that is not obsolete.
     wake_at: Option<Duration>,
@@ -66,6 +70,7 @@ impl Host {
             applied_disk: None,
             clock_offset_ms: u64::from(own_id.0) * CLOCK_OFFSET_MS,
             impairments: Impairments::default(),
+            cpu: Cpu::default(),
             wake_at: None,
         }
     }
@@ -160,6 +165,14 @@ impl Simulation<'_> {
         }
     }
 
+    /// Its client knows which validators are silent, so its latency has no failover.
+    pub(super) fn submit_timed_request(&mut self, request: SubmitRequest) {
+        let running = self.hosts.iter().filter(|host| !host.impairments.is_paused);
+        let ready = running.flat_map(|host| &host.process).filter(|process| process.is_ready());
+        let id = ready.choose(&mut self.random).expect("a timed load has a ready validator").id;
+        self.push_input(id, Input::Request(Call { timed_at: Some(self.now), ..request.into() }));
+    }
+
     pub(super) fn push_input(&mut self, id: HostId, input: Input) {
         if let Some(process) = &mut self.get_host(id).process {
             process.inbox.push_back(input);
@@ -180,13 +193,17 @@ impl Simulation<'_> {
 
     pub(super) fn wake_host(&mut self, id: HostId) -> Checked {
         let host = &mut self.hosts[id.to_usize()];
-        if host.wake_at.take_if(|time| *time == self.now).is_some()
-            && !host.impairments.is_paused
-            && let Some(mut process) = host.process.take()
-        {
+        if host.wake_at.take_if(|time| *time == self.now).is_none() || host.impairments.is_paused {
+            return Ok(());
+        }
+        let run_time = self.find_run_time(id);
+        if run_time > self.now {
+            self.schedule_wake(id, run_time);
+        } else if let Some(mut process) = self.get_host(id).process.take() {
             let _span = info_span!("step", validator = id.validator.0, id.is_fork).entered();
             self.select_incarnation(process.incarnation);
             self.step_process(&mut process)?;
+            self.charge_socket_writes(id);
             self.select_current_incarnation();
             self.schedule_wake(id, process.get_wake_time(self.now));
             let host = self.get_host(id);

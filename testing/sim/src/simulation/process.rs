@@ -10,6 +10,7 @@ use proofledger_types::{
     Epoch, EpochIndex, Incarnation, ProviderId, ValidatorId, ValidatorIndex, decode,
 };
 use proofledger_validator::*;
+use rand::RngExt;
 use tracing::{debug, trace};
 
 use super::requests::{Call, Requests, Ticket};
@@ -375,8 +376,12 @@ impl Simulation<'_> {
             }
             LogCommand::Sync => {
                 let rate = self.schedule.capacity.disk_bytes_per_second;
-                let service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync)
+                let mut service_time = draw_delay(&mut self.random, self.schedule.delays.disk_sync)
                     + compute_service_time(std::mem::take(&mut process.unsynced_bytes), rate);
+                let max_stall = self.get_host(process.id).impairments.max_sync_stall;
+                if !max_stall.is_zero() && self.random.random_ratio(1, 8) {
+                    service_time += draw_delay(&mut self.random, max_stall);
+                }
                 process.log_syncs.push(self.now, service_time, ());
             }
             _ => {}

@@ -343,6 +343,9 @@ fn can_split_votes(fault: &Fault) -> bool {
             | SlowLinks(_)
             | LimitedLinks(_)
             | SlowDisk(_)
+            | UnevenDisk(_)
             | SlowEvaluator(_)
+            | CpuSteal(_)
+            | SlowSockets(_)
     )
 }

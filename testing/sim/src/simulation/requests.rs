@@ -17,7 +17,7 @@ use crate::checker::{Admitted, EvidenceChecker};
 use crate::sdk::{ApiResponse, CallId};
 use crate::time::{WorkQueue, compute_service_time};
 use crate::violation::Checked;
-use crate::{Counter, Trigger};
+use crate::{Counter, TimedRequest, Trigger};
 
 /// The default of the API's `submit_timeout_ms`.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(8);
@@ -34,11 +34,13 @@ pub struct Call {
     pub options: SubmitOptions,
     /// The SDK gets the response if this is set.
     pub call_id: Option<CallId>,
+    /// When it was sent, if the report lists its latency.
+    pub timed_at: Option<Duration>,
 }
 
 impl From<SubmitRequest> for Call {
     fn from(request: SubmitRequest) -> Self {
-        Self { request, options: SubmitOptions::default(), call_id: None }
+        Self { request, options: SubmitOptions::default(), call_id: None, timed_at: None }
     }
 }
 
@@ -190,6 +192,14 @@ impl Simulation<'_> {
         if let Some(receipt) = &response.receipt {
             debug!(?request_id, ?receipt.obligations, "signed a receipt");
             self.trigger_faults(admitted.validator, Trigger::Receipt);
+        }
+        if let Some(sent_at) = call.timed_at {
+            let is_certified = !answer.certified_receipts.is_empty();
+            self.checker.report.timed_requests.push(TimedRequest {
+                validator: admitted.validator,
+                sent_at,
+                receipt_latency: is_certified.then_some(self.now - sent_at),
+            });
         }
         self.count_results(&call, &response.results);
         self.checker.record_rejections(admitted.validator, &call.request, &response.results);

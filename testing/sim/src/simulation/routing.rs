@@ -160,6 +160,7 @@ impl Simulation<'_> {
         attack_delay: Duration,
     ) {
         let Some(connection) = self.network.get_link(from.validator, to).connection else { return };
+        self.get_host(from).cpu.written_peers.insert(to);
         if let Some(recording) = &mut self.restarts.recording {
             recording.add_message(from.validator, to, &bytes);
         }

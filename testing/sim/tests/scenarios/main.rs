@@ -5,6 +5,7 @@ mod byzantine;
 mod catch_up;
 mod certificates;
 mod epochs;
+mod latency;
 mod manifests;
 mod outages;
 mod overload;
@@ -38,6 +39,12 @@ fn run_checked(schedule: &Schedule) -> Report {
         _ = subscriber.with_target(false).with_ansi(false).try_init();
     }
     run_schedule(schedule).unwrap_or_else(|violation| panic!("seed {}: {violation}", schedule.seed))
+}
+
+/// Returns `SIM_SEED_COUNT` if it is set.
+fn read_seed_count(default_count: u64) -> u64 {
+    std::env::var("SIM_SEED_COUNT")
+        .map_or(default_count, |count| count.parse().expect("SIM_SEED_COUNT is an integer"))
 }
 
 /// Runs `schedules` on one thread per core. The ledger uses the global pool, so that one must stay free.

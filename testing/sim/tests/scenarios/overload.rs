@@ -76,9 +76,7 @@ fn check_stampede_seeds(
     max_sends_per_proof: f64,
     default_seed_count: u64,
 ) {
-    let seed_count = std::env::var("SIM_SEED_COUNT")
-        .map_or(default_seed_count, |count| count.parse().expect("SIM_SEED_COUNT is an integer"));
-    for seed in 0..seed_count {
+    for seed in 0..read_seed_count(default_seed_count) {
         let mut schedule = Schedule::new(seed, validator_count);
         start_stampede(&mut schedule, capacity, session_count);
         let report = run_checked(&schedule);

@@ -1,0 +1,137 @@
+//! Receipt latency in five regions, on uneven machines. Ten validators have a tenth of the peak load
+//! on 91 Mbit/s, so each connection carries as much as with 100 validators on 1 Gbit/s.
+
+use std::time::Duration;
+
+use proofledger_expected_failure::expect_failure;
+use proofledger_sim::*;
+use proofledger_types::{ProofScheme, Round, Stake};
+
+use crate::*;
+
+/// Frankfurt, London, Washington, Dallas and Tokyo.
+const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
+    [0, 13, 91, 123, 233],
+    [13, 0, 75, 113, 243],
+    [91, 75, 0, 31, 164],
+    [123, 113, 31, 0, 143],
+    [233, 243, 164, 143, 0],
+];
+/// With 25 samples, a proof has 3.6 KB, and these are 2.8 MB/s.
+const PEAK_PROOFS_PER_SECOND: u32 = 770;
+const LOAD_SECONDS: u32 = 12;
+/// The load has run for a second by then.
+const FAULT_ROUND: Round = Round(30);
+/// These hold 30% of stake, so every quorum without them needs all others.
+const PAUSED: [u16; 3] = [1, 3, 8];
+
+/// Returns a healthy network with Zipf stake and `load_factor` times the peak load.
+fn build_schedule(seed: u64, validator_count: u32, load_factor: f64) -> Schedule {
+    let mut schedule = Schedule::new(seed, validator_count as usize);
+    let compute_stake = |rank| Stake((1000.0 * f64::from(rank).powf(-0.7)) as u64);
+    schedule.stakes = (1..=validator_count).map(compute_stake).collect();
+    schedule.round_trips_ms = ROUND_TRIPS_MS.map(Vec::from).into();
+    let [latency, jitter, disk_sync, wake_up] = [122, 4, 6, 1].map(Duration::from_millis);
+    schedule.delays = Delays { latency, jitter, disk_sync, wake_up, ..schedule.delays };
+    schedule.capacity.link_bytes_per_second = Some(1_140_000 * u64::from(validator_count));
+    schedule.max_heap_bytes = 256 << 20;
+    let parameters = &mut schedule.parameters;
+    (parameters.proof_sample_count, parameters.gc_depth) = (Some(25), 20);
+    parameters.period_rounds = u64::from(10 * LOAD_SECONDS + 80);
+    *parameters = parameters.clone().with_scheme(ProofScheme::Compact);
+    let rate = (load_factor * f64::from(PEAK_PROOFS_PER_SECOND * validator_count / 10)) as u32;
+    schedule.load = Load {
+        period_count: 1,
+        provider_count: 200,
+        slot_count: rate * LOAD_SECONDS,
+        dark_slot_count: 0,
+        proofs_per_second: Some(rate),
+        challenges_per_round: 0,
+        cheating_probability: 0.0,
+        ..schedule.load
+    };
+    schedule
+}
+
+/// The processes lose 55% of their time, in stops of up to 200 ms. Each of their writes stands for
+/// ten, which take 100 µs each.
+fn build_starvation(validators: &[u16]) -> Vec<Fault> {
+    let [mean_stop, mean_run, write_time] = [50, 40, 1].map(Duration::from_millis);
+    let kinds =
+        [FaultKind::CpuSteal(Steal { mean_stop, mean_run }), FaultKind::SlowSockets(write_time)];
+    kinds.map(|kind| Fault::new(kind, validators.iter().copied(), Round(1))).into()
+}
+
+fn build_pause() -> Fault {
+    Fault::new(FaultKind::Pause, PAUSED, FAULT_ROUND).with_duration_ms(12_000)
+}
+
+/// Asserts that every proof counts, and returns the time within which 99% get a certified receipt.
+/// The requests that a pause has caught are left out, because their clients would go elsewhere.
+fn measure_p99_ms(schedule: &Schedule) -> u128 {
+    let report = run_checked(schedule);
+    let pauses = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::Pause);
+    let paused = Vec::from_iter(pauses.flat_map(|fault| &fault.validators));
+    let requests = report.timed_requests.iter().filter(|each| !paused.contains(&&each.validator));
+    let mut latencies =
+        Vec::from_iter(requests.map(|each| each.receipt_latency.unwrap_or(Duration::MAX)));
+    latencies.sort_unstable();
+    let [p50, p99] = [50, 99].map(|rank| latencies[latencies.len() * rank / 100].as_millis());
+    println!(
+        "{}, seed {}: p50 {p50} ms, p99 {p99} ms, {} socket writes, {} fragment requests, {} saturated commits",
+        std::thread::current().name().unwrap_or_default(),
+        schedule.seed,
+        report.counters.get(Counter::SocketWrites),
+        report.counters.get(Counter::FragmentRequests),
+        report.counters.get(Counter::SaturatedCommits),
+    );
+    assert_eq!(report.timed_requests.len(), schedule.load.slot_count as usize);
+    assert_eq!(get_first_close(&report).missing_proof_count, 0);
+    p99
+}
+
+/// Checks ten validators with `faults`, for each of `SIM_SEED_COUNT` seeds or for one.
+fn check_faults(load_factor: f64, faults: &[Fault], max_p99_ms: u128) {
+    let measure_seed = |seed| {
+        measure_p99_ms(&Schedule { faults: faults.into(), ..build_schedule(seed, 10, load_factor) })
+    };
+    let p99_ms = (0..read_seed_count(1)).map(measure_seed).max().unwrap();
+    assert!(p99_ms <= max_p99_ms, "the receipt p99 is {p99_ms} ms, expected at most {max_p99_ms}");
+}
+
+#[test]
+fn healthy_peak_takes_one_round_trip() {
+    check_faults(1.0, &[], 300);
+}
+
+#[test]
+fn pause_among_even_machines_takes_one_round_trip() {
+    check_faults(1.0, &[build_pause()], 335);
+}
+
+#[test]
+fn starved_validators_in_a_bare_quorum_add_only_their_stops() {
+    expect_failure("the receipt p99 is", || {
+        check_faults(1.0, &[build_starvation(&[6, 7, 9]), vec![build_pause()]].concat(), 700);
+    });
+}
+
+#[test]
+fn starved_third_at_twice_the_peak_adds_only_its_stops() {
+    expect_failure("the receipt p99 is", || {
+        check_faults(2.0, &build_starvation(&[1, 3, 7, 8]), 500);
+    });
+}
+
+/// A promise waits for up to two syncs.
+#[test]
+fn uneven_disks_in_a_bare_quorum_add_only_their_syncs() {
+    let disks = Fault::new(FaultKind::UnevenDisk(Duration::from_millis(300)), [6, 7, 9], Round(1));
+    expect_failure("the receipt p99 is", || check_faults(1.0, &[disks, build_pause()], 650));
+}
+
+#[test]
+fn disk_that_slows_down_in_a_bare_quorum_adds_only_its_syncs() {
+    let disk = Fault::new(FaultKind::SlowDisk(Duration::from_millis(200)), [9], FAULT_ROUND + 10);
+    expect_failure("the receipt p99 is", || check_faults(1.0, &[disk, build_pause()], 900));
+}
