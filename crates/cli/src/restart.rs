@@ -133,6 +133,10 @@ struct Choices {
     /// The market's choice among unordered operations that share a sequence number. It may be repeated
     #[arg(long, value_name = "DIGEST")]
     select_operation: Vec<Digest>,
+    /// For a recovery: the lost history may have closed the base's period, although the records beside
+    /// the keys deny it. Pass it if a volume that holds a key was restored from an image
+    #[arg(long)]
+    lost_periods: bool,
 }
 
 #[derive(Args)]

@@ -185,17 +185,14 @@ impl Executor {
 
     /// Closes the epoch after the last commit, without passing a deadline, and converts the state to
     /// the latest protocol version. Returns the closing record and its snapshot.
-    ///
-    /// In the first `grace_rounds` of the next epoch no window starts and no challenge is filed.
     pub fn close_for_restart(
         &mut self,
         restart: Restart,
-        grace_rounds: u64,
+        terms: crate::RestartTerms,
         consensus_state: &[u8],
     ) -> (CheckpointRecord, Vec<u8>) {
         assert!(!self.ledger.read().is_closed(), "epoch {} has closed", self.epoch.index());
-        let mut record =
-            self.build_record(|ledger| ledger.close_for_restart(restart, grace_rounds));
+        let mut record = self.build_record(|ledger| ledger.close_for_restart(restart, terms));
         let bytes = encode_snapshot(&self.ledger.read(), &self.log, consensus_state);
         record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
         self.log.append_digest(record.checkpoint.compute_digest());

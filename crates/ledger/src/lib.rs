@@ -55,7 +55,7 @@ pub use heartbeat_samples::HeartbeatSamples;
 pub use ledger::{Ledger, SharedLedger};
 pub use payload::{decode_inline_submissions, is_well_formed};
 pub use payload_header::{PayloadHeader, split_payload};
-pub use restart::Shortfall;
+pub use restart::{RestartTerms, Shortfall};
 pub use signatures::verify_fragment_signatures;
 pub use snapshot::{SnapshotError, read_consensus_state};
 pub use status_view::StatusView;

@@ -17,6 +17,15 @@ pub struct Shortfall {
     pub uncovered_slot_count: u64,
 }
 
+/// The inputs of a restart that only its converted state shows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestartTerms {
+    /// In so many rounds of the next epoch no window starts and no challenge is filed.
+    pub grace_rounds: u64,
+    /// The abandoned history can have certified a later period, so slots that leave are waived.
+    pub may_have_lost_period: bool,
+}
+
 impl Ledger {
     /// Converts the state for the latest protocol version, and returns the closing record without its
     /// roots and digests. [`Self::start_epoch`] completes the conversion, as after any other close.
@@ -26,7 +35,7 @@ impl Ledger {
     pub(crate) fn close_for_restart(
         &mut self,
         restart: Restart,
-        grace_rounds: u64,
+        terms: RestartTerms,
     ) -> CheckpointRecord {
         let (epoch, round) = (self.epoch.clone(), self.state.commit.leader_round);
         let config = epoch.config();
@@ -40,10 +49,12 @@ impl Ledger {
             // An abandoned operation could name a provider or slot whose identifier is assigned again.
             let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;
             self.state.market.skip_to_sequence(sequence);
+        }
+        if terms.may_have_lost_period {
             self.start_waivers();
         }
         self.reopen_windows();
-        self.extend_grace(grace_rounds);
+        self.extend_grace(terms.grace_rounds);
 
         let state = &mut self.state;
         state.checkpoint_index += 1;

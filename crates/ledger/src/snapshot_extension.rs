@@ -122,6 +122,6 @@ pub struct Version5State {
     pub restart: Option<Restart>,
     /// No commit with a lower leader round starts a window or files a challenge.
     pub grace_end_round: Round,
-    /// Present while the period that a recovery has reopened is open.
+    /// Present while the open period is one that an abandoned history can have closed.
     pub waived_slots: Option<BTreeSet<SlotId>>,
 }

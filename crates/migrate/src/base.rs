@@ -5,18 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockHeader, Cutoff, DecidedCommits};
-use proofledger_ledger::Shortfall;
+use proofledger_ledger::{RestartTerms, Shortfall};
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
     Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, LATEST_PROTOCOL_VERSION,
-    ProtocolVersion, Restart, RestartKind,
+    ProtocolVersion, Restart, RestartKind, ValidatorId,
 };
 use proofledger_validator::{ArchiveCommand, PendingRestart, Snapshot};
 
 use crate::error::Result;
 use crate::replayer::{FragmentPool, Replayer, hash_commit_chain};
 use crate::unordered::{AppliedSubmissions, apply_submissions};
-use crate::{Bundle, Network, RestartError};
+use crate::{Bundle, Network, RestartError, VotedPeriod};
 
 /// The default grace of a restart that changes the protocol version. Every daemon needs a new release.
 const UPGRADE_GRACE_PERIODS: u64 = 24;
@@ -35,6 +35,8 @@ pub struct Base {
     pub(crate) applied: AppliedSubmissions,
     /// The sequence numbers that the unordered market operations have used.
     pub(crate) used_sequences: Range<u64>,
+    /// Empty, or the valid statements of at least 1/3 of stake.
+    pub(crate) witnesses: Vec<VotedPeriod>,
 }
 
 /// What an operator needs to know about a [`Base`].
@@ -55,6 +57,8 @@ pub struct BaseSummary {
     pub default_grace_rounds: u64,
     /// The duration of the grace with the shortest rounds.
     pub min_grace: Duration,
+    /// The validators whose statements show that a recovery has lost no period, if it has enough.
+    pub witnesses: Vec<ValidatorId>,
 }
 
 /// The result of a derivation, before any vote.
@@ -107,6 +111,7 @@ impl Base {
             apply_submissions(&mut ledger, &bundle.submissions, &bundle.selected_operations)?;
         base.used_sequences = first_sequence..ledger.get_status().market_sequence;
         drop(ledger);
+        base.set_witnesses(&bundle.witnesses);
         Ok(base)
     }
 
@@ -122,6 +127,7 @@ impl Base {
             decided_headers: Vec::new(),
             applied: AppliedSubmissions::default(),
             used_sequences: 0..0,
+            witnesses: Vec::new(),
         };
         let pool = bundle.fragments.iter().map(|fragment| (fragment.digest(), fragment.clone()));
         let pool = FragmentPool::from_iter(pool);
@@ -225,15 +231,18 @@ impl Base {
             grace_rounds,
             default_grace_rounds: self.get_default_grace_rounds(),
             min_grace: Duration::from_millis(grace_ms),
+            witnesses: self.witnesses.iter().map(|witness| witness.validator).collect(),
         }
     }
 
     /// Converts the state, and emits the checkpoint that closes its epoch.
     pub fn close_epoch(self) -> Manifest {
+        let may_have_lost_period = self.may_have_lost_period();
+        let terms = RestartTerms { grace_rounds: self.grace_rounds, may_have_lost_period };
         let Replayer { chain, mut executor, sequence, archive_commands, .. } = self.replayer;
         let consensus_state = sequence.encode(chain.latest_epoch());
         let (record, snapshot_bytes) =
-            executor.close_for_restart(self.restart, self.grace_rounds, &consensus_state);
+            executor.close_for_restart(self.restart, terms, &consensus_state);
         let shortfalls = executor.ledger().read().list_shortfalls();
         let pending = PendingRestart { record, snapshot_bytes };
         Manifest { pending, chain, archive_commands, shortfalls }

@@ -12,7 +12,7 @@ use proofledger_types::{
 
 use crate::error::Result;
 use crate::replayer::FragmentPool;
-use crate::{Base, Export, Network, ReplayedLog, RestartError};
+use crate::{Base, Export, Network, PeriodPosition, ReplayedLog, RestartError, VotedPeriod};
 
 /// Everything from which a validator derives the manifest. Nothing in it is trusted.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -34,6 +34,8 @@ pub struct Bundle {
     pub fragments: Vec<Arc<Fragment>>,
     /// The submissions that are applied after the last commit.
     pub submissions: Vec<OrderedSubmission>,
+    /// The statements which show that a recovery has lost no period.
+    pub witnesses: Vec<VotedPeriod>,
 }
 
 /// The choices of the operator who prepares a bundle.
@@ -52,6 +54,18 @@ pub struct RestartRequest {
     /// in which clients reconnect.
     pub grace_rounds: Option<u64>,
     pub selected_operations: Vec<Digest>,
+    pub periods: PeriodEvidence,
+}
+
+/// What the operator who prepares a recovery knows about the periods of the abandoned history.
+#[derive(Clone, Default)]
+pub struct PeriodEvidence {
+    /// Statements in addition to those in the exports.
+    pub statements: Vec<VotedPeriod>,
+    /// The last period of a certified checkpoint that the operator holds.
+    pub certified: PeriodPosition,
+    /// Assume a lost period, whatever the statements say.
+    pub is_lost: bool,
 }
 
 /// Merges exports one at a time, because most of their contents are the same.
@@ -68,6 +82,7 @@ pub struct BundleBuilder {
     /// The last commit that each exporting validator claims.
     claimed_commits: BTreeMap<ValidatorId, CommitIndex>,
     known_generation: u32,
+    statements: Vec<VotedPeriod>,
 }
 
 impl BundleBuilder {
@@ -84,6 +99,7 @@ impl BundleBuilder {
             certified: Vec::new(),
             claimed_commits: BTreeMap::new(),
             known_generation: log.generation,
+            statements: Vec::new(),
             log,
         };
         builder.add_export(export).map(|()| builder)
@@ -100,6 +116,7 @@ impl BundleBuilder {
         }
         self.known_generation = self.known_generation.max(epoch.epoch_identity().generation);
         self.claimed_commits.insert(export.validator, export.commit_index);
+        self.statements.extend(export.voted_period);
         for submission in export.list_submissions(epoch.config()) {
             if self.submission_digests.insert(Digest::hash_bytes(&encode(&submission))) {
                 self.submissions.push(submission);
@@ -167,6 +184,7 @@ impl BundleBuilder {
             blocks: self.blocks.into_values().collect(),
             fragments: self.fragments.into_values().collect(),
             submissions: self.submissions,
+            witnesses: Vec::new(),
         };
         let mut base = Base::new(&self.network, &bundle)?;
         for (validator, CertifiedCheckpoint { checkpoint, .. }) in self.certified {
@@ -182,6 +200,19 @@ impl BundleBuilder {
             if index > last_index.max(self.log.replayer.get_checkpoint_index()) {
                 return Err(RestartError::NewerExport { validator, index, base: last_index });
             }
+        }
+
+        let PeriodEvidence { mut statements, certified: held, is_lost } = request.periods;
+        statements.extend(self.statements);
+        statements.retain(|statement| statement.find_signer(base.epoch()).is_some());
+        let last_known = statements.iter().map(|each| each.position).fold(held, Ord::max);
+        if request.kind == RestartKind::Recovery && !is_lost && last_known <= base.get_position() {
+            // An image of a whole volume keeps a record's inode, so one that ends early is suspect.
+            let last = bundle.certified.as_ref().map(|certified| &certified.checkpoint);
+            let min_position = last.map(PeriodPosition::from_checkpoint).unwrap_or_default();
+            statements.retain(|statement| statement.position >= min_position);
+            base.set_witnesses(&statements);
+            bundle.witnesses = base.witnesses.clone();
         }
 
         let config = base.epoch().config();

@@ -17,7 +17,7 @@ use crate::history::{import_history, list_gaps, write_history};
 use crate::record_stream::{BUNDLE, EXPORT, RecordReader, RecordWriter};
 use crate::{
     Base, BaseSummary, Bundle, BundleBuilder, Confirmation, Export, Manifest, Network, ReplayedLog,
-    RestartError, RestartRequest,
+    RestartError, RestartRequest, VotedPeriod, read_voted_period,
 };
 
 /// How far a data directory reaches.
@@ -56,6 +56,7 @@ fn replay_directory(
 pub fn export_directory(
     network: &Network,
     data_directory: &Path,
+    voted_period: Option<VotedPeriod>,
     output_file: &Path,
 ) -> Result<Option<ExportSummary>> {
     ensure!(
@@ -63,10 +64,11 @@ pub fn export_directory(
         "{} exists and is not an export, so it is not replaced",
         output_file.display()
     );
-    let Some(log) = replay_directory(network, data_directory, |_| Ok(Vec::new()))? else {
+    let Some(mut log) = replay_directory(network, data_directory, |_| Ok(Vec::new()))? else {
         return Ok(None);
     };
     let mut writer = RecordWriter::create(output_file, EXPORT)?;
+    log.export.voted_period = voted_period;
     writer.append_record(&log.export)?;
     writer.finish()?;
     let Export { validator, certified, commit_index, .. } = log.export;
@@ -190,6 +192,15 @@ impl ValidatorFiles {
         Ok(self.record_file.exists().then(|| files::read_json(&self.record_file)).transpose()?)
     }
 
+    /// Returns the path of the [`VotedPeriod`] record, which is beside the key too.
+    pub fn get_period_file(&self) -> PathBuf {
+        self.record_file.with_extension("period")
+    }
+
+    pub fn read_voted_period(&self) -> Option<VotedPeriod> {
+        read_voted_period(&self.get_period_file())
+    }
+
     /// Returns the generation of the last manifest that the record beside the key names, or 0.
     pub fn read_generation(&self) -> Result<u32> {
         Ok(self.read_record()?.map_or(0, |record| record.generation))
@@ -284,6 +295,7 @@ impl<'a> OpenBundle<'a> {
                 .with_context(|| format!("the certificate for checkpoint {index} is invalid"))?;
         }
         self.base.check_log(&self.log, confirmation)?;
+        self.base.check_voted_period(self.validator.id, self.validator.read_voted_period())?;
         Ok(false)
     }
 

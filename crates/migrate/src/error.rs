@@ -6,6 +6,8 @@ use proofledger_types::{
     VerificationError,
 };
 
+use crate::PeriodPosition;
+
 pub(crate) type Result<T, E = RestartError> = std::result::Result<T, E>;
 
 #[derive(Debug, thiserror::Error)]
@@ -100,4 +102,16 @@ pub enum RestartError {
          --abandon-checkpoint {index}"
     )]
     AbandonedCheckpoint { index: CheckpointIndex, base: CheckpointIndex },
+    #[error(
+        "the bundle states that period {} of generation {} never closed, but period {} of generation \
+         {} has been signed; prepare it again with a current export of this validator and the same \
+         --certificate files, or with --lost-periods",
+        base.period, base.generation, known.period, known.generation
+    )]
+    LostPeriod { known: PeriodPosition, base: PeriodPosition },
+    #[error(
+        "the bundle names this validator as a witness that no period is lost, but the record of its last \
+         vote beside the key is missing or a copy; prepare it again with a current export of this validator"
+    )]
+    OutdatedWitness,
 }

@@ -21,11 +21,14 @@ mod refusals;
 mod replayed_log;
 mod replayer;
 mod unordered;
+mod voted_period;
+mod witnesses;
 
 pub use base::{Base, BaseSummary, Manifest};
-pub use bundle::{Bundle, BundleBuilder, RestartRequest};
+pub use bundle::{Bundle, BundleBuilder, PeriodEvidence, RestartRequest};
 pub use error::RestartError;
 pub use refusals::Confirmation;
 pub use replayed_log::{Export, ReplayedLog};
 pub use replayer::Network;
 pub use unordered::hash_operation;
+pub use voted_period::{PeriodPosition, VotedPeriod, VotedPeriodWriter, read_voted_period};

@@ -10,7 +10,7 @@ use proofledger_types::{Certificate, CheckpointIndex, Handover, OrderedSubmissio
 
 use crate::error::Result;
 use crate::unordered::{describe_submission, get_sequence, hash_operation};
-use crate::{Base, ReplayedLog, RestartError};
+use crate::{Base, PeriodPosition, ReplayedLog, RestartError};
 
 /// What the operator of one validator states about a recovery.
 #[derive(Clone, Default)]
@@ -23,6 +23,8 @@ pub struct Confirmation {
     pub certificates: Vec<Certificate>,
     /// The highest generation of the checkpoints that those certify.
     pub known_generation: u32,
+    /// The last period of those checkpoints.
+    pub known_period: PeriodPosition,
 }
 
 impl Confirmation {
@@ -119,7 +121,10 @@ impl Base {
         if confirmation.checkpoint != Some(base) {
             return Err(RestartError::UnconfirmedBase(base));
         }
-        Ok(())
+        let handovers = log.export.handovers.iter().map(|handover| &handover.certified.checkpoint);
+        let checkpoints = log.replayer.checkpoints.values().chain(handovers);
+        let positions = checkpoints.map(PeriodPosition::from_checkpoint);
+        self.check_known_period(positions.fold(confirmation.known_period, Ord::max))
     }
 
     /// Fails if `log` holds a submission that would change the base, or an operation that competes for

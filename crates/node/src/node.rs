@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
+use proofledger_migrate::VotedPeriodWriter;
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, ValidatorKeys, files};
@@ -126,6 +127,8 @@ pub(crate) fn run<E: Extension>(
     supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
+    let period_file = get_validator_files(config, &chain, own_id).get_period_file();
+    let voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key, own_id);
     let context = WorkerContext {
         marker_file,
         storage: storage.clone(),
@@ -134,7 +137,13 @@ pub(crate) fn run<E: Extension>(
         sequencer: handle.clone(),
     };
     let mut sequencer_loop = SequencerLoop {
-        workers: context.spawn_workers(&supervisor, log_writer, evaluator, extension.clone())?,
+        workers: context.spawn_workers(
+            &supervisor,
+            log_writer,
+            evaluator,
+            voted_period,
+            extension.clone(),
+        )?,
         log_commands: Vec::new(),
         peer_metrics,
         serving_bytes: vec![0; sequencer.epoch().roster().size()],

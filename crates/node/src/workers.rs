@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 
 use proofledger_api::Feeds;
+use proofledger_migrate::VotedPeriodWriter;
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::api::NodePhase;
@@ -17,7 +18,7 @@ use proofledger_validator::{
     EvaluatorReport, LogCommand, PromiseCheck, SignatureCheck, serve_request,
 };
 use rustix::time::{ClockId, clock_gettime};
-use tracing::trace;
+use tracing::{trace, warn};
 
 use crate::Extension;
 use crate::archive_queue::ArchiveQueue;
@@ -100,6 +101,7 @@ impl WorkerContext {
         supervisor: &Supervisor,
         mut log_writer: LogWriter,
         mut evaluator: Evaluator,
+        mut voted_period: VotedPeriodWriter,
         extension: Arc<impl Extension>,
     ) -> anyhow::Result<Workers> {
         let ((log, commands), context) = (mpsc::channel(), self.clone());
@@ -123,7 +125,7 @@ impl WorkerContext {
 
         let ((input_sender, inputs), context) = (mpsc::channel(), self.clone());
         supervisor.spawn_thread("evaluator", move || {
-            context.run_evaluator(&mut evaluator, &inputs, &*extension)
+            context.run_evaluator(&mut evaluator, &mut voted_period, &inputs, &*extension)
         })?;
         let (archive, history) = (self.archive.clone(), self.storage.history().clone());
         Ok(Workers {
@@ -216,9 +218,27 @@ impl WorkerContext {
         }
     }
 
+    /// Precedes the reports with the votes for the checkpoints in `commands`. It writes once per period.
+    fn record_voted_period(
+        &self,
+        writer: &mut VotedPeriodWriter,
+        evaluator: &Evaluator,
+        commands: &[ArchiveCommand],
+    ) {
+        for command in commands {
+            let ArchiveCommand::AddRecord(record) = command else { continue };
+            let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
+            let identity = evaluator.epoch().identity();
+            if let Err(error) = writer.record_vote(identity, &record.checkpoint, is_current) {
+                warn!(%error, "cannot record the period beside key_file, so this validator is no witness for `recover`");
+            }
+        }
+    }
+
     fn run_evaluator(
         &self,
         evaluator: &mut Evaluator,
+        voted_period: &mut VotedPeriodWriter,
         groups: &Receiver<(Instant, Vec<EvaluatorInput>)>,
         extension: &impl Extension,
     ) -> anyhow::Result<()> {
@@ -234,6 +254,7 @@ impl WorkerContext {
             effects.iter().for_each(|effect| self.declare_certified(effect));
             let mut routed = RoutedEffects::default();
             effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
+            self.record_voted_period(voted_period, evaluator, &routed.archive_commands);
             self.archive.push_commands(routed.archive_commands);
             if !routed.reports.is_empty() {
                 self.sequencer.send_completion(Completion::Reports(routed.reports));

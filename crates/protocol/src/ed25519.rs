@@ -59,10 +59,11 @@ pub enum Domain {
     Promise,
     HandshakeCredential,
     EpochReceipt,
+    VotedPeriod,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
-pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 7] {
+pub(crate) fn build_namespaces(chain_id: Digest) -> Vec<Vec<u8>> {
     [
         "proofledger/v1/block",
         "proofledger/v1/submission",
@@ -71,8 +72,10 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> [Vec<u8>; 7] {
         "proofledger/v3/promise",
         "proofledger/v3/handshake-credential",
         "proofledger/v5/receipt",
+        "proofledger/v5/voted-period",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
+    .into()
 }
 
 /// One signature to verify.

@@ -9,7 +9,7 @@ pub struct ChainIdentity {
     id: Digest,
     signature_mode: SignatureMode,
     market_public_key: PublicKey,
-    namespaces: [Vec<u8>; 7],
+    namespaces: Vec<Vec<u8>>,
 }
 
 impl ChainIdentity {

@@ -9,12 +9,6 @@ from msgspec.structs import replace
 from ..record import read_record, write_record
 from ..report import FaultInterval, check_record, merge_summaries
 from ..schedule_checks import check_postponement
-from ..verdicts import Verdicts
-from .known_issues import (
-    list_reopened_periods,
-    list_unknown_violations,
-    list_waived_slots,
-)
 from .mutations import MUTATIONS, insert_pause
 
 COMMON_CASES = [
@@ -59,12 +53,9 @@ COMMON_CASES = [
     ],
 )
 def test_run_keeps_every_promise(runs, scenario_name, cases, restarted_validators):
-    report, records, chain = runs[scenario_name]
+    report, _, _ = runs[scenario_name]
     print(json.encode(report).decode())
-    if not report.passed:
-        assert report.violation_counts["shards"] == 0, report.examples
-        for record in records:
-            assert list_unknown_violations(record, chain) == []
+    assert report.passed, report.examples
     for case in COMMON_CASES + cases:
         assert report.counts[case] > 0, case
     assert restarted_validators <= report.catch_up_seconds.keys()
@@ -76,18 +67,6 @@ def test_doctored_record_fails(runs, promise, scenario_name, mutation):
     record = deepcopy(records[0])
     mutation(record)
     assert check_record(record, chain).violation_counts[promise] > 0
-
-
-def test_known_issue_excuses_no_other_cheater_of_the_reopened_period(runs):
-    _, records, chain = runs["local-epochs"]
-    record = deepcopy(records[0])
-    verdicts = Verdicts(record, chain)
-    (period,), waived = list_reopened_periods(verdicts), list_waived_slots(verdicts)
-    attempts = record.proofs[period].values()
-    staying = (each for each in attempts if (each.slot, period) not in waived)
-    next(each for each in staying if each.is_confirmed).evidence = "none"
-    violations = list_unknown_violations(record, chain)
-    assert any("counted without valid evidence" in each for each in violations)
 
 
 def test_pause_may_postpone_a_period_by_32_windows(records, chain):

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofledger_migrate::PeriodPosition;
 use proofledger_types::{Certificate, CertifiedCheckpoint, Chain, files};
 use serde::Deserialize;
 use serde_json::Value;
@@ -42,6 +43,13 @@ impl HeldCertificates {
             path.display()
         );
         Ok(())
+    }
+
+    /// Returns the last period that a quorum has signed in.
+    pub fn find_period(&self, chain: &Chain) -> PeriodPosition {
+        let authentic = self.checkpoints.iter().filter(|entry| entry.authenticate(chain).is_ok());
+        let signed = authentic.map(|entry| entry.successors.last().unwrap_or(&entry.checkpoint));
+        signed.map(PeriodPosition::from_checkpoint).max().unwrap_or_default()
     }
 
     /// Returns the highest generation that a quorum has signed in. Clients that know it follow only a

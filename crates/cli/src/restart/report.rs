@@ -61,6 +61,16 @@ pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
     ];
     let selections = base.selected_operations.iter();
     fields.extend(selections.map(|description| ("selected", description.clone())));
+    if *kind == RestartKind::Recovery {
+        let witnesses = Vec::from_iter(base.witnesses.iter().map(ToString::to_string)).join(", ");
+        let waiver = match witnesses.is_empty() {
+            true => format!("slots that leave in period {}, which may have closed", status.period),
+            false => {
+                format!("nothing, because validators {witnesses} witness that no period is lost")
+            }
+        };
+        fields.push(("waived", waiver));
+    }
     let grace =
         format!("{} rounds, at least {}", base.grace_rounds, format_duration(base.min_grace));
     fields.extend([("grace", grace), ("manifest", manifest_digest.to_string())]);

@@ -6,7 +6,9 @@ use anyhow::{Context, Result, ensure};
 use proofledger_migrate::commands::{
     BundleSources, OpenBundle, ValidatorFiles, export_directory, prepare_bundle,
 };
-use proofledger_migrate::{Confirmation, Network, RestartRequest};
+use proofledger_migrate::{
+    Confirmation, Network, PeriodEvidence, PeriodPosition, RestartRequest, VotedPeriod,
+};
 use proofledger_node::{NodeConfig, get_validator_files};
 use proofledger_types::{Digest, RestartKind, ValidatorKeys, files};
 
@@ -40,8 +42,19 @@ fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFil
     Ok(get_validator_files(config, &network.chain, epoch.get_member(index).id))
 }
 
+/// Neither `export` nor `prepare` needs the key, without which there is no statement.
+fn read_own_statement(config: &NodeConfig, network: &Network) -> Option<VotedPeriod> {
+    load_validator(config, network).ok()?.read_voted_period()
+}
+
 impl Choices {
-    fn to_request(&self, kind: RestartKind, known_generation: u32) -> RestartRequest {
+    fn to_request(
+        &self,
+        kind: RestartKind,
+        known_generation: u32,
+        statements: Vec<VotedPeriod>,
+        certified: PeriodPosition,
+    ) -> RestartRequest {
         RestartRequest {
             kind,
             requires_upgrade: kind == RestartKind::Migration,
@@ -50,6 +63,7 @@ impl Choices {
             known_generation,
             grace_rounds: self.grace_rounds,
             selected_operations: self.select_operation.clone(),
+            periods: PeriodEvidence { statements, certified, is_lost: self.lost_periods },
         }
     }
 }
@@ -61,13 +75,16 @@ impl Statement {
             abandoned_checkpoint: self.abandoned_checkpoint,
             certificates: self.held.certificates.clone(),
             known_generation: self.held.find_generation(&network.chain),
+            known_period: self.held.find_period(&network.chain),
         }
     }
 }
 
 pub fn run_export(kind: RestartKind, config_file: &Path, output_file: &Path) -> Result<()> {
     let config = NodeConfig::read_file(config_file)?;
-    let summary = export_directory(&load_network(&config)?, &config.data_directory, output_file)?;
+    let network = load_network(&config)?;
+    let voted_period = read_own_statement(&config, &network);
+    let summary = export_directory(&network, &config.data_directory, voted_period, output_file)?;
     print_export(&summary.with_context(|| {
         format!("{} holds no data, so there is nothing to export", config.data_directory.display())
     })?)?;
@@ -96,8 +113,10 @@ pub(super) fn run_prepare(
     // The machine that prepares needs no key.
     let recorded_generation =
         load_validator(&config, &network).map_or(Ok(0), |validator| validator.read_generation())?;
+    let known_generation = held.find_generation(&network.chain).max(recorded_generation);
+    let statements = Vec::from_iter(read_own_statement(&config, &network));
     let request =
-        choices.to_request(kind, held.find_generation(&network.chain).max(recorded_generation));
+        choices.to_request(kind, known_generation, statements, held.find_period(&network.chain));
     let prepared = prepare_bundle(&network, &sources, request, output_file)?;
     print_prepared(&prepared)?;
     let mut command = format!("{} apply {}", get_command_name(kind), output_file.display());
@@ -155,7 +174,7 @@ pub(super) fn run_all(
     for (index, validator) in validators.iter().enumerate() {
         let path = scratch_directory.path().join(format!("{index}.export"));
         known_generation = validator.read_generation()?.max(known_generation);
-        if let Some(summary) = export_directory(&network, &validator.data_directory, &path)? {
+        if let Some(summary) = export_directory(&network, &validator.data_directory, None, &path)? {
             known_generation = summary.generation.max(known_generation);
             export_files.push(path);
             exported.push((summary, &validator.data_directory));
@@ -168,7 +187,8 @@ pub(super) fn run_all(
         export_files: &export_files,
         certificates: &confirmation.certificates,
     };
-    let request = choices.to_request(kind, known_generation);
+    let statements = validators.iter().filter_map(ValidatorFiles::read_voted_period).collect();
+    let request = choices.to_request(kind, known_generation, statements, confirmation.known_period);
     let bundle_file = scratch_directory.path().join("bundle");
     print_prepared(&prepare_bundle(&network, &sources, request, &bundle_file)?)?;
 

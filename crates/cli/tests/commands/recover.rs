@@ -182,6 +182,41 @@ fn a_certificate_that_the_chain_has_not_ordered_is_the_checkpoint_to_confirm() {
     assert!(index >= certified["checkpoint"]["index"].as_u64().unwrap());
 }
 
+#[test]
+fn records_beside_the_keys_show_whether_a_recovery_loses_a_period() {
+    let mut network = Network::start(ProofScheme::Merkle);
+    let wait_for_period = |network: &Network, period: u32| {
+        for index in 0..4 {
+            let command = format!("certificate --validator {index} --period {period}");
+            wait_until(|| network.directory.try_command(&command).is_ok());
+        }
+    };
+    wait_until(|| network.directory.try_command("certificate --validator 3").is_ok());
+    network.devnet.get_validator(ValidatorId(3)).kill().unwrap();
+    network.copy_survivor_data("backup");
+    network.devnet.get_validator(ValidatorId(3)).start().unwrap();
+    wait_for_period(&network, 0);
+    network.kill_all();
+    for index in [2, 3] {
+        let option = network.get_config_option(index);
+        network.directory.run_command(&format!("recover export {option} --output {index}.export"));
+    }
+    let option = network.get_config_option(3);
+    for (index, (arguments, expected)) in [
+        ("2.export 3.export", "validators 3, 2 witness that no period is lost"),
+        ("3.export", "which may have closed"),
+        ("2.export 3.export --lost-periods", "which may have closed"),
+        ("--from backup", "which may have closed"),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let command = format!("recover prepare {option} --output {index}.bundle {arguments}");
+        let report = network.directory.run_command(&command);
+        assert!(report.contains(expected), "{command}: {report}");
+    }
+}
+
 /// The agents have seen periods that the recovered chain has yet to open, with other seeds.
 #[test]
 fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {

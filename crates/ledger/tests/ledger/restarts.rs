@@ -1,6 +1,6 @@
 //! The state that `migrate` and `recover` hand over, from every protocol version.
 
-use proofledger_ledger::{ItemCheck, Shortfall};
+use proofledger_ledger::{ItemCheck, RestartTerms, Shortfall};
 use proofledger_types::RestartKind::{Migration, Recovery};
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::*;
@@ -14,11 +14,15 @@ const APPLIED: ItemCheck = ItemCheck::Decided(ItemResult::Applied);
 impl Harness {
     /// Closes the epoch for a restart, and continues from its snapshot as a validator does.
     pub fn restart(&mut self, kind: RestartKind, grace_rounds: u64) {
+        self.restart_with_terms(kind, RestartTerms { grace_rounds, may_have_lost_period: false });
+    }
+
+    fn restart_with_terms(&mut self, kind: RestartKind, terms: RestartTerms) {
         let generation = self.chain.latest_epoch().epoch_identity().generation + 1;
         let incarnation =
             Incarnation { generation, incarnation_id: Digest([generation as u8; 32]) };
         let (record, bytes) =
-            self.executor.close_for_restart(Restart { kind, incarnation }, grace_rounds, &[]);
+            self.executor.close_for_restart(Restart { kind, incarnation }, terms, &[]);
         record.verify_contents().unwrap();
         let (checkpoint, status) = (&record.checkpoint, self.get_status());
         assert_eq!(checkpoint.closed_period, None);
@@ -201,7 +205,8 @@ fn slot_that_is_released_before_or_after_a_recovery_is_not_slashed_in_the_reopen
             harness.apply_operations(&release);
         }
         let round = harness.get_status().commit_round;
-        harness.restart(kind, 10);
+        let terms = RestartTerms { grace_rounds: 10, may_have_lost_period: kind == Recovery };
+        harness.restart_with_terms(kind, terms);
         if is_repeated {
             harness.apply_operations(&release);
         }
@@ -225,22 +230,35 @@ fn slot_that_is_released_before_or_after_a_recovery_is_not_slashed_in_the_reopen
     }
 }
 
-/// A manifest does not state whether the abandoned history went further than the base.
 #[test]
-fn known_issue_recovery_that_loses_nothing_waives_the_miss_of_a_released_slot() {
-    let is_slashed_after = |kind| {
+fn recovery_that_loses_no_period_slashes_the_miss_of_a_released_slot() {
+    for (kind, is_pending) in [(Migration, true), (Recovery, true), (Recovery, false)] {
         let mut harness = Harness::start_near_deadlines(5);
-        harness.apply_operations(&[MarketOperation::ReleaseSlot { slot: SlotId(1) }]);
+        let release = [MarketOperation::ReleaseSlot { slot: SlotId(1) }];
+        if is_pending {
+            harness.apply_operations(&release);
+        }
         let round = harness.get_status().commit_round;
         harness.restart(kind, 10);
+        if !is_pending {
+            harness.apply_operations(&release);
+        }
         harness.certify_each_round(round + 100);
-        harness.list_slashes().iter().any(|&(slot, ..)| slot == 1)
-    };
-    assert!(is_slashed_after(Migration));
-    let is_slashed = is_slashed_after(Recovery);
-    proofledger_expected_failure::expect_failure("the cheater escaped", || {
-        assert!(is_slashed, "the cheater escaped")
-    });
+        assert_eq!(harness.list_missing_slots(1), [1, 2]);
+        assert!(harness.list_slashes().contains(&(1, 1, 1)), "the cheater escaped");
+    }
+}
+
+#[test]
+fn waiver_outlasts_a_second_recovery_that_loses_no_period() {
+    let mut harness = Harness::start_near_deadlines(5);
+    let round = harness.get_status().commit_round;
+    let terms = RestartTerms { grace_rounds: 0, may_have_lost_period: true };
+    harness.restart_with_terms(Recovery, terms);
+    harness.restart(Recovery, 0);
+    harness.apply_operations(&[MarketOperation::ReleaseSlot { slot: SlotId(1) }]);
+    harness.certify_each_round(round + 100);
+    assert_eq!(harness.list_missing_slots(1), [2]);
 }
 
 #[test]

@@ -55,6 +55,7 @@ pub fn build_request(kind: RestartKind) -> RestartRequest {
         known_generation: 0,
         grace_rounds: Some(0),
         selected_operations: Vec::new(),
+        periods: Default::default(),
     }
 }
 
@@ -143,7 +144,8 @@ impl Cluster {
         let mut export_files = Vec::new();
         for (index, data_directory) in directories.iter().enumerate().skip(1) {
             let path = directory.path().join(format!("{index}.export"));
-            export_files.extend(export_directory(&network, data_directory, &path)?.map(|_| path));
+            export_files
+                .extend(export_directory(&network, data_directory, None, &path)?.map(|_| path));
         }
         let (data_directory, export_files) = (directories[0], &export_files);
         let sources = BundleSources { data_directory, export_files, certificates: &[] };

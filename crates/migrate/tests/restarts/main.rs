@@ -8,3 +8,4 @@ mod files;
 mod harness;
 mod migration;
 mod recovery;
+mod witnesses;

@@ -55,7 +55,9 @@ impl Cluster {
         let (network, directory) = (self.get_network(), TempDir::new().unwrap());
         let export_files = Vec::from_iter(survivors.iter().filter_map(|&index| {
             let path = directory.path().join(format!("{index}.export"));
-            export_directory(&network, self.get_directory(index), &path).unwrap().map(|_| path)
+            export_directory(&network, self.get_directory(index), None, &path)
+                .unwrap()
+                .map(|_| path)
         }));
         let data_directory = self.get_directory(survivors[0]);
         let sources =
@@ -68,6 +70,7 @@ impl Cluster {
             known_generation: 0,
             grace_rounds: self.grace_rounds,
             selected_operations: Vec::new(),
+            periods: Default::default(),
         };
         let path = directory.path().join("bundle");
         let manifest_digest =

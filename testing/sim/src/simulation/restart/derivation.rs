@@ -67,6 +67,7 @@ impl Simulation<'_> {
         let mut exports = Vec::new();
         for &validator in exporters {
             let mut export = logs[validator.to_usize()].0.export.clone();
+            export.voted_period = self.sign_voted_period(validator, &export);
             if !self.schedule.is_honest(validator) {
                 self.forge_export(&mut export);
             }
@@ -105,6 +106,16 @@ impl Simulation<'_> {
         Ok(Some(derivation))
     }
 
+    /// Stands for the record beside the key, which an even validator keeps. The simulated providers never
+    /// delete a file, so that of a backup need not be true.
+    fn sign_voted_period(&self, validator: ValidatorId, export: &Export) -> Option<VotedPeriod> {
+        let certified = export.certified.as_ref().filter(|_| validator.0.is_multiple_of(2))?;
+        let seed = testnet::TestnetSeed(self.schedule.seed).derive_validator_seed(validator);
+        let key = ValidatorKeys::from_seed(&seed).signing_key;
+        let position = PeriodPosition::from_checkpoint(&certified.checkpoint);
+        Some(VotedPeriod::sign(self.chain.identity(), &key, export.validator, position))
+    }
+
     /// Returns whether the history database refuses the bundle's records as a fork.
     fn has_foreign_history(&self, validator: ValidatorId, derivation: &Derivation) -> bool {
         let Manifest { chain, pending, .. } = &derivation.manifest;
@@ -141,6 +152,7 @@ impl Simulation<'_> {
             known_generation: 0,
             grace_rounds: self.get_operation().plan.grace_rounds,
             selected_operations: Vec::new(),
+            periods: PeriodEvidence::default(),
         };
         for _ in 0..100 {
             let certificates = match kind {
@@ -156,6 +168,7 @@ impl Simulation<'_> {
             });
             let find_exporter = |id| exports.iter().position(|(_, export)| export.validator == id);
             match result {
+                Ok((_, base)) if self.has_later_period(&base)? => request.periods.is_lost = true,
                 Ok((bundle, base)) => {
                     return self.verify_bundle(bundle, base, source, submissions).map(Some);
                 }
@@ -190,6 +203,24 @@ impl Simulation<'_> {
             }
         }
         Err(Violation::from_error("prepare has failed 100 times"))
+    }
+
+    /// Returns whether a validator would refuse the witnesses of `base`.
+    fn has_later_period(&self, base: &Base) -> Checked<bool> {
+        let confirmation = Confirmation {
+            checkpoint: Some(base.get_checkpoint_index()),
+            abandoned_checkpoint: Some(CheckpointIndex::MAX),
+            ..Confirmation::default()
+        };
+        for validator in
+            self.list_validators().into_iter().filter(|_| !base.summarize().witnesses.is_empty())
+        {
+            let result = base.check_log(&self.replay_disk(validator, &[])?.0, &confirmation);
+            if matches!(result, Err(RestartError::LostPeriod { .. })) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The market chooses the operation that it knows as committed, or else the first.
@@ -229,6 +260,7 @@ impl Simulation<'_> {
         let inputs = RestartInputs {
             restart: bundle.restart,
             grace_rounds: self.get_operation().plan.grace_rounds.unwrap_or(default_rounds),
+            has_witnesses: !bundle.witnesses.is_empty(),
             submissions,
             selected_operations: bundle.selected_operations.clone(),
         };

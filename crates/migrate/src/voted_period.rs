@@ -1,0 +1,147 @@
+//! The record, beside a validator's key, of the last period that the key has voted in.
+//!
+//! A data directory cannot show that a recovery has lost no period, because a restored backup looks like
+//! a directory after a crash. This record is written before the vote, outlives the directory, and names
+//! its own inode and creation time, so that a copy of it counts for nothing.
+
+use std::fs::{File, Metadata};
+use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::SystemTime;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use proofledger_directory::sync_parent_directory;
+use proofledger_types::{
+    ChainIdentity, Checkpoint, Domain, Epoch, Period, Signature, SignedMessage, SigningKey,
+    ValidatorId, ValidatorIndex, encode, files,
+};
+use serde::{Deserialize, Serialize};
+
+/// A period of one generation. The order is that in which a validator can vote in them.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct PeriodPosition {
+    pub generation: u32,
+    pub period: Period,
+}
+
+impl PeriodPosition {
+    /// Returns the period that is open after `checkpoint`. A manifest opens none, so it counts for the
+    /// generation that it closes.
+    pub fn from_checkpoint(checkpoint: &Checkpoint) -> Self {
+        let generation = checkpoint.get_stated_identity().map_or(0, |identity| identity.generation);
+        Self { generation, period: checkpoint.period }
+    }
+}
+
+/// The statement of `validator` that it has voted for no checkpoint beyond `position`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct VotedPeriod {
+    pub validator: ValidatorId,
+    pub position: PeriodPosition,
+    pub signature: Signature,
+}
+
+impl VotedPeriod {
+    pub fn sign(
+        identity: &ChainIdentity,
+        key: &SigningKey,
+        validator: ValidatorId,
+        position: PeriodPosition,
+    ) -> Self {
+        let message = encode(&(validator, position));
+        let signature = identity.sign_message(Domain::VotedPeriod, key, &message);
+        Self { validator, position, signature }
+    }
+
+    /// Returns the index of `validator` in `epoch`, if it is a member and has signed the statement.
+    pub(crate) fn find_signer(&self, epoch: &Epoch) -> Option<ValidatorIndex> {
+        let index = epoch.find_member(|member| member.id == self.validator)?;
+        let public_key = epoch.get_validator(index)?.public_key;
+        let message = &encode(&(self.validator, self.position));
+        let signed = SignedMessage { public_key, message, signature: self.signature };
+        epoch.identity().verify_signature(Domain::VotedPeriod, &signed).then_some(index)
+    }
+}
+
+/// What differs between a file and its copy.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct FileIdentity {
+    inode: u64,
+    created_at: Option<SystemTime>,
+}
+
+impl From<Metadata> for FileIdentity {
+    fn from(metadata: Metadata) -> Self {
+        Self { inode: metadata.ino(), created_at: metadata.created().ok() }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    statement: VotedPeriod,
+    file: FileIdentity,
+}
+
+/// Returns the statement at `path`, unless that file is missing, damaged or a copy.
+pub fn read_voted_period(path: &Path) -> Option<VotedPeriod> {
+    let record: Record = files::read_json(path).ok()?;
+    (record.file == path.metadata().ok()?.into()).then_some(record.statement)
+}
+
+/// Keeps the record of a running validator.
+pub struct VotedPeriodWriter {
+    path: PathBuf,
+    key: SigningKey,
+    validator: ValidatorId,
+    position: Option<PeriodPosition>,
+}
+
+impl VotedPeriodWriter {
+    pub fn new(path: PathBuf, key: SigningKey, validator: ValidatorId) -> Self {
+        let position = read_voted_period(&path).map(|statement| statement.position);
+        Self { path, key, validator, position }
+    }
+
+    /// Makes the record cover `checkpoint`, whose vote must not have been sent.
+    ///
+    /// A validator without a record starts one only if `is_current`, because a restored backup would
+    /// otherwise state its own last period. A failed write removes the record until the next period.
+    pub fn record_vote(
+        &mut self,
+        identity: &ChainIdentity,
+        checkpoint: &Checkpoint,
+        is_current: bool,
+    ) -> io::Result<()> {
+        let position = PeriodPosition::from_checkpoint(checkpoint);
+        if self.position.map_or(is_current, |recorded| position > recorded) {
+            self.position = Some(position);
+            let statement = VotedPeriod::sign(identity, &self.key, self.validator, position);
+            self.write_record(statement).inspect_err(|_| _ = std::fs::remove_file(&self.path))?;
+        }
+        Ok(())
+    }
+
+    fn write_record(&self, statement: VotedPeriod) -> io::Result<()> {
+        let partial_path = self.path.with_added_extension("partial");
+        let mut file = File::create(&partial_path)?;
+        let record = Record { statement, file: file.metadata()?.into() };
+        file.write_all(&serde_json::to_vec(&record)?)?;
+        file.sync_all()?;
+        std::fs::rename(partial_path, &self.path)?;
+        sync_parent_directory(&self.path)
+    }
+}

@@ -1,0 +1,139 @@
+//! The evidence that a recovery has lost no period, without which it waives the slots that leave.
+
+use proofledger_migrate::*;
+use proofledger_types::RestartKind::Recovery;
+use proofledger_types::*;
+use tempfile::TempDir;
+
+use crate::harness::*;
+
+fn derive_key(index: u16) -> SigningKey {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorId(index))).signing_key
+}
+
+fn build_position(period: Period) -> PeriodPosition {
+    PeriodPosition { generation: 0, period }
+}
+
+fn build_checkpoint(period: Period) -> Checkpoint {
+    Checkpoint { period, ..Checkpoint::default() }
+}
+
+impl Cluster {
+    /// Returns a stopped cluster in period 1, in which the release of the unproved slot 0 is pending.
+    fn stop_after_release() -> Self {
+        let mut cluster = start_cluster();
+        cluster.run_until(|cluster| cluster.get_ledger_status(0).commit_round > 110);
+        let release = MarketOperation::ReleaseSlot { slot: SlotId(0) };
+        cluster.submit_and_wait(1, cluster.sign_operation(0, release));
+        cluster.run_until(|cluster| cluster.get_ledger_status(0).market_sequence == 1);
+        assert_eq!(cluster.get_ledger_status(0).period, 1);
+        cluster.stop_all();
+        cluster
+    }
+
+    fn sign_period(&self, index: u16, period: Period) -> VotedPeriod {
+        let (key, id) = (derive_key(index), to_id(index.into()));
+        VotedPeriod::sign(self.chain.identity(), &key, id, build_position(period))
+    }
+
+    fn prepare_with(&self, periods: PeriodEvidence) -> BundleFile {
+        let request = RestartRequest { periods, ..build_request(Recovery) };
+        self.prepare_from(&[self.get_directory(0), self.get_directory(1)], request).unwrap()
+    }
+
+    /// Prepares a recovery of which validators 0 and 1 are the witnesses, and writes their records.
+    fn prepare_with_witnesses(&self) -> BundleFile {
+        let statements = vec![self.sign_period(0, 1), self.sign_period(1, 1)];
+        let bundle = self.prepare_with(PeriodEvidence { statements, ..Default::default() });
+        (0..2).for_each(|index| self.record_period(&bundle, index, 1));
+        bundle
+    }
+
+    fn record_period(&self, bundle: &BundleFile, index: u16, period: Period) {
+        let path = bundle.get_path().with_file_name(format!("{index}.period"));
+        let mut writer = VotedPeriodWriter::new(path, derive_key(index), to_id(index.into()));
+        writer.record_vote(self.chain.identity(), &build_checkpoint(period), true).unwrap();
+    }
+}
+
+#[test]
+fn released_slot_is_owed_in_the_reopened_period_only_with_witnesses() {
+    for has_witnesses in [true, false] {
+        let mut cluster = Cluster::stop_after_release();
+        (2..4).for_each(|index| cluster.erase_disk(index));
+        let bundle = match has_witnesses {
+            true => cluster.prepare_with_witnesses(),
+            false => cluster.prepare_with(PeriodEvidence::default()),
+        };
+        cluster.restart_with(&bundle, &[0, 1, 2, 3]);
+        assert_eq!(cluster.is_proof_missing(0, 1), has_witnesses);
+    }
+}
+
+#[test]
+fn witnesses_need_a_third_of_stake_and_no_sign_of_a_later_period() {
+    let cluster = Cluster::stop_after_release();
+    let [first, second] = [0, 1].map(|index| cluster.sign_period(index, 1));
+    let count_witnesses = |statements: &[VotedPeriod], certified_period, is_lost| {
+        let (statements, certified) = (statements.to_vec(), build_position(certified_period));
+        let bundle = cluster.prepare_with(PeriodEvidence { statements, certified, is_lost });
+        bundle.prepared.base.witnesses.len()
+    };
+    assert_eq!(count_witnesses(&[first, second, first], 1, false), 2);
+    assert_eq!(count_witnesses(&[first, second], 2, false), 0);
+    assert_eq!(count_witnesses(&[first, second], 1, true), 0);
+    assert_eq!(count_witnesses(&[first, second, cluster.sign_period(2, 2)], 1, false), 0);
+    let forged = VotedPeriod { position: first.position, ..cluster.sign_period(1, 2) };
+    for other in [first, forged, cluster.sign_period(1, 0)] {
+        assert_eq!(count_witnesses(&[first, other], 1, false), 0);
+    }
+}
+
+#[test]
+fn bundle_cannot_name_witnesses_that_have_signed_nothing_or_a_later_period() {
+    let cluster = Cluster::stop_after_release();
+    let builder = BundleBuilder::new(cluster.get_network(), cluster.replay_log(0)).unwrap();
+    let (mut bundle, _) = builder.finish(build_request(Recovery)).unwrap();
+    let [first, second] = [0, 1].map(|index| cluster.sign_period(index, 1));
+    let forged = VotedPeriod { validator: second.validator, ..first };
+    for (other, is_lost) in [(second, false), (forged, true), (cluster.sign_period(1, 2), true)] {
+        bundle.witnesses = vec![first, other];
+        let base = Base::new(&cluster.get_network(), &bundle).unwrap();
+        assert_eq!(base.may_have_lost_period(), is_lost);
+    }
+}
+
+#[test]
+fn apply_refuses_witnesses_that_the_own_record_or_a_certificate_contradicts() {
+    let cluster = Cluster::stop_after_release();
+    let bundle = cluster.prepare_with_witnesses();
+    let confirmation = Confirmation { known_period: build_position(2), ..bundle.confirm_base() };
+    assert_refusal(cluster.apply_with(&bundle, 0, &confirmation), "never closed");
+    for index in [0, 2] {
+        cluster.record_period(&bundle, index, 2);
+        assert_refusal(cluster.apply(&bundle, index.into()), "period 2 of generation 0");
+    }
+    std::fs::remove_file(bundle.get_path().with_file_name("1.period")).unwrap();
+    assert_refusal(cluster.apply(&bundle, 1), "is missing or a copy");
+}
+
+#[test]
+fn record_never_goes_back_and_its_copy_is_no_record() {
+    let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let path = directory.path().join("key.period");
+    let record_vote = |period, is_current| {
+        let mut writer = VotedPeriodWriter::new(path.clone(), derive_key(0), to_id(0));
+        let checkpoint = build_checkpoint(period);
+        writer.record_vote(cluster.chain.identity(), &checkpoint, is_current).unwrap();
+        read_voted_period(&path).map(|statement| statement.position.period)
+    };
+    assert_eq!(record_vote(3, false), None);
+    assert_eq!(record_vote(3, true), Some(3));
+    let backup = std::fs::read(&path).unwrap();
+    assert_eq!(record_vote(2, true), Some(3));
+    assert_eq!(record_vote(4, false), Some(4));
+    std::fs::write(&path, backup).unwrap();
+    assert_eq!(record_vote(3, false), None);
+    assert_eq!(record_vote(5, true), Some(5));
+}
