@@ -22,7 +22,7 @@ answer costs up to 4 requests a second, against about 0.4 before (computed). Bac
 | Walk at every start | Exact without a wall clock, but 34 handshakes per daemon, also when a fleet starts together |
 | Keep the fast walk while nobody answers | That is the load that kept restarted validators in handshakes |
 
-**Still open.** The last two rows leave two cases, each with an expected failure: a slow wall clock at the start, and silent faulty validators after a sweep that found nobody.
+**Left open**, and [closed later](bug-challenge-hidden-by-chance.md). The last two rows left two cases: a slow wall clock at the start, and silent faulty validators after a sweep that found nobody.
 A quorum's signature over a fresh nonce, which one validator could serve, would close the first. The second needs a way to find a live validator that costs it no key exchange.
 
 **Tests.** `policy/tests/hidden_checkpoints.rs`, in which the first 33 validators that the client asks become faulty, so that no result depends on a draw. With the old rules, five of them fail.

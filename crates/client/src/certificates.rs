@@ -85,7 +85,10 @@ impl Shared {
                 self.spawn_task(async move { *shared.next_market_sequence.lock().await = 0 });
             }
         }
-        if self.clock_sync.lock().needs_round(&self.view.load()) {
+        let (mut clock_sync, view) = (self.clock_sync.lock(), self.view.load());
+        let wall_time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        clock_sync.check_suspension(&view, self.get_time(), wall_time);
+        if clock_sync.needs_round(&view) {
             self.sync_request.notify_one();
         }
     }
@@ -128,8 +131,6 @@ impl Shared {
                     return shared.record_error(validator, &error);
                 }
                 let view = shared.view.load();
-                let wall_time = UNIX_EPOCH.elapsed().unwrap_or_default();
-                shared.clock_sync.lock().check_date(&view, shared.get_time(), wall_time);
                 let started_at = shared.clock_sync.lock().record_answer(&view, validator, asked_at);
                 if let Some(started_at) = started_at {
                     shared.update_view(|view| view.clock.complete_sync(started_at));
@@ -179,7 +180,7 @@ impl Shared {
         self: &Arc<Self>,
         validator: ValidatorId,
     ) -> Result<(), ClientError> {
-        let endpoint = &self.get_link(validator).endpoint.for_background();
+        let endpoint = &self.get_link(validator).endpoint.for_single_request();
         let certified = endpoint.fetch_binary("/v1/certificates/latest").await?;
         self.accept_newest_checkpoint(endpoint, &certified).await
     }

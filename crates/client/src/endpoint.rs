@@ -61,11 +61,18 @@ impl Endpoint {
         }
     }
 
-    /// Returns an endpoint for requests that no others follow, such as pings. A connection that only
-    /// they have used is closed soon.
-    pub fn for_background(&self) -> Self {
+    /// Returns an endpoint for requests that no others follow. A connection that only they have used is
+    /// closed soon.
+    pub fn for_single_request(&self) -> Self {
         let idle_timeout = self.usage.idle_timeout.min(SHORT_IDLE_TIMEOUT);
-        Self { usage: ConnectionUse { idle_timeout, is_background: true }, ..self.clone() }
+        Self { usage: ConnectionUse { idle_timeout, ..self.usage }, ..self.clone() }
+    }
+
+    /// Is [`Self::for_single_request`] for requests on which no guarantee depends, such as pings.
+    pub fn for_background(&self) -> Self {
+        let mut endpoint = self.for_single_request();
+        endpoint.usage.is_background = true;
+        endpoint
     }
 
     /// Returns an endpoint that shares the connection, and fails on an answer marked as stale.

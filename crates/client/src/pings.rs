@@ -66,10 +66,6 @@ impl Shared {
             for validator in self.ping_queue.take_validators(self.view.load().get_sample_size()) {
                 self.spawn_task(self.clone().ping_validator(validator));
             }
-            // The first samples can all be faulty, and agree on an old checkpoint.
-            if !self.clock_sync.lock().has_honest_responder(&self.view.load()) {
-                self.request_sync();
-            }
             _ = timeout(backoff.take_delay(), request).await;
         }
     }

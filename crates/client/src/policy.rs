@@ -18,6 +18,7 @@ mod status_poller;
 mod tests;
 mod timing;
 mod view;
+mod walk;
 
 use std::time::Duration;
 

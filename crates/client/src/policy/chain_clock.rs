@@ -21,8 +21,6 @@ const CERTIFICATE_LAG_ROUNDS: u64 = 4;
 const INCLUSION_ROUNDS: u32 = 7;
 /// The local clock may run faster than the validators' by the inverse of this.
 const DRIFT_DIVISOR: u32 = 512;
-/// A synchronization after this many poll intervals bounds the error that drift accumulates.
-const SYNC_INTERVAL_POLLS: u32 = 64;
 
 /// Orders checkpoints from old to new. The generation comes first, because after a restart the chain
 /// can continue from a lower index, and with clocks that are behind.
@@ -82,6 +80,8 @@ pub struct ChainClock {
     /// When the last completed synchronization started, and the head that it found.
     synced: Option<(Duration, CheckpointPosition)>,
     pub needs_sync: bool,
+    /// When differences of commit times last failed to date a checkpoint.
+    pub doubted_at: Duration,
     /// From the last rounds that a quorum has reported.
     reported_rounds: Option<RoundEstimate>,
     /// The first such bound since `head` was received.
@@ -99,6 +99,7 @@ impl ChainClock {
             first_observed_at: None,
             synced: None,
             needs_sync: false,
+            doubted_at: Duration::ZERO,
             reported_rounds: None,
             first_report: None,
         }
@@ -126,19 +127,19 @@ impl ChainClock {
         } else if position > self.head {
             self.advance_head(now, position);
         }
-        let sync_age = now.saturating_sub(self.synced.unwrap_or_default().0);
-        self.needs_sync |= now > self.get_current_time(self.head) + self.timing.max_lag
-            || sync_age > self.timing.poll_interval * SYNC_INTERVAL_POLLS;
     }
 
     fn advance_head(&mut self, now: Duration, position: CheckpointPosition) {
         let previous = std::mem::replace(&mut self.head, position);
         let elapsed = self.measure_elapsed(previous, position);
         let date = self.head_date.saturating_add(elapsed).saturating_add(elapsed / DRIFT_DIVISOR);
-        // The commit time jumped, or the local clock was suspended.
-        self.needs_sync |= date > now + self.timing.max_lag;
         // While the commit time stands still, it dates nothing.
         let is_stopped = position.commit_time_ms == previous.commit_time_ms;
+        // The earlier date was too late, the commit time jumped, or the local clock was suspended.
+        let has_jumped = date > now + self.timing.max_lag;
+        if has_jumped || is_stopped && elapsed >= self.timing.checkpoint_interval {
+            self.doubted_at = now;
+        }
         self.head_date = if is_stopped { now } else { date.min(now) };
         self.head_received_at = now;
 

@@ -2,9 +2,9 @@
 //!
 //! A *check* lasts from the first query until the session holds a status that is younger than the
 //! poll interval. It asks one validator at a time until the status is overdue, and then a sample
-//! at a time, but no more than it takes to exceed 1/3 of stake. The pause between its queries doubles,
-//! except during one [sweep](NetworkView::get_sweep_interval) of a large committee, and another once a
-//! newer checkpoint is known to exist.
+//! at a time, but no more than it takes to exceed 1/3 of stake: it sweeps the committee once, best
+//! validators first, and then [walks](super::walk). The pause between its queries doubles, up to that
+//! of the sweep or the walk.
 //!
 //! Copies of a large status would fill a slow link, but a faulty validator can pretend to send one. So
 //! the queries go on, and the host cancels a copy that proves large while earlier ones are arriving.
@@ -15,6 +15,7 @@ use std::time::Duration;
 use proofledger_types::{ProviderStatus, Roster, ValidatorId};
 
 use super::chain_clock::CheckpointPosition;
+use super::walk::{Pace, Walk};
 use super::{Context, NetworkView, Route, Targets};
 
 /// Per query and session of the client, which thus makes at most about 50,000 queries a second.
@@ -28,6 +29,15 @@ const IMMEDIATE_QUERY_COUNT: u32 = 3;
 /// Checks for the terms of streamed challenges are this many times as frequent as regular ones, at most.
 const TERMS_CHECKS_PER_POLL: u32 = 2;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+enum Phase {
+    /// The status is not overdue.
+    #[default]
+    Narrow,
+    Sweep,
+    Walk,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct StatusPoller {
     /// The checkpoint of the newest status received.
@@ -36,8 +46,8 @@ pub(super) struct StatusPoller {
     unanswered_since: Option<Duration>,
     /// The validators asked in the running check.
     asked: Vec<ValidatorId>,
-    /// The newest known checkpoint when the running check had been through the whole committee.
-    swept_head: Option<CheckpointPosition>,
+    phase: Phase,
+    walk: Walk,
     /// The validators whose answer is still needed, in the order of the queries.
     awaited: Vec<ValidatorId>,
     /// The queries of the running check.
@@ -120,7 +130,7 @@ impl StatusPoller {
     }
 
     fn end_check(&mut self) {
-        (self.asked, self.swept_head, self.cancelled, self.query_count) = Default::default();
+        (self.asked, self.phase, self.cancelled, self.query_count) = Default::default();
     }
 
     /// Returns the number of large answers that may be arriving together at `time`.
@@ -231,26 +241,22 @@ impl StatusPoller {
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);
-        // A sweep that had no newer checkpoint to find says nothing about who serves the next one.
-        let position = self.position.unwrap_or_default();
-        if self.swept_head.take_if(|head| *head <= position && view.clock.head > position).is_some()
-            && view.is_committee_large()
-        {
-            self.asked.clear();
-        }
-        if now < overdue_at {
-            self.swept_head = None;
-        }
-        let is_wide = !self.asked.is_empty() && view.get_input_time(now) >= overdue_at;
+        let is_wide = self.query_count > 0 && view.get_input_time(now) >= overdue_at;
         // Every cancelled copy has wasted what was in flight.
         let is_wide =
             is_wide && (self.cancelled.is_empty() || self.count_admitted(context, now) > 2);
+        if !is_wide {
+            self.phase = Phase::Narrow;
+        } else if self.phase == Phase::Narrow {
+            // Earlier answers can be from before the checkpoint that is hidden.
+            (self.asked, self.phase) = (Vec::new(), Phase::Sweep);
+        }
         let is_excluded = |other| {
             self.asked.contains(&other) || self.iter_busy(context).any(|busy| busy == other)
         };
         if view.committee().iter_validators().all(is_excluded) {
             self.asked.clear();
-            self.swept_head = Some(view.clock.head);
+            self.phase = if is_wide { Phase::Walk } else { Phase::Narrow };
         }
         let rotated = route.iter_candidates(view).nth(self.rotation);
         if rotated.is_none_or(|validator| view.is_failing(validator)) {
@@ -264,7 +270,16 @@ impl StatusPoller {
         let candidates =
             order.filter(|other| !self.asked.contains(other) && !arriving.contains(other));
         let limit = if is_wide { view.get_sample_size() } else { 1 };
-        let targets = view.select_targets(candidates, limit, Roster::exceeds_one_third);
+        let mut targets = view.select_targets(candidates, limit, Roster::exceeds_one_third);
+        let mut wide_pause = interval / 2;
+        if is_wide && !view.exceeds_one_third(targets.iter().copied()) {
+            let pace = if self.phase == Phase::Walk { Pace::Outage } else { Pace::Sweep };
+            if self.phase == Phase::Walk {
+                targets = self.walk.take_sample(view);
+                targets.retain(|target| !arriving.contains(target));
+            }
+            wide_pause = pace.get_pause(view, &targets);
+        }
         let pause = QUERY_PAUSE * view.session_count * targets.len() as u32;
         self.paused_until = now + pause.min(2 * interval);
         self.asked.extend(&targets);
@@ -275,10 +290,6 @@ impl StatusPoller {
             + view.timing.status_batch_interval
             + view.get_hedge_delay() * self.asked.len().min(4) as u32;
         let hedge_at = hedge_at.max(now + self.get_backoff(context, Duration::MAX));
-        let is_sweep = is_wide
-            && self.swept_head.is_none()
-            && !view.exceeds_one_third(targets.iter().copied());
-        let wide_pause = if is_sweep { view.get_sweep_interval() } else { interval / 2 };
         let widen_at = if now < overdue_at { overdue_at } else { now + wide_pause };
         (self.asked_at, self.next_query_at) = (now, hedge_at.min(widen_at));
         targets

@@ -243,18 +243,6 @@ impl NetworkView {
         (SAMPLE_SIZE_PER_ACCOUNT * self.account_count.max(1)).min(self.committee().size())
     }
 
-    /// Returns whether a sample has at most a third of the validators, so that several may be needed.
-    pub fn is_committee_large(&self) -> bool {
-        3 * self.get_sample_size() <= self.committee().size()
-    }
-
-    /// Returns the pause between samples during a *sweep*, which looks for any validator that works. It
-    /// covers a third of the committee per quarter of a poll interval, and ends at the first success.
-    pub fn get_sweep_interval(&self) -> Duration {
-        let share = self.get_sample_size() as f64 / self.committee().size() as f64;
-        self.timing.poll_interval.mul_f64(0.75 * share)
-    }
-
     /// Returns the delay of `backoff` after `delay_count` earlier ones. Its jitter depends on `key`,
     /// `delay_count` and the client.
     pub fn get_delay(&self, backoff: Backoff, delay_count: u32, key: impl Hash) -> Duration {

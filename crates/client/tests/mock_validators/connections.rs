@@ -61,7 +61,7 @@ async fn start_refusing_server() -> (SocketAddr, Arc<Mutex<u32>>) {
 
 /// The rounds are so long that no second wave of pings is due.
 #[tokio::test]
-async fn session_contacts_a_sample_and_keeps_one_connection() {
+async fn session_starts_with_a_sample_and_keeps_one_connection() {
     let (network, client) =
         start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
     let _session = start_idle_session(&client, 0);
@@ -116,7 +116,8 @@ async fn session_dials_few_validators_per_poll_interval_while_all_refuse_handsha
     tokio::time::sleep(2 * poll_interval).await;
     let dial_count = f64::from(*dial_count.lock() - first_count);
     let rate = dial_count / started_at.elapsed().div_duration_f64(poll_interval);
-    assert!(rate <= 30.0, "{rate} dials per poll interval");
+    // The walk dials a third of the committee, and 15% more through its jitter. Probes add four.
+    assert!(rate <= 50.0, "{rate} dials per poll interval");
 }
 
 #[tokio::test]
@@ -281,7 +282,7 @@ async fn connection_is_reused_and_closed_when_idle_by_default() {
 
 /// The bound grows with the elapsed time, so a slow machine cannot break it.
 #[tokio::test]
-async fn session_without_a_validator_dials_busy_ones_four_times_per_poll_interval() {
+async fn session_without_a_validator_dials_busy_ones_eight_times_per_poll_interval() {
     let (address, dial_count) = start_refusing_server().await;
     let parameters = Parameters { min_round_interval_ms: 10, ..Parameters::default() };
     let mut genesis = SEED.build_genesis(parameters, &[Stake(1); 8], &Registry::default());
@@ -290,7 +291,8 @@ async fn session_without_a_validator_dials_busy_ones_four_times_per_poll_interva
     let (_session, poll_interval) = (start_idle_session(&client, 0), Duration::from_millis(1500));
     wait_until(async || client.list_failures().len() == 8).await;
     let (started_at, first_count) = (Instant::now(), *dial_count.lock());
-    wait_until(async || *dial_count.lock() >= first_count + 12).await;
-    // Jitter shortens each pause by up to a quarter, and the first dial needs none.
+    wait_until(async || *dial_count.lock() >= first_count + 26).await;
+    // The walk has four dials, and pings and probes have four. Jitter shortens each pause by up to a
+    // quarter, and the first dials need none.
     assert!(started_at.elapsed() >= 10 * poll_interval / 4 * 3 / 4, "{:?}", started_at.elapsed());
 }

@@ -5,7 +5,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Checkpoint, CheckpointIndex, Round, ValidatorId};
 
 use super::sampling::iter_views;
@@ -26,6 +25,8 @@ enum Answer {
     Current,
     Frozen(Round),
     Lagging,
+    /// From this round on, the chain at a tenth of its speed.
+    Slow(Round),
     Silent,
 }
 
@@ -40,7 +41,10 @@ struct Model {
     wall_time: Duration,
     /// The newest certified checkpoint.
     head: Checkpoint,
+    /// The time that `now` has not counted.
+    suspension: Duration,
     is_halted: bool,
+    is_commit_time_stopped: bool,
     honest_answer: Answer,
     faulty_answer: Option<Answer>,
     faulty: BTreeSet<ValidatorId>,
@@ -69,7 +73,9 @@ impl Model {
             next_poll_at: START_TIME,
             wall_time: Duration::from_millis(head.commit_time_ms),
             head: head.clone(),
+            suspension: Duration::ZERO,
             is_halted: false,
+            is_commit_time_stopped: false,
             honest_answer: Answer::Current,
             faulty_answer: None,
             faulty: BTreeSet::new(),
@@ -96,9 +102,14 @@ impl Model {
             Answer::Lagging => {
                 build_checkpoint(commit_round - LAG_ROUNDS, commit_time_ms - LAG_ROUNDS * 100)
             }
+            Answer::Slow(round) => {
+                let round = round + (commit_round.saturating_sub(round) / 100 * 10);
+                self.history.iter().rfind(|it| it.commit_round <= round)?.clone()
+            }
             Answer::Silent => return None,
         };
         self.view.observe_checkpoint(self.now, &checkpoint);
+        self.sync.check_suspension(&self.view, self.now, self.wall_time);
         Some((&checkpoint).into())
     }
 
@@ -117,8 +128,11 @@ impl Model {
             self.now += ROUND_INTERVAL;
             self.wall_time += ROUND_INTERVAL;
             if !self.is_halted && wall_time_ms % 1000 == 900 {
-                let elapsed_ms = (self.now - START_TIME).as_millis() as u64;
-                let commit_time_ms = FIRST_ROUND.0 * 100 + elapsed_ms;
+                let elapsed_ms = (self.now - START_TIME + self.suspension).as_millis() as u64;
+                let commit_time_ms = match self.is_commit_time_stopped {
+                    true => self.head.commit_time_ms,
+                    false => FIRST_ROUND.0 * 100 + elapsed_ms,
+                };
                 self.head = build_checkpoint(self.head.commit_round + 10, commit_time_ms);
                 self.history.push(self.head.clone());
             }
@@ -126,11 +140,10 @@ impl Model {
     }
 
     fn ask_for_certificate(&mut self, validator: ValidatorId) {
-        if self.fetch_checkpoint(validator).is_some() {
-            self.sync.check_date(&self.view, self.now, self.wall_time);
-            if let Some(started_at) = self.sync.record_answer(&self.view, validator, self.now) {
-                self.view.clock.complete_sync(started_at);
-            }
+        if self.fetch_checkpoint(validator).is_some()
+            && let Some(started_at) = self.sync.record_answer(&self.view, validator, self.now)
+        {
+            self.view.clock.complete_sync(started_at);
         }
     }
 
@@ -201,12 +214,10 @@ fn faulty_third_cannot_hide_a_challenge_at_the_start() {
 
 #[test]
 fn faulty_third_cannot_hide_a_challenge_at_the_start_by_matching_a_slow_wall_clock() {
-    expect_failure("stays hidden", || {
-        for mut model in iter_models() {
-            model.wall_time -= ROUND_INTERVAL * LAG_ROUNDS as u32;
-            model.assert_challenge_is_found(Answer::Lagging);
-        }
-    });
+    for mut model in iter_models() {
+        model.wall_time -= ROUND_INTERVAL * LAG_ROUNDS as u32;
+        model.assert_challenge_is_found(Answer::Lagging);
+    }
 }
 
 /// Returns clients that have reached no validator for at least two minutes.
@@ -228,25 +239,73 @@ fn stale_third_cannot_hide_a_challenge_after_an_outage() {
 
 #[test]
 fn silent_third_cannot_hide_a_challenge_after_an_outage() {
-    expect_failure("stays hidden", || {
-        iter_disconnected_models().for_each(|mut it| it.assert_challenge_is_found(Answer::Silent));
-    });
+    iter_disconnected_models().for_each(|mut it| it.assert_challenge_is_found(Answer::Silent));
 }
 
+/// The faulty validators can use a status from before the challenge at any time.
 #[test]
-fn healthy_client_contacts_one_sample() {
+fn third_that_changes_its_answers_cannot_hide_a_challenge_after_an_outage() {
+    for silent_rounds in (0..MAX_HIDDEN_ROUNDS).step_by(25) {
+        for mut model in iter_disconnected_models().step_by(4) {
+            (model.is_halted, model.faulty_answer) = (false, None);
+            model.run_rounds(20);
+            let round = model.head.commit_round;
+            (model.faulty_answer, model.honest_answer) = (Some(Answer::Silent), Answer::Current);
+            model.run_rounds(silent_rounds);
+            model.faulty_answer = Some(Answer::Frozen(round));
+            model.run_rounds(MAX_HIDDEN_ROUNDS - silent_rounds);
+            assert!(model.status_round > round, "hidden with silent_rounds = {silent_rounds}");
+        }
+    }
+}
+
+/// The validators' clocks were set back, so commit times date nothing.
+#[test]
+fn slow_third_cannot_hide_a_challenge_while_the_commit_time_stands_still() {
     for mut model in iter_models() {
-        model.run_rounds(9000);
-        assert!(model.contacted.len() <= model.view.get_sample_size() + 1, "{:?}", model.contacted);
+        model.run_rounds(300);
+        model.is_commit_time_stopped = true;
+        model.run_rounds(300);
+        model.faulty_answer = Some(Answer::Slow(model.head.commit_round));
+        model.run_rounds(1000);
+        model.assert_challenge_is_found(model.faulty_answer.unwrap());
+    }
+}
+
+/// The monotonic clock stands still meanwhile, so the lag of the faulty validators looks like none.
+#[test]
+fn faulty_third_cannot_hide_a_challenge_after_a_suspension() {
+    for mut model in iter_models() {
+        model.run_rounds(300);
+        model.suspension = ROUND_INTERVAL * LAG_ROUNDS as u32;
+        model.wall_time += model.suspension;
+        let Checkpoint { commit_round, commit_time_ms, .. } = model.head;
+        model.head = build_checkpoint(commit_round + LAG_ROUNDS, commit_time_ms + LAG_ROUNDS * 100);
+        model.assert_challenge_is_found(Answer::Lagging);
     }
 }
 
 #[test]
-fn wrong_wall_clock_costs_one_walk_through_a_third() {
+fn healthy_client_walks_through_a_third_at_its_start_and_once_an_hour() {
     for mut model in iter_models() {
-        model.wall_time += Duration::from_secs(3600);
-        model.run_rounds(9000);
+        model.run_rounds(50);
+        assert!(model.contacted.len() <= 21, "{:?} within 5 s", model.contacted);
+        model.run_rounds(150);
         assert!((34..=37).contains(&model.contacted.len()), "{:?}", model.contacted);
+        model.contacted.clear();
+        model.run_rounds(28_000);
+        assert_eq!(model.contacted.len(), 1);
+        model.run_rounds(11_000);
+        assert!((34..=37).contains(&model.contacted.len()), "{:?}", model.contacted);
+    }
+}
+
+#[test]
+fn outage_costs_at_most_one_request_per_validator_and_response_window() {
+    for mut model in iter_disconnected_models() {
+        model.request_count = 0;
+        model.run_rounds(6000);
+        assert!(model.request_count <= 100 * 10, "{} requests", model.request_count);
     }
 }
 

@@ -49,7 +49,7 @@ fn unanswered_status_check_asks_a_sample_at_a_time_and_reaches_every_validator()
             (targets, now) = poller.poll_query(Context { now, view: &view }, &route, None);
             query_count += targets.len();
         }
-        assert!(query_count <= 10 * 3 * SAMPLE_SIZE, "{query_count} queries after the sweep");
+        assert!(query_count <= 10 * 5 * SAMPLE_SIZE, "{query_count} queries after the sweep");
     }
 }
 
@@ -77,7 +77,7 @@ fn synchronizations_without_a_newer_checkpoint_walk_through_the_committee() {
             let results = targets.iter().map(|&target| sync.record_answer(&view, target, now));
             assert_eq!(Vec::from_iter(results), [None, None, None, Some(now)]);
             asked.extend(targets);
-            assert_eq!(sync.has_honest_responder(&view), asked.len() > FAULTY_COUNT.into());
+            assert_eq!(sync.has_proof(&view), asked.len() > FAULTY_COUNT.into());
             assert!(pause <= view.timing.poll_interval / 2);
             now += pause;
             assert!(now <= START_TIME + view.timing.poll_interval || has_honest(&asked));
@@ -95,7 +95,7 @@ fn repeated_answers_of_a_few_validators_complete_no_synchronization() {
 }
 
 #[test]
-fn rounds_back_off_while_one_validator_serves_an_advancing_chain() {
+fn rounds_keep_their_pace_while_one_validator_serves_an_advancing_chain() {
     let (mut view, mut sync, mut now) =
         (iter_views().next().unwrap(), ClockSync::default(), START_TIME);
     let mut pause = Duration::ZERO;
@@ -105,7 +105,8 @@ fn rounds_back_off_while_one_validator_serves_an_advancing_chain() {
         sync.record_answer(&view, ValidatorId(0), now);
         now += pause;
     }
-    assert!(pause > view.timing.poll_interval / 3, "{pause:?}");
+    // A cycle takes three poll intervals, less jitter.
+    assert!(pause * 100 / SAMPLE_SIZE as u32 >= view.timing.poll_interval * 9 / 4, "{pause:?}");
 }
 
 #[test]
@@ -129,33 +130,27 @@ fn late_certificate_needs_a_third_of_stake_which_is_asked_within_a_poll_interval
 }
 
 #[test]
-fn status_check_sweeps_again_after_a_synchronization_or_a_newer_checkpoint() {
-    for has_newer_checkpoint in [false, true] {
-        let mut view = iter_views().next().unwrap();
-        let (mut route, poll_interval) = (Route::new(None, 0), view.timing.poll_interval);
-        let (mut poller, mut now) = (StatusPoller::default(), START_TIME);
-        let checkpoint = build_checkpoint(Round(100));
-        view.observe_checkpoint(now, &checkpoint);
-        let (context, position) = (Context { now, view: &view }, Some((&checkpoint).into()));
-        poller.record_answer(context, &mut route, ValidatorId(0), position);
-        let mut count_asked = |view: &NetworkView, end| {
-            let mut asked = BTreeSet::new();
-            while now < end {
-                let targets;
-                (targets, now) = poller.poll_query(Context { now, view }, &route, None);
-                asked.extend(targets);
-            }
-            asked.len()
-        };
-        let time = START_TIME + 3 * poll_interval;
-        assert_eq!(count_asked(&view, time), 100);
-        if has_newer_checkpoint {
-            view.observe_checkpoint(time, &build_checkpoint(Round(500)));
-        } else {
-            // The status stays due, so the check goes on, but it is no longer overdue.
-            view.clock.complete_sync(time - poll_interval);
+fn status_check_sweeps_again_after_a_synchronization() {
+    let mut view = iter_views().next().unwrap();
+    let (mut route, poll_interval) = (Route::new(None, 0), view.timing.poll_interval);
+    let (mut poller, mut now) = (StatusPoller::default(), START_TIME);
+    let checkpoint = build_checkpoint(Round(100));
+    view.observe_checkpoint(now, &checkpoint);
+    let (context, position) = (Context { now, view: &view }, Some((&checkpoint).into()));
+    poller.record_answer(context, &mut route, ValidatorId(0), position);
+    let mut count_asked = |view: &NetworkView, end| {
+        let mut asked = BTreeSet::new();
+        while now < end {
+            let targets;
+            (targets, now) = poller.poll_query(Context { now, view }, &route, None);
+            asked.extend(targets);
         }
-        let asked_count = count_asked(&view, time + 2 * poll_interval);
-        assert!(asked_count > 2 * usize::from(FAULTY_COUNT), "{asked_count} were asked");
-    }
+        asked.len()
+    };
+    let time = START_TIME + 3 * poll_interval;
+    assert_eq!(count_asked(&view, time), 100);
+    // The status stays due, so the check goes on, but it is no longer overdue.
+    view.clock.complete_sync(time - poll_interval);
+    let asked_count = count_asked(&view, time + 2 * poll_interval);
+    assert!(asked_count > 2 * usize::from(FAULTY_COUNT), "{asked_count} were asked");
 }
