@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::stream::{self, StreamExt, TryStreamExt};
 use proofledger_types::api::{ItemResult, Rejection, SubmitOptions, SubmitResponse};
-use proofledger_types::{Submission, SubmissionBody, ValidatorId};
+use proofledger_types::{Submission, ValidatorId};
 use tokio::sync::mpsc;
 
 use crate::local_delay::await_answer;
@@ -258,10 +258,10 @@ impl Client {
         wait_for_commit: bool,
     ) -> Result<Vec<ItemOutcome>, ClientError> {
         let deliver = |group: Group| {
-            let is_market = matches!(group.submissions[0].body, SubmissionBody::Market { .. });
+            let is_operation = group.submissions[0].body.is_operation();
             self.deliver_group(
                 group,
-                if is_market { Trust::OneThirdOfStake } else { Trust::AnyValidator },
+                if is_operation { Trust::OneThirdOfStake } else { Trust::AnyValidator },
             )
         };
         let groups = stream::iter(Group::split_batch(submissions, wait_for_commit)?);

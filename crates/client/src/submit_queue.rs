@@ -37,7 +37,7 @@ pub(crate) enum Lane {
     Receipt,
     /// The same with `wait_for_commit`.
     CommittedReceipt,
-    /// Challenges, market operations and acceptances.
+    /// Challenges, operations and acceptances.
     Commit,
     /// Proofs and responses of sessions. Only proofs wait for a window.
     Evidence { expects_certified_receipt: bool, is_proof: bool },
@@ -89,12 +89,13 @@ pub(crate) struct Group {
 impl Group {
     pub fn new(submission: Submission, wait_for_commit: bool) -> Result<Self, ClientError> {
         let lane = match submission.body {
-            SubmissionBody::Challenge { .. }
-            | SubmissionBody::Challenges { .. }
-            | SubmissionBody::Market { .. }
-            | SubmissionBody::Acceptances { .. } => Lane::Commit,
-            _ if wait_for_commit => Lane::CommittedReceipt,
-            _ => Lane::Receipt,
+            SubmissionBody::Proofs { .. } | SubmissionBody::Response { .. } => {
+                match wait_for_commit {
+                    true => Lane::CommittedReceipt,
+                    false => Lane::Receipt,
+                }
+            }
+            _ => Lane::Commit,
         };
         let weight = measure_submission(&submission)?;
         Ok(Self { submissions: [submission].into(), lane, weight })
@@ -403,12 +404,9 @@ fn list_receipted(
                 SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. },
                 _,
             )
-            | (
-                ItemResult::Applied,
-                SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. },
-                _,
-            )
+            | (ItemResult::Applied, SubmissionBody::Acceptances { .. }, _)
             | (ItemResult::Rejected { .. }, ..) => {}
+            (ItemResult::Applied, ..) if body.is_operation() => {}
             _ => return Err(format!("the result {result:?} is for another kind of submission")),
         }
     }

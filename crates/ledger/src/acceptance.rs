@@ -121,6 +121,7 @@ impl Ledger {
         let (market, accounts) = (&mut self.state.market, &mut self.accounts);
         let mut owners = market.previous_owners().clone();
         owners.retain(|&slot, _| accounts.get_owner(slot).is_some());
-        market.revoke_slots(accounts, self.epoch.limits(), owners, OfferOrigin::Market);
+        market
+            .revoke_slots(accounts, self.epoch.limits(), owners, OfferOrigin::Market, |_, _| true);
     }
 }

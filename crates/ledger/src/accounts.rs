@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 
 use proofledger_types::{Amount, Bitmap, Digest, ProviderId, SlotId};
 
-use crate::key_index::KeyIndex;
+use crate::key_index::KeyRegistrations;
 use crate::market::{Market, SlotOwners};
 
 /// The number of consecutive providers that share one word of [`ChangedProviders`].
@@ -41,7 +41,7 @@ const UNOWNED: Placement = Placement { owner: ProviderId(u32::MAX), owed_index: 
 
 #[derive(Default)]
 pub struct Accounts {
-    pub keys: KeyIndex,
+    pub keys: KeyRegistrations,
     accounts: Vec<Account>,
     placements: Vec<Placement>,
     changed: ChangedProviders,
@@ -61,7 +61,7 @@ impl Accounts {
             })
         });
         let mut accounts = Self {
-            keys: KeyIndex::new(market),
+            keys: KeyRegistrations::new(market),
             placements: placements.collect(),
             ..Self::default()
         };

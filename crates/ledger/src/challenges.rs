@@ -206,6 +206,15 @@ impl ChallengeQueue {
         self.openings.open().iter_provider(provider, from).map(|(id, ())| id)
     }
 
+    /// Iterates over the slot, period and provider of each challenge that is neither answered nor closed.
+    pub fn iter_unanswered(&self) -> impl Iterator<Item = (SlotId, Period, ProviderId)> {
+        (self.closed_end.0..self.get_next_id().0).map(ChallengeId).filter_map(|id| {
+            let opening = self.get_opening(id);
+            let Target { slot, period, provider } = opening.target;
+            (!opening.is_answered(id)).then_some((slot, period, provider))
+        })
+    }
+
     /// Loads the index of the openings that `provider` owes into the cache.
     pub fn prefetch_provider(&self, provider: ProviderId) {
         self.openings.prefetch_provider(provider);

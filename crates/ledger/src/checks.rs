@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
-    ChallengeId, ChallengeRequest, CustomerId, Epoch, Evidence, MarketOperation, Obligation,
-    Period, ProviderId, PublicKey, Round, SlotId, Statement, SubmissionBody, verify_evidence_batch,
+    ChallengeId, ChallengeRequest, Epoch, Evidence, KeyIndex, MarketOperation, Obligation, Period,
+    ProviderId, PublicKey, Round, SlotId, Statement, SubmissionBody, verify_evidence_batch,
 };
 
 use crate::Ledger;
@@ -91,25 +91,6 @@ impl ObligationState {
 }
 
 impl Ledger {
-    /// Returns the key that must have signed `body`. Once it is `Some`, it never changes.
-    pub fn get_signer_key(&self, body: &SubmissionBody) -> Option<PublicKey> {
-        let market = &self.state.market;
-        Some(match *body {
-            SubmissionBody::Proofs { provider, .. }
-            | SubmissionBody::Response { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. } => {
-                market.get_provider(provider)?.public_key
-            }
-            SubmissionBody::Challenge { customer, .. }
-            | SubmissionBody::Challenges { customer, .. } => self.get_customer_key(customer)?,
-            SubmissionBody::Market { .. } => self.epoch.identity().market_public_key(),
-        })
-    }
-
-    pub fn get_customer_key(&self, customer: CustomerId) -> Option<PublicKey> {
-        Some(self.state.market.get_customer(customer)?.public_key)
-    }
-
     /// Checks item `item_index` of `body` for inclusion in a later commit. For many items, use
     /// [`Self::prepare_checks`].
     pub fn check_item(&self, body: &SubmissionBody, item_index: usize) -> ItemCheck {
@@ -187,6 +168,12 @@ impl Ledger {
             SubmissionBody::Market { sequence, ref operation } => {
                 self.check_market_operation(sequence, operation).map(without_evidence)
             }
+            SubmissionBody::Provider(ref operation) => {
+                self.check_provider_operation(operation).map(without_evidence)
+            }
+            SubmissionBody::Authority(ref operation) => {
+                self.check_authority_operation(operation).map(without_evidence)
+            }
             SubmissionBody::Acceptances { provider, period, ref acceptances } => {
                 let acceptance = acceptances.get(item_index).ok_or(Rejection::InvalidProofCount);
                 acceptance
@@ -197,16 +184,17 @@ impl Ledger {
         (self.limit_to_epoch(check), statement)
     }
 
-    /// Returns the key that must verify the signature of `body`, or `None` if it needs none. After
-    /// an error, a fragment that holds the submission is ignored.
+    /// Returns the key that must verify the signature of `body` by the key at `signing_index`, or
+    /// `None` if it has and needs none. After an error, a fragment that holds the submission is ignored.
     pub fn find_required_key(
         &self,
         body: &SubmissionBody,
-        is_signed: bool,
+        signing_index: Option<KeyIndex>,
     ) -> Result<Option<PublicKey>, Rejection> {
         self.check_kind(body)?;
-        if is_signed {
-            self.get_signer_key(body).ok_or(Rejection::UnknownSigner).map(Some)
+        if let Some(key_index) = signing_index {
+            let key = body.get_key_owner().and_then(|owner| self.get_key(owner, key_index));
+            Ok(Some(key.ok_or(Rejection::UnknownSigner)?.public_key))
         } else {
             require(body.is_self_authenticating(), Rejection::InvalidSignature).map(|()| None)
         }
@@ -293,6 +281,7 @@ impl Ledger {
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
         let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;
+        require(!self.is_in_maintenance(provider, leader_round), Rejection::ProviderInMaintenance)?;
         let (config, filer) =
             (self.epoch.config(), (request.customer, state.market.count_customers()));
         let has_capacity = state.challenges.has_capacity(config, &self.accounts, filer, provider);
@@ -341,6 +330,9 @@ impl Ledger {
         let (config, market) = (self.epoch.config(), &self.state.market);
         let deposits = &self.state.version5.deposits;
         market.check_operation(config, &self.accounts, deposits, sequence, operation)?;
+        if let MarketOperation::RotateKey(rotation) = operation {
+            self.check_rotation(rotation)?;
+        }
         self.check_schedule(operation)
     }
 }

@@ -24,6 +24,9 @@ impl Ledger {
             SubmissionBody::Acceptances { .. } => {
                 require(self.epoch.config().requires_acceptance, Rejection::InactiveKind)
             }
+            SubmissionBody::Provider(_) | SubmissionBody::Authority(_) => {
+                require(self.epoch.config().has_lifecycle_operations, Rejection::InactiveKind)
+            }
             SubmissionBody::Market { operation, .. } => match operation {
                 RegisterProvider { .. }
                 | RegisterCustomer { .. }
@@ -36,6 +39,9 @@ impl Ledger {
                 }
                 Deposit { .. } => {
                     require(self.epoch.config().has_deposit_references, Rejection::InactiveKind)
+                }
+                RotateKey(_) => {
+                    require(self.epoch.config().has_lifecycle_operations, Rejection::InactiveKind)
                 }
                 EndGrace => require(self.epoch.config().has_grace, Rejection::InactiveKind),
                 ScheduleUpgrade { .. } | CancelUpgrade => {

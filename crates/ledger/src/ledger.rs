@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
 use proofledger_types::{
     ChallengeId, ChallengeRequest, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod,
-    CommitIndex, Digest, Epoch, MarketOperation, MissingSet, ProviderId, RecoveryPoint, Registry,
-    Round, SlotId,
+    CommitIndex, Digest, Epoch, KeyOwner, MarketOperation, MissingSet, ProviderId, RecoveryPoint,
+    Registry, Round, SlotId,
 };
 
 use crate::OrderedCommit;
@@ -123,6 +123,9 @@ impl Ledger {
             accounts.mark_proved(placement.expect("a proved slot has an owner"));
         }
         state.challenges.restore_indexes(&mut accounts);
+        for (owner, public_key) in state.version5.keys.iter_keys() {
+            accounts.keys.insert_rotated(owner, public_key);
+        }
         Self { epoch, state, accounts }
     }
 
@@ -206,6 +209,9 @@ impl Ledger {
     }
 
     pub(crate) fn apply_item(&mut self, item: &Item) {
+        if item.get_signer().is_some_and(|(owner, index)| !self.is_current_key(owner, index)) {
+            return;
+        }
         match *item {
             Item::Proof(slot, placement) => {
                 if self.state.open_period.proved.insert(slot.to_usize()) {
@@ -213,9 +219,13 @@ impl Ledger {
                 }
             }
             Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),
-            Item::Challenge(request) => self.apply_request(request),
-            Item::Acceptance { slot, sequence } => self.apply_acceptance(slot, sequence),
-            Item::Market { sequence, ref operation } => self.apply_operation(sequence, operation),
+            Item::Challenge(request, _) => self.apply_request(request),
+            Item::Acceptance { slot, sequence, .. } => self.apply_acceptance(slot, sequence),
+            Item::Market { sequence, ref operation, .. } => {
+                self.apply_operation(sequence, operation)
+            }
+            Item::Provider(ref operation, _) => self.apply_provider_operation(operation),
+            Item::Authority(ref operation) => self.apply_authority_operation(operation),
         }
     }
 
@@ -229,6 +239,9 @@ impl Ledger {
                 self.update_schedule(operation);
                 self.update_grace(operation);
                 self.update_waivers(operation);
+                if let MarketOperation::RotateKey(rotation) = operation {
+                    self.append_key(KeyOwner::Account(rotation.account), rotation.public_key);
+                }
             }
             Err(reason) if reason.uses_sequence() && config.records_rejections => {
                 market.record_operation(config, operation, Some(reason));
@@ -338,6 +351,7 @@ impl Ledger {
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
         self.state.version5.waived_slots = None;
         self.schedule_accepted_offers();
+        self.schedule_due_releases();
         let seed = self.take_opening_seed();
         let restores_releases = self.must_restore_releases();
         let State { market, challenges, slasher, checkpoint_index, .. } = &mut self.state;
@@ -361,7 +375,10 @@ impl Ledger {
             self.reset_period_extension();
         }
         self.postpone_unannounced_period();
+        self.raise_withdrawn_totals();
         self.enforce_collateral();
+        self.remove_ended_releases();
+        self.pay_withdrawals();
         self.rotate_heartbeat_samples();
     }
 }

@@ -6,6 +6,7 @@
 
 mod acceptance;
 mod accounts;
+mod authority;
 mod boundary;
 mod certifier;
 mod challenges;
@@ -24,6 +25,7 @@ mod key_index;
 mod ledger;
 mod market;
 mod offers;
+mod operation_log;
 mod overload;
 mod packing;
 mod parallel;
@@ -31,11 +33,14 @@ mod payload;
 mod payload_header;
 mod period;
 mod prefetch;
+mod provider_operations;
 mod queries;
 mod recovery_points;
+mod releases;
 mod restart;
 mod seed_chain;
 mod signatures;
+mod signing_keys;
 mod slashing;
 mod snapshot;
 mod snapshot_extension;
@@ -45,6 +50,7 @@ mod upgrade_guard;
 mod upgrades;
 mod verdict_details;
 mod waivers;
+mod withdrawals;
 
 pub use certifier::Certifier;
 pub use checkpoint_log::Divergence;

@@ -238,6 +238,7 @@ impl Market {
             MarketOperation::ScheduleUpgrade { .. }
             | MarketOperation::CancelUpgrade
             | MarketOperation::EndGrace
+            | MarketOperation::RotateKey(_)
             | MarketOperation::AdoptCompactScheme(_) => Ok(()),
         }
     }
@@ -284,6 +285,7 @@ impl Market {
             MarketOperation::ScheduleUpgrade { .. }
             | MarketOperation::CancelUpgrade
             | MarketOperation::EndGrace
+            | MarketOperation::RotateKey(_)
             | MarketOperation::AdoptCompactScheme(_) => {}
         }
         self.record_operation(config, operation, None);
@@ -384,6 +386,11 @@ impl Market {
         self.pending_owners.insert(slot, owner);
     }
 
+    /// Releases `slot` with the next period, unless it has a pending owner. Its offer stays.
+    pub fn schedule_release(&mut self, slot: SlotId) {
+        self.pending_owners.entry(slot).or_insert(None);
+    }
+
     /// Counts the ascending `missing_slots` of a period, and schedules the release of those that
     /// reach `eviction_miss_count`, which it returns. A pending market operation on the slot takes
     /// precedence.
@@ -402,7 +409,7 @@ impl Market {
             let miss_count = position.map_or(0, |index| previous_counts[index].1).saturating_add(1);
             self.miss_counts.push((slot, miss_count));
             if u32::from(miss_count) >= eviction_miss_count {
-                self.pending_owners.entry(slot).or_insert(None);
+                self.schedule_release(slot);
                 evicted_slots.push(slot);
             }
         }
@@ -421,17 +428,19 @@ impl Market {
     }
 
     /// Replaces the owners with which a period has just opened by `owners`, and offers each slot
-    /// that has no offer to the provider that loses it, as far as `limits` allow.
+    /// that has no offer to the provider that loses it, as far as `limits` and `is_offered` allow.
     pub fn revoke_slots(
         &mut self,
         accounts: &mut Accounts,
         limits: &Limits,
         owners: SlotOwners,
         origin: OfferOrigin,
+        is_offered: impl Fn(ProviderId, SlotId) -> bool,
     ) {
         for &slot in owners.keys() {
             let provider = accounts.get_owner(slot).expect("a revoked slot has an owner");
             if self.offers.get_offer(slot).is_none()
+                && is_offered(provider, slot)
                 && self.offers.has_capacity(limits, slot, provider)
             {
                 self.offers.insert_offer(

@@ -6,9 +6,10 @@
 use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment, MarketOperation,
-    OrderedSubmission, ProtocolConfig, ProtocolVersion, Signature, SignedMessage, SlotId,
-    Statement, SubmissionBody, Vote, decode, verify_evidence_batch,
+    Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
+    KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProtocolVersion,
+    ProviderId, ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody,
+    Vote, verify_evidence_batch,
 };
 
 use crate::accounts::Placement;
@@ -26,16 +27,38 @@ pub enum Item {
     /// The placement is copied while it is in the cache. It changes only between periods.
     Proof(SlotId, Placement),
     Response(ChallengeId),
-    Challenge(ChallengeRequest),
+    Challenge(ChallengeRequest, KeyIndex),
     Market {
         sequence: u64,
         operation: Box<MarketOperation>,
+        key_index: KeyIndex,
     },
     /// Its evidence is valid for the offer with this `sequence`.
     Acceptance {
         slot: SlotId,
         sequence: u64,
+        provider: ProviderId,
+        key_index: KeyIndex,
     },
+    Provider(Box<ProviderOperation>, KeyIndex),
+    Authority(Box<AuthorityOperation>),
+}
+
+impl Item {
+    /// Returns the key that signed the item, if that must be current. Valid evidence can only help
+    /// its provider, so it counts under every key, and no rotation can void a receipt.
+    pub fn get_signer(&self) -> Option<(KeyOwner, KeyIndex)> {
+        let (account, key_index) = match *self {
+            Self::Proof(..) | Self::Response(_) | Self::Authority(_) => return None,
+            Self::Market { key_index, .. } => return Some((KeyOwner::Market, key_index)),
+            Self::Challenge(request, index) => (Account::Customer(request.customer), index),
+            Self::Acceptance { provider, key_index, .. } => {
+                (Account::Provider(provider), key_index)
+            }
+            Self::Provider(ref operation, index) => (Account::Provider(operation.provider), index),
+        };
+        Some((KeyOwner::Account(account), key_index))
+    }
 }
 
 /// A well-formed payload whose signatures are not verified yet.
@@ -134,6 +157,9 @@ impl<'a> Parser<'a, '_> {
         for submission in submissions {
             let submission = submission?;
             remaining_items = remaining_items.checked_sub(submission.0.body.count_items())?;
+            if !self.is_replay && !submission.0.body.verify_approvals(self.epoch.identity()) {
+                return None;
+            }
             self.group.push((index, submission));
             if self.group.len() == PREFETCH_GROUP_SIZE {
                 self.check_group();
@@ -149,7 +175,9 @@ impl<'a> Parser<'a, '_> {
             (Vec::with_capacity(self.group.len()), Vec::with_capacity(self.group.len()));
         let ledger = self.ledger.read();
         self.group.iter().for_each(|(_, (submission, _))| ledger.prefetch_checks(&submission.body));
-        for &(index, ref submission @ (OrderedSubmission { ref body, .. }, _)) in &self.group {
+        for &(index, ref submission @ (ref ordered @ OrderedSubmission { ref body, .. }, _)) in
+            &self.group
+        {
             let signed = match self.is_replay {
                 true => ledger.check_kind(body).map(|()| None),
                 false => find_signed_message(&ledger, submission),
@@ -160,7 +188,7 @@ impl<'a> Parser<'a, '_> {
             };
             payload.signatures.extend(signed);
             for item_index in 0..body.count_items() {
-                let Some((item, statement)) = build_item(&ledger, body, item_index) else {
+                let Some((item, statement)) = build_item(&ledger, ordered, item_index) else {
                     continue;
                 };
                 claims.extend(statement.zip(body.get_evidence(item_index)));
@@ -183,9 +211,10 @@ impl<'a> Parser<'a, '_> {
 /// Returns the signature that `submission` needs to be authentic, or an error if it cannot be.
 pub fn find_signed_message<'a>(
     ledger: &Ledger,
-    &(OrderedSubmission { ref body, signature }, message): &EncodedSubmission<'a>,
+    &(ref submission, message): &EncodedSubmission<'a>,
 ) -> Result<Option<SignedMessage<'a>>, Rejection> {
-    let signed = ledger.find_required_key(body, signature.is_some())?.zip(signature);
+    let signed = ledger.find_required_key(&submission.body, submission.get_signing_index())?;
+    let signed = signed.zip(submission.signature);
     Ok(signed.map(|(public_key, signature)| SignedMessage { public_key, message, signature }))
 }
 
@@ -196,7 +225,8 @@ pub fn iter_fragment_submissions(
     fragment.submissions.iter().map(|bytes| {
         let mut unread = &bytes[..];
         let (body, message) = read_body(&mut unread)?;
-        Some((OrderedSubmission { body, signature: decode(unread).ok()? }, message))
+        let submission = OrderedSubmission::read_signature(body, &mut unread).ok()?;
+        unread.is_empty().then_some((submission, message))
     })
 }
 
@@ -230,7 +260,7 @@ fn iter_inline_submissions(
         (!unread.is_empty()).then(|| {
             let (body, message) = read_body(&mut unread)?;
             let signature = Some(Signature::deserialize(&mut unread).ok()?);
-            Some((OrderedSubmission { body, signature }, message))
+            Some((OrderedSubmission { body, signature, key_index: 0 }, message))
         })
     })
 }
@@ -238,7 +268,7 @@ fn iter_inline_submissions(
 /// Returns an item, with the statement that its evidence must prove, unless it cannot count.
 pub fn build_item(
     ledger: &Ledger,
-    body: &SubmissionBody,
+    &OrderedSubmission { ref body, key_index, .. }: &OrderedSubmission,
     item_index: usize,
 ) -> Option<(Item, Option<Statement>)> {
     let find_statement = || match ledger.assume_evidence(body, item_index) {
@@ -254,15 +284,24 @@ pub fn build_item(
             (Item::Response(challenge), Some(find_statement()?))
         }
         SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
-            (Item::Challenge(body.get_challenge(item_index)?), None)
+            (Item::Challenge(body.get_challenge(item_index)?, key_index), None)
         }
         SubmissionBody::Market { sequence, ref operation } => {
-            (Item::Market { sequence, operation: Box::new(operation.clone()) }, None)
+            (Item::Market { sequence, operation: Box::new(operation.clone()), key_index }, None)
         }
+        SubmissionBody::Provider(ref operation) => {
+            (Item::Provider(Box::new(operation.clone()), key_index), None)
+        }
+        SubmissionBody::Authority(ref operation) => (Item::Authority(operation.clone()), None),
         SubmissionBody::Acceptances { provider, period, ref acceptances } => {
             let acceptance = acceptances.get(item_index)?;
             let offer = ledger.find_accepted_offer(provider, period, acceptance).ok()?;
-            let item = Item::Acceptance { slot: offer.slot, sequence: offer.sequence };
+            let item = Item::Acceptance {
+                slot: offer.slot,
+                sequence: offer.sequence,
+                provider,
+                key_index,
+            };
             (item, Some(offer.to_statement(&ledger.epoch, period)))
         }
     })

@@ -37,7 +37,7 @@ impl Ledger {
             SubmissionBody::Challenges { ref slots, .. } => {
                 slots.iter().for_each(|&slot| _ = black_box(self.accounts.get_owner(slot)));
             }
-            SubmissionBody::Market { .. } | SubmissionBody::Acceptances { .. } => {}
+            _ => {}
         }
     }
 
@@ -53,8 +53,8 @@ impl Ledger {
             Item::Response(id) => {
                 self.state.challenges.prefetch_opening(id).map(|target| target.provider)
             }
-            Item::Challenge(request) => self.accounts.get_owner(request.slot),
-            Item::Market { .. } | Item::Acceptance { .. } => None,
+            Item::Challenge(request, _) => self.accounts.get_owner(request.slot),
+            _ => None,
         };
         let mut providers = Vec::with_capacity(items.len());
         providers.extend(items.iter().filter_map(find_challenged_provider));

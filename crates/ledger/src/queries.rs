@@ -3,7 +3,7 @@
 use proofledger_types::api::{
     ChallengeInfo, CustomerAccount, LedgerStatus, ProviderAccount, SlotInfo,
 };
-use proofledger_types::{ChallengeId, CustomerId, ProviderId, SlotId};
+use proofledger_types::{Account, ChallengeId, CustomerId, KeyOwner, ProviderId, SlotId};
 
 use crate::Ledger;
 
@@ -40,9 +40,12 @@ impl Ledger {
     pub fn get_provider(&self, provider: ProviderId) -> Option<ProviderAccount> {
         let account = self.accounts.get_account(provider)?;
         let offers = self.state.market.offers.get_provider_offers(provider);
+        let (next_sequence, remaining_operation_count) = self.get_operation_allowance(provider);
         Some(ProviderAccount {
             provider,
-            public_key: self.state.market.get_provider(provider)?.public_key,
+            public_key: self
+                .get_current_key(KeyOwner::Account(Account::Provider(provider)))?
+                .public_key,
             collateral: account.collateral,
             period: self.state.open_period.period,
             owed_count: account.owed_slots.len() as u32,
@@ -51,6 +54,9 @@ impl Ledger {
             offer_count: offers.map_or(0, |own| own.offers.len() as u32),
             pending_deposit: self.state.market.get_pending_deposit(provider),
             debt: self.state.slasher.get_debt(provider),
+            lifecycle: self.get_lifecycle(provider),
+            next_sequence,
+            remaining_operation_count,
         })
     }
 
@@ -58,9 +64,11 @@ impl Ledger {
         let (record, open_period) =
             (self.state.market.get_customer(customer)?, &self.state.open_period);
         let filed_count = open_period.challenge_counts.get(customer.to_usize()).copied();
+        let key = self.get_current_key(KeyOwner::Account(Account::Customer(customer)))?;
         Some(CustomerAccount {
             customer,
-            public_key: record.public_key,
+            public_key: key.public_key,
+            key_index: key.key_index,
             challenge_quota: record.challenge_quota,
             period: open_period.period,
             filed_count: filed_count.unwrap_or(0),
@@ -74,6 +82,8 @@ impl Ledger {
         let provider = self.accounts.get_owner(slot);
         let offer = self.get_offer(slot);
         let accepted_provider = offer.filter(|offer| offer.is_accepted).map(|offer| offer.provider);
+        let release_period = self.get_release_period(slot);
+        let kept_provider = provider.filter(|_| release_period != Some(open_period.period + 1));
         (slot.0 < market.count_slots()).then(|| SlotInfo {
             slot,
             content: market.get_content(slot),
@@ -83,8 +93,9 @@ impl Ledger {
                 .pending_owners()
                 .get(&slot)
                 .copied()
-                .unwrap_or(provider)),
+                .unwrap_or(kept_provider)),
             offer,
+            release_period,
             proof_scheme: Some(self.epoch.get_slot_scheme(slot)),
             is_proved: open_period.proved.contains(slot.to_usize()),
         })

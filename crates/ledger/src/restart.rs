@@ -2,8 +2,8 @@
 
 use proofledger_types::SEQUENCES_PER_GENERATION;
 use proofledger_types::{
-    Amount, CheckpointExtension, CheckpointRecord, CheckpointTiming, LATEST_PROTOCOL_VERSION,
-    MissingSet, ProviderId, Restart, RestartKind,
+    CheckpointExtension, CheckpointRecord, CheckpointTiming, LATEST_PROTOCOL_VERSION, MissingSet,
+    ProviderId, Restart, RestartKind,
 };
 
 use crate::Ledger;
@@ -49,6 +49,7 @@ impl Ledger {
             // An abandoned operation could name a provider or slot whose identifier is assigned again.
             let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;
             self.state.market.skip_to_sequence(sequence);
+            self.state.version5.min_sequence = sequence;
         }
         if terms.may_have_lost_period {
             self.start_waivers();
@@ -99,7 +100,7 @@ impl Ledger {
     /// Lists the providers that lack collateral, which only protocol version 1 lets them keep owing.
     pub fn list_shortfalls(&self) -> Vec<Shortfall> {
         let find_shortfall = |provider| {
-            let (covered_count, owed_slots) = self.get_coverage(provider, Amount(0));
+            let (covered_count, owed_slots) = self.get_coverage(provider);
             let uncovered_slot_count = (owed_slots.len() as u64).saturating_sub(covered_count);
             (uncovered_slot_count > 0).then_some(Shortfall { provider, uncovered_slot_count })
         };

@@ -92,6 +92,18 @@ impl Slasher {
         self.debts.get(&provider).copied().unwrap_or_default()
     }
 
+    pub fn add_debt(&mut self, provider: ProviderId, amount: Amount) {
+        if amount > 0 {
+            let debt = self.debts.entry(provider).or_default();
+            *debt = debt.saturating_add(amount);
+        }
+    }
+
+    /// Iterates over the `slash_amount` of each earlier epoch whose misses are not all processed.
+    pub fn iter_unsettled_amounts(&self) -> impl Iterator<Item = Amount> {
+        self.earlier_amounts.range(self.settled_index + 1..).map(|(_, &amount)| amount)
+    }
+
     /// Returns the cover that `provider` has lost since the last checkpoint.
     pub fn get_unreported_amount(&self, provider: ProviderId) -> Amount {
         self.unreported_amounts.get(provider.to_usize()).copied().unwrap_or_default()
@@ -125,9 +137,8 @@ impl Slasher {
                 let full_amount = earlier.map_or(epoch.parameters().slash_amount, |entry| *entry.1);
                 let amount = full_amount.min(account.collateral);
                 account.collateral -= amount;
-                if amount < full_amount && epoch.config().requires_collateral {
-                    let debt = self.debts.entry(provider).or_default();
-                    *debt = debt.saturating_add(full_amount - amount);
+                if epoch.config().requires_collateral {
+                    self.add_debt(provider, full_amount - amount);
                 }
                 let amounts = &mut self.unreported_amounts;
                 amounts.resize(amounts.len().max(provider.to_usize() + 1), Amount(0));
@@ -154,14 +165,21 @@ impl Slasher {
     pub fn count_unslashed_misses(&self, provider_count: u32) -> Vec<u64> {
         let mut scratch = Self { slashed_slots: self.slashed_slots.clone(), ..Self::default() };
         let mut counts = vec![0; provider_count as usize];
-        for PendingMisses { period, proofs, challenges, .. } in &self.pending {
-            let proofs = proofs.iter().map(|&(slot, provider)| (slot, *period, provider));
-            let challenges = challenges.iter().map(|miss| (miss.slot, miss.period, miss.provider));
-            for (slot, period, provider) in proofs.chain(challenges) {
-                counts[provider.to_usize()] += u64::from(scratch.mark_slashed(slot, period));
-            }
+        for (slot, period, provider) in self.iter_pending_misses() {
+            counts[provider.to_usize()] += u64::from(scratch.mark_slashed(slot, period));
         }
         counts
+    }
+
+    pub fn iter_pending_misses(&self) -> impl Iterator<Item = (SlotId, Period, ProviderId)> {
+        self.pending.iter().flat_map(|PendingMisses { period, proofs, challenges, .. }| {
+            let proofs = proofs.iter().map(|&(slot, provider)| (slot, *period, provider));
+            proofs.chain(challenges.iter().map(|miss| (miss.slot, miss.period, miss.provider)))
+        })
+    }
+
+    pub fn is_slashed(&self, slot: SlotId, period: Period) -> bool {
+        self.slashed_slots.get(&period).is_some_and(|slots| slots.contains(slot.to_usize()))
     }
 
     /// Forgets the slashed slots of the periods that have no pending miss and precede

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode};
 
+use crate::authority::AuthorityState;
 use crate::challenges::ChallengeTimes;
 use crate::credited_deposits::CreditedDeposits;
 use crate::deadlines::Closure;
@@ -15,7 +16,11 @@ use crate::heartbeat_samples::HeartbeatSamples;
 use crate::ledger::State;
 use crate::market::RecentRejections;
 use crate::overload::{AddedRounds, DelayedCounts, Overload, PeriodExtension, ResponseBacklog};
+use crate::provider_operations::ProviderOperations;
+use crate::releases::ScheduledReleases;
 use crate::seed_chain::SeedSchedule;
+use crate::signing_keys::RotatedKeys;
+use crate::withdrawals::Withdrawals;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
 macro_rules! extension_fields {
@@ -124,4 +129,11 @@ pub struct Version5State {
     pub grace_end_round: Round,
     /// Present while the open period is one that an abandoned history can have closed.
     pub waived_slots: Option<BTreeSet<SlotId>>,
+    pub keys: RotatedKeys,
+    /// The latest recovery has raised the next sequence number of the authority and each provider to this.
+    pub min_sequence: u64,
+    pub authority: AuthorityState,
+    pub provider_operations: ProviderOperations,
+    pub releases: ScheduledReleases,
+    pub withdrawals: Withdrawals,
 }

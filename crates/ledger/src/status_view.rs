@@ -148,7 +148,8 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
     });
     let is_heartbeat_required = ledger.heartbeat_samples().contains(provider);
     let extension = StatusExtension { is_heartbeat_required };
-    ProviderStatus::write_prefix(extension, ledger.summarize_offers(provider).as_ref(), bytes)?;
+    let (lifecycle, offers) = (ledger.get_lifecycle(provider), ledger.summarize_offers(provider));
+    ProviderStatus::write_prefix(&lifecycle, extension, offers.as_ref(), bytes)?;
     let owed_count = account.owed_slots.len() as u32;
     let open_count =
         ledger.epoch.config().max_status_openings.min(account.open_challenge_count as usize);

@@ -8,13 +8,20 @@ use crate::{ItemCheck, Ledger};
 
 impl Ledger {
     /// Returns whether `submission` has a kind of the active version, and the signature that it needs.
-    pub fn is_authentic(&self, OrderedSubmission { body, signature }: &OrderedSubmission) -> bool {
-        self.find_required_key(body, signature.is_some()).is_ok_and(|key| {
-            key.zip(*signature).is_none_or(|(public_key, signature)| {
+    pub fn is_authentic(&self, submission: &OrderedSubmission) -> bool {
+        let (body, identity) = (&submission.body, self.epoch.identity());
+        self.find_required_key(body, submission.get_signing_index()).is_ok_and(|key| {
+            key.zip(submission.signature).is_none_or(|(public_key, signature)| {
                 let signed = SignedMessage { public_key, message: &encode(body), signature };
-                self.epoch.identity().verify_signature(Domain::Submission, &signed)
-            })
+                identity.verify_signature(Domain::Submission, &signed)
+            }) && body.verify_approvals(identity)
         })
+    }
+
+    /// Returns false if `submission` needs the current key of its signer, and has another.
+    fn is_authorized(&self, OrderedSubmission { body, key_index, .. }: &OrderedSubmission) -> bool {
+        body.get_obligation(0).is_some()
+            || body.get_key_owner().is_none_or(|owner| self.is_current_key(owner, *key_index))
     }
 
     /// Returns whether each item of `body` has counted or is too late, apart from its evidence.
@@ -38,7 +45,7 @@ impl Ledger {
     pub fn apply_unordered(&mut self, submission: &OrderedSubmission) -> bool {
         let indexes = self.list_applicable_items(submission);
         for &index in &indexes {
-            if let Some((item, _)) = build_item(self, &submission.body, index) {
+            if let Some((item, _)) = build_item(self, submission, index) {
                 self.apply_item(&item);
             }
         }
@@ -51,6 +58,7 @@ impl Ledger {
         let is_admissible = |index| self.recheck_item(body, index).is_admissible();
         if body.get_customer().is_some()
             || !(0..body.count_items()).any(is_admissible)
+            || !self.is_authorized(submission)
             || !self.is_authentic(submission)
         {
             return Vec::new();

@@ -11,9 +11,10 @@ use crate::Ledger;
 impl Ledger {
     /// Waives, until the open period closes, each slot whose owner is about to change or is released later.
     pub(crate) fn start_waivers(&mut self) {
-        let market = &self.state.market;
+        let (market, due_releases) = (&self.state.market, self.list_due_releases());
         let accepted = market.offers.iter_offers(SlotId(0)).filter(|offer| offer.is_accepted);
         let slots = accepted.map(|offer| offer.slot).chain(market.pending_owners().keys().copied());
+        let slots = slots.chain(due_releases.into_iter().map(|(_, slot)| slot));
         self.state.version5.waived_slots.get_or_insert_default().extend(slots);
     }
 

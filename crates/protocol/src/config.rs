@@ -156,6 +156,8 @@ pub struct ProtocolConfig {
     pub requires_collateral: bool,
     /// A public key belongs to at most one provider and one customer.
     pub requires_unique_keys: bool,
+    /// Keys rotate, and the market's authority and the providers have operations of their own.
+    pub has_lifecycle_operations: bool,
 }
 
 impl ProtocolConfig {
@@ -245,6 +247,7 @@ impl ProtocolConfig {
             requires_acceptance: version >= 2,
             requires_collateral: version >= 2,
             requires_unique_keys: version >= 2,
+            has_lifecycle_operations: version >= 5,
 
             version,
             parameters,

@@ -60,6 +60,7 @@ pub enum Domain {
     HandshakeCredential,
     EpochReceipt,
     VotedPeriod,
+    Approval,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
@@ -73,6 +74,7 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> Vec<Vec<u8>> {
         "proofledger/v3/handshake-credential",
         "proofledger/v5/receipt",
         "proofledger/v5/voted-period",
+        "proofledger/v5/approval",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
     .into()

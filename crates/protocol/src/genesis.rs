@@ -86,6 +86,12 @@ pub struct Parameters {
     /// The size of each period's sample of providers that send heartbeats; 0 disables them. The default is 128.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub heartbeat_sample_size: Option<u32>,
+    /// The whole periods for which a provider still owes a slot that it releases. The default is 168.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub exit_notice_periods: Option<u32>,
+    /// The whole periods before a withdrawal, above `exit_notice_periods`. The default is 336.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unbonding_periods: Option<u32>,
 }
 
 /// The parameters that exist from protocol version 5 on.
@@ -93,6 +99,8 @@ pub struct Parameters {
 struct Version5Parameters {
     max_pause_rounds: Option<u64>,
     heartbeat_sample_size: Option<u32>,
+    exit_notice_periods: Option<u32>,
+    unbonding_periods: Option<u32>,
 }
 
 impl Version5Parameters {
@@ -100,8 +108,12 @@ impl Version5Parameters {
     const MARKER: u8 = 5;
 
     fn new(parameters: &Parameters) -> Self {
-        let &Parameters { max_pause_rounds, heartbeat_sample_size, .. } = parameters;
-        Self { max_pause_rounds, heartbeat_sample_size }
+        Self {
+            max_pause_rounds: parameters.max_pause_rounds,
+            heartbeat_sample_size: parameters.heartbeat_sample_size,
+            exit_notice_periods: parameters.exit_notice_periods,
+            unbonding_periods: parameters.unbonding_periods,
+        }
     }
 
     /// Reads these parameters if they are present, and the [`SignatureMode`] that follows.
@@ -135,6 +147,8 @@ impl Default for Parameters {
             eviction_miss_count: 0,
             max_pause_rounds: None,
             heartbeat_sample_size: None,
+            exit_notice_periods: None,
+            unbonding_periods: None,
         }
     }
 }
@@ -161,7 +175,9 @@ macro_rules! impl_parameters_encoding {
         impl BorshDeserialize for Parameters {
             fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
                 let (version5, signatures) = Version5Parameters::read_with_mode(reader)?;
-                let Version5Parameters { max_pause_rounds, heartbeat_sample_size } = version5;
+                let Version5Parameters {
+                    max_pause_rounds, heartbeat_sample_size, exit_notice_periods, unbonding_periods,
+                } = version5;
                 let proof_scheme = ProofScheme::deserialize_reader(reader)?;
                 let [proof_sample_count, response_sample_count] = match proof_scheme {
                     ProofScheme::Compact => <[u32; 2]>::deserialize_reader(reader)?.map(Some),
@@ -170,7 +186,8 @@ macro_rules! impl_parameters_encoding {
                 let ($($field,)*) = BorshDeserialize::deserialize_reader(reader)?;
                 Ok(Self {
                     signatures, proof_scheme, proof_sample_count, response_sample_count,
-                    max_pause_rounds, heartbeat_sample_size, $($field,)*
+                    max_pause_rounds, heartbeat_sample_size, exit_notice_periods, unbonding_periods,
+                    $($field,)*
                 })
             }
         }
@@ -212,13 +229,21 @@ impl Parameters {
         self.heartbeat_sample_size.unwrap_or(128)
     }
 
+    pub fn get_exit_notice_periods(&self) -> u32 {
+        self.exit_notice_periods.unwrap_or(168)
+    }
+
+    pub fn get_unbonding_periods(&self) -> u32 {
+        self.unbonding_periods.unwrap_or(336)
+    }
+
     /// Refuses a parameter that protocol `version` lacks.
     pub(crate) fn check_version(&self, version: ProtocolVersion) -> Result<(), GenesisError> {
         if version < 3 && self.proof_scheme == ProofScheme::Compact {
             return Err(GenesisError::UnsupportedScheme(version));
         }
         if version < 5 && Version5Parameters::new(self) != Version5Parameters::default() {
-            return Err(GenesisError::UnsupportedPauseParameters(version));
+            return Err(GenesisError::UnsupportedParameters(version));
         }
         Ok(())
     }
@@ -246,6 +271,8 @@ impl Parameters {
 
     pub fn validate(&self) -> Result<(), GenesisError> {
         const MAX: u64 = u32::MAX as u64;
+        const MAX_DELAY_PERIODS: u64 = 1 << 20;
+        let notice_periods = u64::from(self.get_exit_notice_periods());
         let sample_counts = 1..=MAX_SAMPLE_COUNT.into();
         for (name, count) in [
             ("proof_sample_count", self.proof_sample_count),
@@ -270,6 +297,12 @@ impl Parameters {
             ("eviction_miss_count", self.eviction_miss_count.into(), 0..=255),
             ("max_pause_rounds", self.get_max_pause_rounds(), 0..=32 * MAX),
             ("heartbeat_sample_size", self.get_heartbeat_sample_size().into(), 0..=1024),
+            ("exit_notice_periods", notice_periods, 0..=MAX_DELAY_PERIODS - 1),
+            (
+                "unbonding_periods",
+                self.get_unbonding_periods().into(),
+                notice_periods + 1..=MAX_DELAY_PERIODS,
+            ),
         ]
         .into_iter()
         .try_for_each(|(name, value, range)| check_range(name, value, range))
@@ -303,7 +336,7 @@ pub struct Genesis {
     pub name: String,
     pub parameters: Parameters,
     pub validators: Vec<ValidatorEntry>,
-    /// Signs market operations.
+    /// Signs market operations, and is the market's authority, until that replaces it.
     pub market_public_key: PublicKey,
     /// The digest of the initial providers, customers and slots.
     pub registry_digest: Digest,
@@ -323,9 +356,10 @@ pub enum GenesisError {
     #[error("proof_scheme is compact, which needs protocol version 3, but the version is {0}")]
     UnsupportedScheme(ProtocolVersion),
     #[error(
-        "max_pause_rounds and heartbeat_sample_size need protocol version 5, but the version is {0}"
+        "max_pause_rounds, heartbeat_sample_size, exit_notice_periods and unbonding_periods need \
+         protocol version 5, but the version is {0}"
     )]
-    UnsupportedPauseParameters(ProtocolVersion),
+    UnsupportedParameters(ProtocolVersion),
     #[error("validator {index} ({name:?}) {cause}")]
     InvalidValidator { index: usize, name: String, cause: &'static str },
     #[error("market_public_key is not a valid Ed25519 key")]

@@ -32,6 +32,7 @@ impl ChainIdentity {
         self.signature_mode
     }
 
+    /// The market's first signing key.
     pub fn market_public_key(&self) -> PublicKey {
         self.market_public_key
     }

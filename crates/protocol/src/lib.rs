@@ -6,7 +6,9 @@
 #[macro_use]
 mod encoding;
 
+mod account;
 mod address_book;
+mod authority;
 mod bitmap;
 mod bls;
 mod certified_receipt;
@@ -29,6 +31,7 @@ mod keys;
 mod limits;
 pub mod merkle;
 mod offer;
+mod provider_operation;
 mod queue_delay;
 mod receipt;
 mod recovery_point;
@@ -43,7 +46,9 @@ mod upgrade;
 mod verdict;
 mod verdict_details;
 
+pub use account::*;
 pub use address_book::*;
+pub use authority::*;
 pub use bitmap::Bitmap;
 pub use bls::{BlsPublicKey, BlsSecretKey, BlsSignature};
 pub use certified_receipt::*;
@@ -65,6 +70,7 @@ pub use incarnation::{EpochIdentity, Incarnation, Restart, RestartKind};
 pub use keys::{SecretSeed, ValidatorKeys};
 pub use limits::{LimitError, Limits, MAX_CHECKPOINT_BYTES, MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
 pub use offer::*;
+pub use provider_operation::*;
 pub use queue_delay::QueueDelay;
 pub use receipt::*;
 pub use recovery_point::{MAX_RECOVERY_POINTS, RecoveryPoint};

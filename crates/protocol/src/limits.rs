@@ -143,9 +143,9 @@ impl Limits {
     }
 
     /// Returns the longest encoding of a fragment, which can hold any one request. A submission is
-    /// one byte longer there, because its signature is optional.
+    /// up to two bytes longer there, because its signature is optional and has a key index.
     pub fn get_max_fragment_bytes(&self) -> usize {
-        let added_bytes = (FragmentBody::BYTES_PER_SUBMISSION + 1) * self.submit_items;
+        let added_bytes = (FragmentBody::BYTES_PER_SUBMISSION + 2) * self.submit_items;
         FragmentBody::EMPTY_BYTES + self.submit_bytes + added_bytes
     }
 }

@@ -95,8 +95,11 @@ impl ProviderStatus {
     /// Returns how many further slots the collateral covers, or 0 if there is no offer.
     pub fn count_acceptable_offers(&self, config: &ProtocolConfig) -> u64 {
         self.offers.map_or(0, |OfferSummary { accepted_count, pending_deposit, .. }| {
+            let collateral = self.collateral.saturating_add(pending_deposit);
             config
-                .count_covered_slots(self.collateral.saturating_add(pending_deposit))
+                .count_covered_slots(
+                    collateral.saturating_sub(self.lifecycle.get_requested_amount()),
+                )
                 .saturating_sub(u64::from(self.owed_count) + u64::from(accepted_count))
         })
     }

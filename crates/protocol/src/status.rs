@@ -9,7 +9,7 @@ use crate::encoding::read_non_default;
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
     Amount, Bitmap, ChallengeId, Checkpoint, Digest, OfferSummary, OpenChallenge, ProviderId,
-    SlotContent, SlotId, VerificationError,
+    ProviderLifecycle, SlotContent, SlotId, VerificationError,
 };
 
 /// A slot for which a provider owes a proof in the open period.
@@ -47,6 +47,9 @@ pub struct ProviderStatus {
     /// before protocol version 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_heartbeat_required: bool,
+    /// It is empty before protocol version 5.
+    #[serde(default, skip_serializing_if = "ProviderLifecycle::is_empty")]
+    pub lifecycle: ProviderLifecycle,
 }
 
 /// The fields of a status that exist from protocol version 5 on.
@@ -58,15 +61,20 @@ pub struct StatusExtension {
 impl ProviderStatus {
     /// Each marker precedes an optional part. No provider has these identifiers, so a status
     /// without those parts keeps its version 1 bytes.
+    const LIFECYCLE_MARKER: ProviderId = ProviderId(u32::MAX - 2);
     const EXTENSION_MARKER: ProviderId = ProviderId(u32::MAX - 1);
     const OFFERS_MARKER: ProviderId = ProviderId(u32::MAX);
 
     /// Writes the part of the encoding that precedes `provider`.
     pub fn write_prefix(
+        lifecycle: &ProviderLifecycle,
         extension: StatusExtension,
         offers: Option<&OfferSummary>,
         writer: &mut impl io::Write,
     ) -> io::Result<()> {
+        if !lifecycle.is_empty() {
+            (Self::LIFECYCLE_MARKER, lifecycle).serialize(writer)?;
+        }
         if extension != StatusExtension::default() {
             (Self::EXTENSION_MARKER, extension).serialize(writer)?;
         }
@@ -79,7 +87,7 @@ impl BorshSerialize for ProviderStatus {
         let Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, .. } =
             self;
         let extension = StatusExtension { is_heartbeat_required: self.is_heartbeat_required };
-        Self::write_prefix(extension, self.offers.as_ref(), writer)?;
+        Self::write_prefix(&self.lifecycle, extension, self.offers.as_ref(), writer)?;
         (provider, collateral, owed_count, owed_digest, proved, open_challenges).serialize(writer)
     }
 }
@@ -88,6 +96,11 @@ impl BorshDeserialize for ProviderStatus {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut provider = ProviderId::deserialize_reader(reader)?;
         let (mut extension, mut offers) = (StatusExtension::default(), None);
+        let mut lifecycle = ProviderLifecycle::default();
+        if provider == Self::LIFECYCLE_MARKER {
+            lifecycle = read_non_default(reader)?;
+            provider = ProviderId::deserialize_reader(reader)?;
+        }
         if provider == Self::EXTENSION_MARKER {
             extension = read_non_default(reader)?;
             provider = ProviderId::deserialize_reader(reader)?;
@@ -96,7 +109,7 @@ impl BorshDeserialize for ProviderStatus {
             offers = Some(OfferSummary::deserialize_reader(reader)?);
             provider = ProviderId::deserialize_reader(reader)?;
         }
-        if provider >= Self::EXTENSION_MARKER {
+        if provider >= Self::LIFECYCLE_MARKER {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "provider is a reserved value"));
         }
         let StatusExtension { is_heartbeat_required } = extension;
@@ -111,6 +124,7 @@ impl BorshDeserialize for ProviderStatus {
             open_challenges,
             offers,
             is_heartbeat_required,
+            lifecycle,
         })
     }
 }

@@ -1,10 +1,15 @@
 //! What clients sign and submit.
 
+use std::io;
+use std::num::NonZeroU8;
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
-    Amount, Chain, ChainIdentity, ChallengeId, CompactAdoption, CustomerId, CustomerRecord, Digest,
-    Domain, Evidence, Obligation, Period, ProtocolVersion, ProviderId, ProviderRecord, Round,
+    Account, Amount, AuthorityOperation, Chain, ChainIdentity, ChallengeId, CompactAdoption,
+    CustomerId, CustomerRecord, Digest, Domain, Evidence, KeyIndex, KeyOwner, KeyRotation,
+    Obligation, Period, ProtocolVersion, ProviderId, ProviderOperation, ProviderRecord, Round,
     Signature, SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
 };
 
@@ -22,18 +27,21 @@ pub struct SlotProof {
 /// grace after a restart, if there is one.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum MarketOperation {
-    RegisterProvider { provider: ProviderId, record: ProviderRecord },
-    RegisterCustomer { customer: CustomerId, record: CustomerRecord },
-    AddCollateral { provider: ProviderId, amount: Amount },
-    AssignSlot { slot: SlotId, record: SlotRecord },
-    MoveSlot { slot: SlotId, provider: ProviderId },
-    ReleaseSlot { slot: SlotId },
-    ScheduleUpgrade { protocol_version: ProtocolVersion, first_period: Period },
-    CancelUpgrade,
-    AdoptCompactScheme(CompactAdoption),
-    Deposit { provider: ProviderId, amount: Amount, reference: Digest },
-    EndGrace,
+    RegisterProvider { provider: ProviderId, record: ProviderRecord } = 0,
+    RegisterCustomer { customer: CustomerId, record: CustomerRecord } = 1,
+    AddCollateral { provider: ProviderId, amount: Amount } = 2,
+    AssignSlot { slot: SlotId, record: SlotRecord } = 3,
+    MoveSlot { slot: SlotId, provider: ProviderId } = 4,
+    ReleaseSlot { slot: SlotId } = 5,
+    ScheduleUpgrade { protocol_version: ProtocolVersion, first_period: Period } = 6,
+    CancelUpgrade = 7,
+    AdoptCompactScheme(CompactAdoption) = 8,
+    Deposit { provider: ProviderId, amount: Amount, reference: Digest } = 9,
+    EndGrace = 10,
+    RotateKey(Box<KeyRotation>) = 14,
 }
 
 impl MarketOperation {
@@ -61,6 +69,10 @@ pub enum SubmissionBody {
     /// Challenges under one signature of `customer`. Item `i` is the challenge to `slots[i]` with the
     /// nonce `first_nonce + i`, modulo 2^64.
     Challenges { customer: CustomerId, slots: Vec<SlotId>, first_nonce: u64, expiry_round: Round },
+    /// An operation signed by its provider.
+    Provider(ProviderOperation),
+    /// An operation that holds its own signatures. The submission's signature is ignored.
+    Authority(Box<AuthorityOperation>),
 }
 
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
@@ -94,6 +106,41 @@ impl SubmissionBody {
         }
     }
 
+    /// Returns whose key signs the body. An authority operation has no single signer.
+    pub fn get_key_owner(&self) -> Option<KeyOwner> {
+        Some(match *self {
+            Self::Proofs { provider, .. }
+            | Self::Response { provider, .. }
+            | Self::Acceptances { provider, .. }
+            | Self::Provider(ProviderOperation { provider, .. }) => {
+                KeyOwner::Account(Account::Provider(provider))
+            }
+            Self::Challenge { customer, .. } | Self::Challenges { customer, .. } => {
+                KeyOwner::Account(Account::Customer(customer))
+            }
+            Self::Market { .. } => KeyOwner::Market,
+            Self::Authority(_) => return None,
+        })
+    }
+
+    /// Returns whether the body is an operation of the market, its authority or a provider.
+    pub fn is_operation(&self) -> bool {
+        matches!(self, Self::Market { .. } | Self::Authority(_) | Self::Provider(_))
+    }
+
+    /// Returns whether the signatures inside the body, if it has any, are valid. Like any other
+    /// invalid signature, one of them voids a fragment.
+    #[must_use]
+    pub fn verify_approvals(&self, identity: &ChainIdentity) -> bool {
+        match self {
+            Self::Authority(operation) => operation.verify_approvals(identity),
+            Self::Market { operation: MarketOperation::RotateKey(rotation), .. } => {
+                rotation.verify_approvals(identity)
+            }
+            _ => true,
+        }
+    }
+
     /// Returns the customer that signs the body, if its items are challenges.
     pub fn get_customer(&self) -> Option<CustomerId> {
         match *self {
@@ -123,9 +170,11 @@ impl SubmissionBody {
     /// Returns whether the body counts without a signature, because it only holds proofs or a
     /// response that nobody can build without the file. A token follows from public values, and an
     /// acceptance, a challenge or an operation can harm its signer. `merkle` keeps its signature.
+    /// An authority operation holds its own signatures.
     pub fn is_self_authenticating(&self) -> bool {
-        self.get_obligation(0).is_some()
-            && self.iter_evidence().all(|evidence| matches!(evidence, Evidence::Compact(_)))
+        matches!(self, Self::Authority(_))
+            || self.get_obligation(0).is_some()
+                && self.iter_evidence().all(|evidence| matches!(evidence, Evidence::Compact(_)))
     }
 
     /// Iterates over the evidence of each item, if the items have any.
@@ -138,7 +187,7 @@ impl SubmissionBody {
             Self::Proofs { proofs, .. } => Some(&proofs.get(item_index)?.evidence),
             Self::Acceptances { acceptances, .. } => Some(&acceptances.get(item_index)?.evidence),
             Self::Response { evidence, .. } => Some(evidence),
-            Self::Challenge { .. } | Self::Challenges { .. } | Self::Market { .. } => None,
+            _ => None,
         }
     }
 
@@ -162,16 +211,93 @@ pub struct Submission {
 }
 
 /// A submission as a fragment carries it.
-#[apply(wire_type)]
+#[apply(json_type)]
 pub struct OrderedSubmission {
     pub body: SubmissionBody,
     /// It may be absent only if the body [is self-authenticating](SubmissionBody::is_self_authenticating).
     pub signature: Option<Signature>,
+    /// Which of the signer's keys made `signature`, or 0 without one.
+    #[serde(default, skip_serializing_if = "is_first_key")]
+    pub key_index: KeyIndex,
 }
 
-/// Drops the signature if the body does not need it.
+fn is_first_key(key_index: &KeyIndex) -> bool {
+    *key_index == 0
+}
+
+/// The encoding of the last two fields of an [`OrderedSubmission`]. Its first two variants are those
+/// of an optional signature, which is what versions 3 and 4 encode.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum OrderedSignature {
+    Absent,
+    FirstKey(Signature),
+    LaterKey(NonZeroU8, Signature),
+}
+
+impl OrderedSignature {
+    fn new(signature: Option<Signature>, key_index: KeyIndex) -> Self {
+        match (signature, NonZeroU8::new(key_index)) {
+            (None, _) => Self::Absent,
+            (Some(signature), None) => Self::FirstKey(signature),
+            (Some(signature), Some(key_index)) => Self::LaterKey(key_index, signature),
+        }
+    }
+}
+
+impl OrderedSubmission {
+    /// Returns `submission` as signed by the key at `key_index`, without a signature that it does not need.
+    pub fn new(Submission { body, signature }: Submission, key_index: KeyIndex) -> Self {
+        match body.is_self_authenticating() {
+            true => Self::without_signature(body),
+            false => Self { body, signature: Some(signature), key_index },
+        }
+    }
+
+    pub fn without_signature(body: SubmissionBody) -> Self {
+        Self { body, signature: None, key_index: 0 }
+    }
+
+    /// Returns the encoding of [`Self::new`], without a copy of `body`.
+    pub fn encode_parts(
+        body: &SubmissionBody,
+        signature: Option<Signature>,
+        key_index: KeyIndex,
+    ) -> Vec<u8> {
+        let signature = signature.filter(|_| !body.is_self_authenticating());
+        encode(&(body, OrderedSignature::new(signature, key_index)))
+    }
+
+    /// Reads the part of the encoding that follows `body`.
+    pub fn read_signature(body: SubmissionBody, reader: &mut impl io::Read) -> io::Result<Self> {
+        let (signature, key_index) = match OrderedSignature::deserialize_reader(reader)? {
+            OrderedSignature::Absent => (None, 0),
+            OrderedSignature::FirstKey(signature) => (Some(signature), 0),
+            OrderedSignature::LaterKey(key_index, signature) => (Some(signature), key_index.get()),
+        };
+        Ok(Self { body, signature, key_index })
+    }
+
+    /// Returns the index of the signing key, if there is a signature.
+    pub fn get_signing_index(&self) -> Option<KeyIndex> {
+        self.signature.map(|_| self.key_index)
+    }
+}
+
+impl BorshSerialize for OrderedSubmission {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.body, OrderedSignature::new(self.signature, self.key_index)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OrderedSubmission {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_signature(SubmissionBody::deserialize_reader(reader)?, reader)
+    }
+}
+
+/// For a signer that has its registered key.
 impl From<Submission> for OrderedSubmission {
-    fn from(Submission { body, signature }: Submission) -> Self {
-        Self { signature: (!body.is_self_authenticating()).then_some(signature), body }
+    fn from(submission: Submission) -> Self {
+        Self::new(submission, 0)
     }
 }

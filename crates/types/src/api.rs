@@ -3,6 +3,7 @@
 //! Bodies are JSON, or the binary encoding when `Content-Type` (requests) or `Accept` (responses)
 //! is [`BINARY_CONTENT_TYPE`].
 
+mod authority;
 mod credential;
 mod explanation;
 mod heartbeat;
@@ -14,6 +15,7 @@ mod submit;
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
+pub use authority::*;
 pub use credential::*;
 pub use explanation::*;
 pub use heartbeat::*;

@@ -1,9 +1,9 @@
 //! Reproducible keys and genesis for test networks. Anyone who knows the seed has every secret.
 
 use crate::{
-    Amount, CustomerId, CustomerRecord, Digest, Genesis, LATEST_PROTOCOL_VERSION, MemberKey,
-    Parameters, ProviderId, ProviderRecord, Registry, SecretSeed, SlotContent, SlotId, SlotRecord,
-    Stake, ValidatorId, ValidatorKeys,
+    Account, Amount, CustomerId, CustomerRecord, Digest, Genesis, KeyIndex, KeyOwner,
+    LATEST_PROTOCOL_VERSION, MemberKey, Parameters, ProviderId, ProviderRecord, Registry,
+    SecretSeed, SlotContent, SlotId, SlotRecord, Stake, ValidatorId, ValidatorKeys,
 };
 
 /// The collateral that each provider of a test network starts with.
@@ -32,6 +32,21 @@ impl TestnetSeed {
 
     pub fn derive_market_seed(self) -> SecretSeed {
         SecretSeed(self.derive_bytes("market", 0))
+    }
+
+    /// Returns the seed of the key at `key_index` in the list of `owner`.
+    pub fn derive_key_seed(self, owner: KeyOwner, key_index: KeyIndex) -> SecretSeed {
+        let registered = match owner {
+            KeyOwner::Account(Account::Provider(provider)) => self.derive_provider_seed(provider),
+            KeyOwner::Account(Account::Customer(customer)) => self.derive_customer_seed(customer),
+            KeyOwner::Market => self.derive_market_seed(),
+        };
+        match key_index {
+            0 => registered,
+            _ => SecretSeed(
+                Digest::hash_value("proofledger/v5/testnet", &(registered.0, key_index)).0,
+            ),
+        }
     }
 
     /// Returns a commitment that belongs to no real file, for the `token` scheme.

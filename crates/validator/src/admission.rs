@@ -11,8 +11,8 @@ use std::sync::{Arc, Mutex};
 use proofledger_ledger::{ItemCheck, Ledger, SharedLedger, may_take_effect};
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{
-    Domain, Epoch, OpenChallenge, PublicKey, Round, Signature, SignedMessage, SigningKey,
-    Submission, SubmissionBody, ValidatorIndex, encode,
+    Domain, Epoch, KeyIndex, OpenChallenge, OrderedSubmission, PublicKey, Round, Signature,
+    SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex, encode,
 };
 
 use self::challenge_reserve::ChallengeReserve;
@@ -38,6 +38,9 @@ pub struct Admission {
 struct Inspection<'a> {
     body: &'a SubmissionBody,
     signature: Option<Signature>,
+    key_index: KeyIndex,
+    /// The key that the one at `key_index` has replaced, if a client sent the submission.
+    replaced_key: Option<PublicKey>,
     /// The key that must verify `signature`, or why the whole submission is rejected.
     signer_key: Result<Option<PublicKey>, Rejection>,
     /// One per item.
@@ -49,6 +52,10 @@ struct Inspection<'a> {
     has_spare_openings: bool,
     period_deadline: Round,
 }
+
+/// A body with its signature and the index of the signing key. A client names no index, because
+/// only its current key is admitted.
+type SignedBody<'a> = (&'a SubmissionBody, Option<Signature>, Option<KeyIndex>);
 
 impl Inspection<'_> {
     fn is_admissible(&self) -> bool {
@@ -131,16 +138,14 @@ impl Admission {
                 SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
                 _ => batches.len(),
             });
-            let period_deadline = inspection.period_deadline;
+            let Inspection { period_deadline, key_index, .. } = inspection;
             let Inspection { body, signature, signer_key, mut checks, terms, priority, .. } =
                 inspection;
             if let Some(batch_index) = batch_index {
                 if batch_index == batches.len() {
                     batches.push(pending.create_batch(body, priority));
                 }
-                // This is the encoding of `OrderedSubmission::from`, without a copy of the body.
-                let encoding =
-                    encode(&(body, signature.filter(|_| !body.is_self_authenticating())));
+                let encoding = OrderedSubmission::encode_parts(body, signature, key_index);
                 batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
             } else if let Err(reason) = signer_key {
                 // Shedding must not keep a customer from confirming the challenges that are filed.
@@ -148,6 +153,14 @@ impl Admission {
                     Rejection::Overloaded => {
                         matches!(check, ItemCheck::Decided(ItemResult::Filed { .. }))
                     }
+                    // The item may have had its result before the rotation.
+                    Rejection::UnauthorizedKey => match *check {
+                        ItemCheck::Decided(ItemResult::Rejected { reason }) => {
+                            body.is_operation() && reason.uses_sequence()
+                        }
+                        ItemCheck::Decided(result) => result != ItemResult::Receipted,
+                        ItemCheck::Admissible { .. } => false,
+                    },
                     // No later version lifts these.
                     Rejection::InactiveKind => {
                         [Rejection::SequenceUsed, Rejection::TooLate].map(reject).contains(check)
@@ -183,11 +196,14 @@ impl Admission {
         submissions: impl Iterator<Item = &'a Submission> + Clone,
         is_shedding: bool,
     ) -> Vec<Inspection<'a>> {
-        let signed = submissions.map(|signed| (&signed.body, Some(signed.signature)));
+        let signed = submissions.map(|Submission { body, signature }| {
+            (body, body.get_key_owner().map(|_| *signature), None)
+        });
         let (mut inspections, commit_round) = self.inspect_submissions(signed);
         let reserved_index =
             is_shedding.then(|| self.shed_challenges(&mut inspections, commit_round)).flatten();
         self.verify_signatures(&mut inspections);
+        inspections.iter_mut().for_each(|inspection| self.verify_approvals(inspection));
         admit_market_successors(&mut inspections);
         if let Some(reserved) = reserved_index.map(|index| &mut inspections[index])
             && reserved.signer_key.is_ok()
@@ -204,10 +220,10 @@ impl Admission {
     /// The lock is taken once, and is not held while evidence is hashed.
     fn inspect_submissions<'a>(
         &self,
-        submissions: impl Iterator<Item = (&'a SubmissionBody, Option<Signature>)> + Clone,
+        submissions: impl Iterator<Item = SignedBody<'a>> + Clone,
     ) -> (Vec<Inspection<'a>>, Round) {
         let ledger = self.ledger.read();
-        let pending_checks = ledger.prepare_checks(submissions.clone().map(|(body, _)| body));
+        let pending_checks = ledger.prepare_checks(submissions.clone().map(|(body, ..)| body));
         let mut inspections: Vec<_> =
             submissions.map(|submission| Inspection::new(&ledger, submission)).collect();
         let commit_round = ledger.get_status().commit_round;
@@ -248,9 +264,9 @@ impl Admission {
     fn verify_signatures(&self, inspections: &mut [Inspection]) {
         let unverified = inspections.iter_mut().filter_map(|inspection| {
             let (public_key, signature) = inspection.signer_key.ok()?.zip(inspection.signature)?;
-            Some(((public_key, encode(inspection.body), signature), &mut inspection.signer_key))
+            Some(((public_key, encode(inspection.body), signature), inspection))
         });
-        let (signed, mut signer_keys): (Vec<_>, Vec<_>) = unverified.unzip();
+        let (signed, mut inspections): (Vec<_>, Vec<_>) = unverified.unzip();
         let messages: Vec<_> = (signed.iter())
             .map(|&(public_key, ref message, signature)| SignedMessage {
                 public_key,
@@ -259,31 +275,58 @@ impl Admission {
             })
             .collect();
         let identity = self.epoch.identity();
-        let key_chunks = signer_keys.chunks_mut(MAX_SIGNATURES_PER_CHECK);
-        for (messages, signer_keys) in zip(messages.chunks(MAX_SIGNATURES_PER_CHECK), key_chunks) {
+        let chunks = inspections.chunks_mut(MAX_SIGNATURES_PER_CHECK);
+        for (messages, inspections) in zip(messages.chunks(MAX_SIGNATURES_PER_CHECK), chunks) {
             if identity.verify_signatures(Domain::Submission, messages) {
                 continue;
             }
-            for (message, signer_key) in zip(messages, signer_keys) {
-                if !identity.verify_signature(Domain::Submission, message) {
-                    **signer_key = Err(Rejection::InvalidSignature);
+            for (message, inspection) in zip(messages, inspections) {
+                let is_signed_by = |public_key| {
+                    let signed = SignedMessage { public_key, ..*message };
+                    identity.verify_signature(Domain::Submission, &signed)
+                };
+                if !is_signed_by(message.public_key) {
+                    inspection.signer_key =
+                        Err(match inspection.replaced_key.is_some_and(is_signed_by) {
+                            true => Rejection::UnauthorizedKey,
+                            false => Rejection::InvalidSignature,
+                        });
                 }
             }
+        }
+    }
+
+    /// Does the same for the signatures inside a body. Anyone can send an authority operation, so its
+    /// signatures cost nothing unless they name enough of the right keys.
+    fn verify_approvals(&self, inspection: &mut Inspection) {
+        let may_be_ordered = match inspection.body {
+            SubmissionBody::Market { .. } => inspection.signer_key.is_ok(),
+            _ => inspection.is_admissible(),
+        };
+        if may_be_ordered && !inspection.body.verify_approvals(self.epoch.identity()) {
+            inspection.signer_key = Err(Rejection::InvalidSignature);
         }
     }
 }
 
 impl<'a> Inspection<'a> {
     /// Returns an inspection without `checks`.
-    fn new(ledger: &Ledger, (body, signature): (&'a SubmissionBody, Option<Signature>)) -> Self {
+    fn new(ledger: &Ledger, (body, signature, stated_index): SignedBody<'a>) -> Self {
         let challenge = match *body {
             SubmissionBody::Response { challenge, .. } => ledger.get_challenge(challenge),
             _ => None,
         };
+        let client = body.get_key_owner().filter(|_| stated_index.is_none());
+        let current_index = client.map(|owner| ledger.get_current_key_index(owner));
+        let key_index = stated_index.or(current_index).unwrap_or_default();
+        let replaced = client.zip(key_index.checked_sub(1));
         Self {
             body,
             signature,
-            signer_key: ledger.find_required_key(body, signature.is_some()),
+            key_index,
+            replaced_key: replaced
+                .and_then(|(owner, index)| Some(ledger.get_key(owner, index)?.public_key)),
+            signer_key: ledger.find_required_key(body, signature.map(|_| key_index)),
             checks: Vec::new(),
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),

@@ -174,7 +174,7 @@ impl Authors {
         let encode_submission = |body: &SubmissionBody| {
             let key = body.get_customer().map(|customer| &self.customer_keys[customer.to_usize()]);
             let signature = key.map(|key| body.clone().sign(&self.chain, key).signature);
-            encode(&OrderedSubmission { body: body.clone(), signature }).into()
+            encode(&OrderedSubmission { body: body.clone(), signature, key_index: 0 }).into()
         };
         let submissions: Vec<_> = bodies.map(encode_submission).collect();
         let chunks = submissions.chunks(submissions.len().div_ceil(TICKS_PER_ROUND).max(1));

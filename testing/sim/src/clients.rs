@@ -226,7 +226,7 @@ impl Clients {
             | SubmissionBody::Challenges { customer, .. } => {
                 &self.customer_keys[customer.to_usize()]
             }
-            SubmissionBody::Market { .. } => &self.market_key,
+            _ => &self.market_key,
         };
         let submission = body.sign(&self.chain, key);
         let target = self.draw_validator(&submission);
@@ -417,10 +417,7 @@ impl Task {
                         .iter()
                         .all(|open| open.challenge != challenge)
             }
-            SubmissionBody::Challenge { .. }
-            | SubmissionBody::Challenges { .. }
-            | SubmissionBody::Market { .. }
-            | SubmissionBody::Acceptances { .. } => false,
+            _ => false,
         }
     }
 }

@@ -69,6 +69,8 @@ class Parameters(Struct):
     # Only from version 5. An absent one has its default.
     max_pause_rounds: int | None = None
     heartbeat_sample_size: int | None = None
+    exit_notice_periods: int | None = None
+    unbonding_periods: int | None = None
 
     def get_max_pause_rounds(self) -> int:
         if self.max_pause_rounds is None:
@@ -76,14 +78,13 @@ class Parameters(Struct):
         return self.max_pause_rounds
 
     def encode(self) -> bytes:
-        *values, pause_rounds, sample_size = astuple(self)
+        *values, pause_rounds, sample_size, notice, unbonding = astuple(self)
         signatures = ["real", "simulated"].index(self.signatures)
         prefix = b""
-        if (pause_rounds, sample_size) != (None, None):
+        if {pause_rounds, sample_size, notice, unbonding} != {None}:
             prefix = b"\5" + encode_optional_u64(pause_rounds)
-            prefix += encode_option(
-                None if sample_size is None else pack("<I", sample_size)
-            )
+            for count in sample_size, notice, unbonding:
+                prefix += encode_option(None if count is None else pack("<I", count))
         return (
             prefix
             + bytes([signatures, PROOF_SCHEMES.index(self.proof_scheme)])

@@ -125,7 +125,9 @@ fn find_weight(
             let account = context.ledger.read().get_provider(provider)?;
             (account.public_key, account.owed_count)
         }
-        Account::Customer(customer) => (context.ledger.read().get_customer_key(customer)?, 1),
+        Account::Customer(customer) => {
+            (context.ledger.read().get_customer(customer)?.public_key, 1)
+        }
     };
     (is_verified
         || credential.is_valid(

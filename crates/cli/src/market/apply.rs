@@ -211,6 +211,7 @@ fn describe_operation(operation: &MarketOperation) -> String {
         MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
         ReleaseSlot { slot } => format!("Released slot {slot}"),
         ScheduleUpgrade { protocol_version, .. } => format!("Scheduled version {protocol_version}"),
+        RotateKey(rotation) => format!("Rotated the key of {}", rotation.account),
         EndGrace => "Ended the grace".into(),
         CancelUpgrade => "Cancelled the upgrade".into(),
         AdoptCompactScheme(_) => "Scheduled the compact scheme".into(),

@@ -100,6 +100,7 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
         MarketOperation::ScheduleUpgrade { .. }
         | MarketOperation::CancelUpgrade
         | MarketOperation::EndGrace
+        | MarketOperation::RotateKey(_)
         | MarketOperation::AdoptCompactScheme(_) => Ok(()),
     }?;
     *market_sequence += 1;

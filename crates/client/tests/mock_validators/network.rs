@@ -68,6 +68,7 @@ pub fn build_slot_info(slot: SlotId) -> SlotInfo {
         slot,
         content,
         period: 0,
+        release_period: None,
         provider: None,
         next_provider: None,
         is_proved: false,

@@ -36,6 +36,7 @@ pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatu
     ProviderStatus {
         offers: None,
         is_heartbeat_required: false,
+        lifecycle: Default::default(),
         provider: ProviderId(index),
         collateral: Amount(0),
         owed_count: 1,

@@ -34,6 +34,7 @@ fn answer_query(
     let status = ProviderStatus {
         offers: None,
         is_heartbeat_required: false,
+        lifecycle: Default::default(),
         provider: ProviderId(0),
         collateral: Amount(0),
         owed_count: owed_slots.len() as u32,

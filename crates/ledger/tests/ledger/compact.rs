@@ -63,8 +63,7 @@ fn start_compact() -> Harness {
 
 /// Commits a fragment with `bodies` and no signature. Returns whether it is ignored.
 fn commit_unsigned(harness: &mut Harness, bodies: &[SubmissionBody]) -> bool {
-    let submissions =
-        bodies.iter().cloned().map(|body| OrderedSubmission { body, signature: None });
+    let submissions = bodies.iter().cloned().map(OrderedSubmission::without_signature);
     let submissions = submissions.map(|submission| encode(&submission).into()).collect();
     let fragment = Fragment::new(FragmentBody { submissions, ..FragmentBody::default() });
     let status = harness.get_status();

@@ -271,26 +271,32 @@ impl Harness {
         self.certify_digest(index, self.records[index.0 as usize - 1].checkpoint.compute_digest())
     }
 
-    /// Signs each of `bodies` with the key of the signer that it names.
+    /// Signs each of `bodies` with the current key of the signer that it names.
     pub fn build_payload(
         &self,
         certificate: Option<Certificate>,
         bodies: &[SubmissionBody],
     ) -> Vec<u8> {
+        self.sign_payload(certificate, bodies.iter().map(|body| (body, self.get_key_index(body))))
+    }
+
+    /// Returns the index of the current key of the signer of `body`.
+    pub fn get_key_index(&self, body: &SubmissionBody) -> KeyIndex {
+        body.get_key_owner().map_or(0, |owner| self.read_ledger().get_current_key_index(owner))
+    }
+
+    /// Signs each of `bodies` with its signer's key at the given index.
+    pub fn sign_payload<'a>(
+        &self,
+        certificate: Option<Certificate>,
+        bodies: impl IntoIterator<Item = (&'a SubmissionBody, KeyIndex)>,
+    ) -> Vec<u8> {
         let mut payload =
             self.encode_header(&PayloadHeader { certificate, ..PayloadHeader::default() });
         let mut keys = std::collections::BTreeMap::new();
-        for body in bodies {
-            let seed = match *body {
-                SubmissionBody::Proofs { provider, .. }
-                | SubmissionBody::Acceptances { provider, .. }
-                | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
-                SubmissionBody::Challenge { customer, .. }
-                | SubmissionBody::Challenges { customer, .. } => {
-                    SEED.derive_customer_seed(customer)
-                }
-                SubmissionBody::Market { .. } => SEED.derive_market_seed(),
-            };
+        for (body, key_index) in bodies {
+            let seed =
+                SEED.derive_key_seed(body.get_key_owner().unwrap_or(KeyOwner::Market), key_index);
             let key = keys.entry(seed.0).or_insert_with(|| seed.to_signing_key());
             payload.extend(encode(&body.clone().sign(&self.chain, key)));
         }
@@ -331,11 +337,24 @@ impl Harness {
         sign_reveal(self.chain.latest_epoch(), &LEADER_KEY, round)
     }
 
+    /// Names the key that has signed `submission`, even a replaced one, as a Byzantine author can.
+    fn order_submission(&self, submission: Submission) -> OrderedSubmission {
+        let Submission { ref body, signature } = submission;
+        let is_signer = |&key_index: &KeyIndex| {
+            let key = self.read_ledger().get_key(body.get_key_owner().unwrap(), key_index);
+            let (public_key, message) = (key.unwrap().public_key, &encode(body));
+            let signed = SignedMessage { public_key, message, signature };
+            self.chain.identity().verify_signature(Domain::Submission, &signed)
+        };
+        let key_index = (1..=self.get_key_index(body)).find(is_signer);
+        OrderedSubmission::new(submission, key_index.unwrap_or(0))
+    }
+
     /// Returns a fragment with the submissions that follow the header of `payload`, if there are any.
     fn build_fragment(&self, author: ValidatorIndex, payload: &[u8]) -> Option<Arc<Fragment>> {
         let mut unread = split_payload(payload, &self.get_config())?.1;
         let submissions: Vec<_> = std::iter::from_fn(|| Submission::deserialize(&mut unread).ok())
-            .map(|submission| encode(&OrderedSubmission::from(submission)).into())
+            .map(|submission| encode(&self.order_submission(submission)).into())
             .collect();
         let body = FragmentBody {
             author,

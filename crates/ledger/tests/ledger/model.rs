@@ -213,6 +213,7 @@ impl Model {
                 self.sequence +=
                     u64::from(sequence == self.sequence && self.apply_operation(operation));
             }
+            SubmissionBody::Provider(_) | SubmissionBody::Authority(_) => unreachable!(),
         }
         Some(())
     }
@@ -428,6 +429,7 @@ impl Model {
                 open_challenges,
                 offers: self.summarize_offers(provider),
                 is_heartbeat_required: self.is_heartbeat_required(provider),
+                lifecycle: Default::default(),
             }
         };
         (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()

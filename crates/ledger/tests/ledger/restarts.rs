@@ -310,7 +310,7 @@ fn unordered_submission_counts_only_if_it_is_authentic_and_valid() {
             for invalid in [
                 harness.sign_unordered(body.clone(), other.clone()),
                 harness.sign_unordered(forge_evidence(body.clone()), owner.clone()),
-                OrderedSubmission { body: body.clone(), signature: None },
+                OrderedSubmission::without_signature(body.clone()),
             ] {
                 assert!(!harness.apply_unordered(&invalid));
             }

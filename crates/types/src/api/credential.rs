@@ -4,9 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use crate::Account;
 use crate::{
-    Chain, CustomerId, Domain, ProviderId, PublicKey, Signature, SignedMessage, SigningKey,
-    ValidatorId, decode, encode,
+    Chain, Domain, PublicKey, Signature, SignedMessage, SigningKey, ValidatorId, decode, encode,
 };
 
 pub const CREDENTIAL_HEADER: &str = "proofledger-credential";
@@ -20,26 +20,6 @@ const PROTOCOL_NAME_PREFIX: &[u8] = b"proofledger-credential/";
 pub const MAX_CREDENTIALS_PER_REQUEST: usize = 16;
 /// The largest difference between the time of a credential and the validator's clock.
 pub const CREDENTIAL_LIFETIME: Duration = Duration::from_secs(600);
-
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserialize,
-    derive_more::Display,
-)]
-pub enum Account {
-    #[display("provider {_0}")]
-    Provider(ProviderId),
-    #[display("customer {_0}")]
-    Customer(CustomerId),
-}
 
 /// Gives a connection to one validator the share of `account`. It authorizes nothing else.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

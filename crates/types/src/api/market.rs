@@ -4,8 +4,9 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    Amount, CertifiedCheckpoint, CustomerId, Digest, Offer, OpenChallenge, Period, ProofScheme,
-    ProviderId, PublicKey, Round, SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
+    Amount, CertifiedCheckpoint, CustomerId, Digest, KeyIndex, Offer, OpenChallenge, Period,
+    ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round, SlotContent, SlotId, StatusProof,
+    VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
@@ -18,6 +19,7 @@ pub const MAX_DEPOSITS_PER_REQUEST: usize = 64;
 #[derive(Copy)]
 pub struct ProviderAccount {
     pub provider: ProviderId,
+    /// The current key.
     pub public_key: PublicKey,
     pub collateral: Amount,
     pub period: Period,
@@ -37,6 +39,18 @@ pub struct ProviderAccount {
     #[borsh(skip)]
     #[serde(default)]
     pub debt: Amount,
+    /// Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub lifecycle: ProviderLifecycle,
+    /// The `sequence` of its next operation. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub next_sequence: u64,
+    /// The operations that it can still send in `period`. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub remaining_operation_count: u32,
 }
 
 /// `GET /v1/customers/{customer}`.
@@ -44,7 +58,12 @@ pub struct ProviderAccount {
 #[derive(Copy)]
 pub struct CustomerAccount {
     pub customer: CustomerId,
+    /// The current key.
     pub public_key: PublicKey,
+    /// The number of its key rotations. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub key_index: KeyIndex,
     /// The challenges that it may file per period.
     pub challenge_quota: u32,
     /// The open period.
@@ -76,6 +95,10 @@ pub struct SlotInfo {
     /// Only in JSON.
     #[borsh(skip)]
     pub proof_scheme: Option<ProofScheme>,
+    /// The first period in which `provider` no longer owes it, if that has given notice. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub release_period: Option<Period>,
 }
 
 /// `GET /v1/challenges/{challenge}`, until shortly after its deadline.
@@ -125,7 +148,7 @@ impl CertifiedOffers {
     }
 }
 
-/// `GET /v1/keys/{public_key}`: the lowest identifiers that have the key.
+/// `GET /v1/keys/{public_key}`: the lowest identifiers that have or had the key.
 #[apply(wire_type)]
 #[derive(Copy, Default)]
 pub struct KeyRegistration {

@@ -90,6 +90,24 @@ pub enum Rejection {
     ConflictingDeposit,
     #[error("no challenge is filed during the grace that follows a restart")]
     InGrace,
+    #[error("the signing key has been replaced by a rotation")]
+    UnauthorizedKey,
+    #[error("a signature of the authority, of the current key or of a new key is missing")]
+    MissingApproval,
+    #[error(
+        "an authority needs 1 to 16 distinct valid keys, and a threshold from 1 to their number"
+    )]
+    InvalidAuthority,
+    #[error("the provider has used its 16 operations of this period")]
+    TooManyOperations,
+    #[error(
+        "round_count is not from 1 to period_rounds, or the last maintenance began less than 24 periods earlier"
+    )]
+    InvalidMaintenance,
+    #[error("the slot's provider is in an announced maintenance")]
+    ProviderInMaintenance,
+    #[error("the operation names an unknown customer")]
+    UnknownCustomer,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -111,6 +129,8 @@ impl Rejection {
                 | ExpiryTooFar
                 | FutureSequence
                 | InGrace
+                | TooManyOperations
+                | ProviderInMaintenance
                 | Unknown
         )
     }

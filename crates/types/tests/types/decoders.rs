@@ -128,6 +128,10 @@ fn corrupted_formats_of_version_5_never_verify() {
         ProviderStatus { is_heartbeat_required: true, ..prove_status(ProviderId(2)).status },
         drop,
     );
+    let lifecycle = ProviderLifecycle { withdrawn_total: Amount(1), ..Default::default() };
+    check_decoders(ProviderStatus { lifecycle, ..prove_status(ProviderId(2)).status }, drop);
+    let (body, seed) = build_bodies().remove(0);
+    check_decoders(OrderedSubmission::new(body.sign(&chain, &seed.to_signing_key()), 1), drop);
 }
 
 #[test]

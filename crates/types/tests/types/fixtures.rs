@@ -31,6 +31,8 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
         eviction_miss_count: 3,
         max_pause_rounds: None,
         heartbeat_sample_size: None,
+        exit_notice_periods: None,
+        unbonding_periods: None,
     };
     // The published test vectors are those of a version 1 chain.
     Genesis { version: 1, ..SEED.build_genesis(parameters, stakes, &build_registry()) }
@@ -171,6 +173,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
     ProviderStatus {
         offers: None,
         is_heartbeat_required: false,
+        lifecycle: Default::default(),
         provider,
         collateral: Amount(5000),
         owed_count: owed_slots.len() as u32,

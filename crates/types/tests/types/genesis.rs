@@ -50,6 +50,9 @@ fn invalid_genesis_is_rejected_with_its_cause() {
     assert_rejected("need protocol version 5", |genesis| {
         genesis.parameters.max_pause_rounds = Some(1)
     });
+    assert_rejected("unbonding_periods is 336, but must be from 337", |genesis| {
+        genesis.parameters.exit_notice_periods = Some(336)
+    });
     assert_rejected("heartbeat_sample_size is 1025", |genesis| {
         genesis.parameters.heartbeat_sample_size = Some(1025)
     });

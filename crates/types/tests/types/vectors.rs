@@ -260,6 +260,66 @@ fn describe_version_5() -> Value {
     })
 }
 
+/// Describes the key rotations, authority operations and provider operations of version 5.
+fn describe_lifecycle(chain: &Chain) -> Value {
+    let (provider, identity) = (ProviderId(2), chain.identity());
+    let account = Account::Provider(provider);
+    let seeds = [KeyOwner::Account(account), KeyOwner::Market]
+        .map(|owner| [0, 1].map(|key_index| SEED.derive_key_seed(owner, key_index)));
+    let [[old_key, new_key], [market_key, new_market_key]] =
+        seeds.clone().map(|pair| pair.map(|seed| seed.to_signing_key()));
+    let rotation = KeyRotation::sign(identity, account, 1, &old_key, &new_key);
+    let operation = MarketOperation::RotateKey(Box::new(rotation));
+    let rotation = SubmissionBody::Market { sequence: 7, operation }.sign(chain, &market_key);
+
+    let public_keys = vec![market_key.public_key(), new_market_key.public_key()];
+    let totals = vec![WithdrawnTotal { provider, withdrawn_total: Amount(700) }];
+    let authority_operations = [
+        AuthorityAction::RotateMarketKey { public_key: public_keys[1] },
+        AuthorityAction::SetAuthority(Authority { threshold: 2, public_keys }),
+        AuthorityAction::SetWithdrawnTotal { totals },
+    ]
+    .map(|operation| {
+        let mut signed =
+            AuthorityOperation { sequence: 0, expiry_period: 30, operation, signatures: Vec::new() };
+        for key in [&market_key, &new_market_key] {
+ signed.add_signature(identity, key);
+}
+        json!({ "digest": signed.compute_digest(), "submission": describe_value(&Submission::from(signed)) })
+    });
+    let provider_operations = [
+        ProviderAction::ScheduleRelease { slots: Some(vec![SlotId(3), SlotId(1)]) },
+        ProviderAction::CancelRelease { slots: None },
+        ProviderAction::RequestWithdrawal { amount: Amount(500) },
+        ProviderAction::ScheduleMaintenance { round_count: 900 },
+    ]
+    .map(|operation| {
+        let signed = ProviderOperation { provider, sequence: 4, expiry_period: 3, operation };
+        describe_value(&OrderedSubmission::new(
+            SubmissionBody::Provider(signed).sign(chain, &new_key),
+            1,
+        ))
+    });
+    let (public_key, activated_round) = (new_key.public_key(), Round(850));
+    let lifecycle = ProviderLifecycle {
+        rotated_key: Some(ListedKey { public_key, key_index: 1, activated_round }),
+        releases: Some(ReleaseSummary { slot_count: 2, first_period: 171, last_period: 172 }),
+        withdrawal: Some(PendingWithdrawal { amount: Amount(500), period: 339 }),
+        withdrawn_total: Amount(700),
+        maintenance: Some(Maintenance { start_round: Round(1200), end_round: Round(2100) }),
+    };
+    let status =
+        ProviderStatus { lifecycle, is_heartbeat_required: true, ..prove_status(provider).status };
+    json!({
+        "provider_seeds": seeds[0],
+        "market_seeds": seeds[1],
+        "rotation": describe_value(&rotation),
+        "authority_operations": authority_operations,
+        "ordered_provider_operations": provider_operations,
+        "status": describe_value(&status),
+    })
+}
+
 fn build_vectors() -> Value {
     let chain = build_chain(SignatureMode::Real, &[Stake(4), Stake(3), Stake(2), Stake(1)]);
     let record = build_record(&chain);
@@ -311,6 +371,7 @@ fn build_vectors() -> Value {
         "verdict_details": describe_details(&chain),
         "version_3": describe_version_3(&chain),
         "version_5": describe_version_5(),
+        "lifecycle": describe_lifecycle(&chain),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),

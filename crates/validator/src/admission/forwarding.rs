@@ -35,7 +35,9 @@ impl Admission {
                 _ => pending.forged_bytes += encoding.len(),
             }
         }
-        let signed = submissions.iter().map(|ordered| (&ordered.body, ordered.signature));
+        let signed = submissions
+            .iter()
+            .map(|ordered| (&ordered.body, ordered.signature, Some(ordered.key_index)));
         let (encodings, mut inspections): (Vec<_>, Vec<_>) =
             zip(encodings, self.inspect_submissions(signed).0)
                 .filter(|(_, inspection)| {

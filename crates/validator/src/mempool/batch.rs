@@ -7,7 +7,8 @@ use bytes::Bytes;
 use proofledger_ledger::{ItemCheck, Ledger};
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    ChallengeId, CustomerId, FragmentBody, OpenChallenge, ProviderId, Round, SubmissionBody,
+    Account, ChallengeId, CustomerId, FragmentBody, KeyOwner, OpenChallenge, ProviderId, Round,
+    SubmissionBody,
 };
 
 use super::{Change, ChangeState};
@@ -19,9 +20,9 @@ pub(crate) enum Priority {
     /// Evidence that this validator has promised to another author.
     Forwarded,
     ReservedChallenge,
-    /// Evidence and market operations.
+    /// Evidence, and the operations of the market and its authority.
     Regular,
-    /// Challenges and acceptances. Both create obligations, and neither causes a slash by being late.
+    /// Challenges, acceptances and providers' operations. None causes a slash by being late.
     Sheddable,
 }
 
@@ -30,7 +31,8 @@ impl Priority {
         match body {
             SubmissionBody::Proofs { .. }
             | SubmissionBody::Response { .. }
-            | SubmissionBody::Market { .. } => Self::Regular,
+            | SubmissionBody::Market { .. }
+            | SubmissionBody::Authority(_) => Self::Regular,
             _ => Self::Sheddable,
         }
     }
@@ -40,19 +42,19 @@ impl Priority {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Signer {
     Market,
+    /// It has its own share, so that a stolen market key cannot delay its replacement.
+    Authority,
     Provider(ProviderId),
     Customer(CustomerId),
 }
 
 impl Signer {
     pub(crate) fn from_body(body: &SubmissionBody) -> Self {
-        match *body {
-            SubmissionBody::Proofs { provider, .. }
-            | SubmissionBody::Response { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. } => Self::Provider(provider),
-            SubmissionBody::Challenge { customer, .. }
-            | SubmissionBody::Challenges { customer, .. } => Self::Customer(customer),
-            SubmissionBody::Market { .. } => Self::Market,
+        match body.get_key_owner() {
+            Some(KeyOwner::Account(Account::Provider(provider))) => Self::Provider(provider),
+            Some(KeyOwner::Account(Account::Customer(customer))) => Self::Customer(customer),
+            Some(KeyOwner::Market) => Self::Market,
+            None => Self::Authority,
         }
     }
 }

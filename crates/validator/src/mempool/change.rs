@@ -23,7 +23,7 @@ pub(crate) enum Change {
         sequence: u64,
         period: Period,
     },
-    /// The digest of a market operation with its sequence number.
+    /// The digest of an operation with its sequence number.
     Operation(Digest),
 }
 
@@ -62,7 +62,10 @@ impl Change {
                 let (slot, sequence) = (acceptance.slot, acceptance.sequence);
                 (Self::Acceptance { slot, sequence, period }, borsh::object_length(acceptance))
             }
-            SubmissionBody::Market { .. } => {
+            SubmissionBody::Authority(ref operation) => {
+                (Self::Operation(operation.compute_digest()), borsh::object_length(body))
+            }
+            SubmissionBody::Market { .. } | SubmissionBody::Provider(_) => {
                 let digest = Digest::hash_value("proofledger/mempool/operation", body);
                 (Self::Operation(digest), borsh::object_length(body))
             }

@@ -137,11 +137,7 @@ impl Author {
     }
 
     pub fn sign_body(&self, body: SubmissionBody) -> Submission {
-        let seed = match super::Signer::from_body(&body) {
-            super::Signer::Provider(provider) => SEED.derive_provider_seed(provider),
-            super::Signer::Customer(customer) => SEED.derive_customer_seed(customer),
-            super::Signer::Market => SEED.derive_market_seed(),
-        };
+        let seed = SEED.derive_key_seed(body.get_key_owner().unwrap(), 0);
         self.epoch.identity().sign_submission(body, &seed.to_signing_key())
     }
 

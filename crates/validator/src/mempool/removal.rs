@@ -29,7 +29,11 @@ impl<Ticket> Entry<Ticket> {
         let Batch { priority, signer, is_evidence, .. } = self.batch;
         let is_sent = !(self.is_queued || self.is_held_back) || self.expiry_count > 0;
         match (is_evidence, is_sent) {
-            _ if priority == Priority::Forwarded || signer == Signer::Market => None,
+            _ if priority == Priority::Forwarded
+                || matches!(signer, Signer::Market | Signer::Authority) =>
+            {
+                None
+            }
             // Unsent evidence has counted through another validator, but has taken a share here.
             (true, _) => Some(if is_sent { self.useful_bytes } else { 0 }),
             (false, true) => ledger.map(|ledger| {

@@ -274,14 +274,7 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn sign_body(&self, body: SubmissionBody) -> Submission {
-        let seed = match body {
-            SubmissionBody::Proofs { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. }
-            | SubmissionBody::Response { provider, .. } => SEED.derive_provider_seed(provider),
-            SubmissionBody::Challenge { customer, .. }
-            | SubmissionBody::Challenges { customer, .. } => SEED.derive_customer_seed(customer),
-            SubmissionBody::Market { .. } => SEED.derive_market_seed(),
-        };
+        let seed = SEED.derive_key_seed(body.get_key_owner().unwrap(), 0);
         body.sign(&self.network.chain, &seed.to_signing_key())
     }
 }

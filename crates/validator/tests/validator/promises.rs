@@ -380,7 +380,7 @@ fn fragment_whose_submissions_are_shorter_than_any_valid_one_is_refused() {
     let evidence = Evidence::Compact(LeafOpenings(vec![0; compact::compute_opening_bytes(0)]));
     let body =
         SubmissionBody::Response { provider: ProviderId(0), challenge: ChallengeId(0), evidence };
-    let shortest = encode(&OrderedSubmission { body, signature: None }).into();
+    let shortest = encode(&OrderedSubmission::without_signature(body)).into();
     for (submission, is_promised) in [(Bytes::new(), false), (shortest, true)] {
         assert_eq!(cluster.request_promise(0, &build_body(vec![submission; 1000])), is_promised);
     }

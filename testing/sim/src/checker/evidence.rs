@@ -169,7 +169,7 @@ impl EvidenceChecker {
     }
 
     /// Only the signatures of evidence are ever forged.
-    fn is_authentic(&self, OrderedSubmission { body, signature }: &OrderedSubmission) -> bool {
+    fn is_authentic(&self, OrderedSubmission { body, signature, .. }: &OrderedSubmission) -> bool {
         let (SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. }) =
             body
         else {

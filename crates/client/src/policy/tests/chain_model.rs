@@ -251,6 +251,7 @@ impl ChainModel {
         ProviderStatus {
             offers: None,
             is_heartbeat_required: false,
+            lifecycle: Default::default(),
             provider: ProviderId(0),
             collateral: Amount(0),
             owed_count: OWED_SLOT_COUNT,

@@ -94,6 +94,7 @@ impl Script {
             open_challenges: Vec::new(),
             offers: None,
             is_heartbeat_required: false,
+            lifecycle: Default::default(),
         };
         let mut script = Self {
             now: START_TIME,

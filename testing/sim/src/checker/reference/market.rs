@@ -61,6 +61,7 @@ impl ReferenceLedger {
             }
             MarketOperation::AdoptCompactScheme(_)
             | MarketOperation::Deposit { .. }
+            | MarketOperation::RotateKey(_)
             | MarketOperation::EndGrace => {
                 unreachable!("no simulated client sends it")
             }

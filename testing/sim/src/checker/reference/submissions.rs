@@ -16,7 +16,7 @@ impl ReferenceLedger {
         submissions: Vec<OrderedSubmission>,
     ) -> Option<Vec<SubmissionBody>> {
         let item_count: usize = submissions.iter().map(|each| each.body.count_items()).sum();
-        let is_authentic = |OrderedSubmission { body, signature }: &OrderedSubmission| {
+        let is_authentic = |OrderedSubmission { body, signature, .. }: &OrderedSubmission| {
             let Some(signature) = *signature else { return body.is_self_authenticating() };
             self.find_signer_key(body).is_some_and(|&public_key| {
                 let signed = SignedMessage { public_key, message: &encode(body), signature };
@@ -39,6 +39,7 @@ impl ReferenceLedger {
                 self.customer_keys.get(customer.to_usize())
             }
             SubmissionBody::Market { .. } => Some(&self.chain.genesis().market_public_key),
+            SubmissionBody::Provider(_) | SubmissionBody::Authority(_) => None,
         }
     }
 
@@ -66,9 +67,7 @@ impl ReferenceLedger {
             SubmissionBody::Acceptances { period, acceptances, .. } if period == self.period => {
                 acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
             }
-            SubmissionBody::Proofs { .. }
-            | SubmissionBody::Market { .. }
-            | SubmissionBody::Acceptances { .. } => {}
+            _ => {}
         }
     }
 }

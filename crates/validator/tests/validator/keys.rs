@@ -1,0 +1,92 @@
+//! The admission of submissions under rotated keys, and of authority operations.
+
+use proofledger_types::api::*;
+use proofledger_types::*;
+
+use crate::cluster::*;
+use crate::submissions::*;
+
+fn derive_key(owner: KeyOwner, key_index: KeyIndex) -> SigningKey {
+    SEED.derive_key_seed(owner, key_index).to_signing_key()
+}
+
+fn reject(reason: Rejection) -> ItemResult {
+    ItemResult::Rejected { reason }
+}
+
+/// Returns the market operation `sequence`, which gives the signer of `body` its second key.
+fn build_rotation(chain: &Chain, sequence: u64, body: &SubmissionBody) -> SubmissionBody {
+    let Some(owner @ KeyOwner::Account(account)) = body.get_key_owner() else { unreachable!() };
+    let rotation = KeyRotation::sign(
+        chain.identity(),
+        account,
+        1,
+        &derive_key(owner, 0),
+        &derive_key(owner, 1),
+    );
+    SubmissionBody::Market { sequence, operation: MarketOperation::RotateKey(Box::new(rotation)) }
+}
+
+#[test]
+fn only_the_current_key_is_admitted_but_an_earlier_result_stays() {
+    let network = Network::new(&[Stake(1); 4]);
+    let (mut cluster, chain) = (Cluster::start(&network, 4), &network.chain);
+    let bodies =
+        [cluster.build_proofs([0]), build_challenge(Round(90)), build_challenge(Round(91))];
+    let sign_bodies = |key_index| {
+        let sign_body = |body: &SubmissionBody| {
+            body.clone().sign(chain, &derive_key(body.get_key_owner().unwrap(), key_index))
+        };
+        Vec::from_iter(bodies.iter().map(sign_body))
+    };
+    let filed = |challenge| ItemResult::Filed { challenge: ChallengeId(challenge) };
+    assert_eq!(cluster.submit_request(vec![sign_bodies(0).remove(1)]).results, [filed(0)]);
+    let invalid = [reject(Rejection::InvalidSignature); 3];
+    assert_eq!(cluster.submit_request(sign_bodies(1)).results, invalid);
+
+    let rotations = [0, 1].map(|index| build_rotation(chain, index as u64, &bodies[index]));
+    let rotations = rotations.map(|body| cluster.sign_body(body));
+    assert_eq!(cluster.submit_request(rotations.into()).results, [ItemResult::Applied; 2]);
+    let unauthorized = reject(Rejection::UnauthorizedKey);
+    let results = cluster.submit_request(sign_bodies(0)).results;
+    assert_eq!(results, [unauthorized, filed(0), unauthorized]);
+    assert_eq!(cluster.submit_request(sign_bodies(2)).results, invalid);
+    let results = cluster.submit_request(sign_bodies(1)).results;
+    assert_eq!(results, [ItemResult::Receipted, filed(0), filed(1)]);
+    assert_eq!(cluster.get_ledger_status().proved_count, 1);
+}
+
+#[test]
+fn forged_approval_is_refused_and_voids_nothing() {
+    let network = Network::new(&[Stake(1); 4]);
+    let (mut cluster, chain) = (Cluster::start(&network, 4), &network.chain);
+    let keys = [0, 1].map(|key_index| derive_key(KeyOwner::Market, key_index));
+    let operation = AuthorityAction::RotateMarketKey { public_key: keys[1].public_key() };
+    let mut genuine =
+        AuthorityOperation { sequence: 0, expiry_period: 9, operation, signatures: Vec::new() };
+    genuine.add_signature(chain.identity(), &keys[0]);
+    let incomplete = genuine.clone();
+    genuine.add_signature(chain.identity(), &keys[1]);
+    let mut forged = genuine.clone();
+    forged.signatures[1].signature.0[0] ^= 1;
+    // The rotation follows an admitted operation, so only its signatures can stop it.
+    let mut rotation = build_rotation(chain, 1, &cluster.build_proofs([0]));
+    if let SubmissionBody::Market { operation: MarketOperation::RotateKey(inner), .. } =
+        &mut rotation
+    {
+        inner.signature.0[0] ^= 1;
+    }
+    let [deposit, rotation] = [build_deposit(0), rotation].map(|body| cluster.sign_body(body));
+
+    let request = vec![incomplete.into(), forged.into(), deposit, rotation];
+    let (missing, invalid) =
+        (reject(Rejection::MissingApproval), reject(Rejection::InvalidSignature));
+    assert_eq!(
+        cluster.submit_request(request).results,
+        [missing, invalid, ItemResult::Applied, invalid]
+    );
+    assert_eq!(cluster.submit_request(vec![genuine.into()]).results, [ItemResult::Applied]);
+    let request = keys.map(|key| build_deposit(1).sign(chain, &key));
+    let results = cluster.submit_request(request.into()).results;
+    assert_eq!(results, [reject(Rejection::UnauthorizedKey), ItemResult::Applied]);
+}
