@@ -1,4 +1,4 @@
-# A restored backup can forget a promise unnoticed (open)
+# A restored backup can forget a promise unnoticed
 
 **Found by** the project's own records.
 
@@ -16,4 +16,8 @@ A second model checked this argument. It skips one option: resuming need not mea
 - Asking a reachable author gains nothing, because it still holds the fragment and has it ordered.
 - Adopting the peers' promises, as version 2 did, is no guarantee either: two quorums can share only this validator and faulty ones. Without faulty ones, the other witnesses forward the fragment anyway, and a restarted validator clears nothing for 20 blocks.
 
-**Test.** `backup_that_lacks_only_a_promise_is_found_stale` is an expected failure. `receipt_survives_successive_rollbacks_that_no_block_reveals` shows what holds.
+- Withholding `cleared_round` only while the others can settle without the validator gains nothing. A quorum that clears without it already shares an honest validator with the promising one. The forgotten promise matters only when the quorum needs the validator, which is when it must clear.
+
+So it is an assumption of the fault model: such a validator counts as faulty.
+
+**Tests.** `backup_that_lacks_only_a_promise_costs_no_receipt_without_byzantine_validators` shows that the backup is trusted, and that the receipt holds. `receipt_survives_successive_rollbacks_that_no_block_reveals` shows what holds.

@@ -34,15 +34,15 @@ and 532 KiB of counted ones has one signature. So a close can need 33 × 67 wind
 
 That also rules out two designs, which were therefore not built: listing a foreign fragment without a second copy, and handing the evidence to peers that broadcast it.
 
-`known_issue_forwarding_of_unlisted_evidence_delays_the_close` shows what remains. Its first form also measured the 20 rounds after the start in which nothing is cleared, so no fix could have passed it.
-Its four runs are 42, 34, 32 and 19 rounds late. The two of `known_issue_forwarding_by_a_sole_witness_delays_the_close` are 142 and 63 rounds late. Each run has its own assertion, so that a maximum hides none.
+`evidence_that_all_witnesses_hold_delays_the_close_by_at_most_one_upload` bounds what remains. Its first form also measured the 20 rounds after the start in which nothing is cleared, so no fix could have passed it.
+Its four runs are 42, 34, 32 and 19 rounds late. The two of `evidence_of_a_sole_witness_delays_the_close_by_at_most_its_upload_to_the_honest_peers` are 142 and 63 rounds late. Each run has its own assertion, so that a maximum hides none.
 
 ## A moved deadline
 
-`known_issue_filled_windows_delay_the_close_under_some_rankings` has another cause. Honest proofs wait behind forwarded ones, count as delayed, and move the deadline by about 88 rounds: in 9 of 40 seeds before the fix, and in 5 with it.
+The delay in `deadline_passes_although_overdue_promises_fill_the_windows` has another cause. Honest proofs wait behind forwarded ones, count as delayed, and move the deadline by about 88 rounds: in 9 of 40 seeds before the fix, and in 5 with it.
 Not marking forwarded evidence as delayed changed nothing in 8 seeds. A coalition also needs no full window: listing its own clients' proofs late, marked as delayed, moved the deadline as far in 7 of 8 seeds. No validator can tell that from the backlog for which the rule exists.
 
 ## The ranking
 
-The ranking is public, so a coalition can wait until it leads a series of anchors. Four of them delay a close by 14 rounds (`known_issue_coalition_that_leads_a_series_of_anchors_delays_the_close`). A secret ranking was not built, because it does not
+The ranking is public, so a coalition can wait until it leads a series of anchors. Four of them delay a close by 14 rounds (`coalition_delays_the_close_by_three_rounds_for_each_anchor_that_it_leads`). A secret ranking was not built, because it does not
 remove that. A coalition that splits every vote that it can leads the next three anchors too in 1 of 27 attempts, and only decided leaders change the reputation.

@@ -25,4 +25,4 @@ Another model showed it within ten minutes: one transient `EIO` silently deleted
 That file now keeps its block (`start_that_fails_before_its_sync_keeps_the_synced_end`). A start whose own first sync fails writes the file's cached pages again, so that the next one really syncs them.
 
 **Limit.** If the kernel evicts the pages of a failed writeback before any process has seen the error, starts fail with `EIO` until the volume is mounted again. Nothing acknowledged is lost.
-`validator_starts_although_its_log_is_unreadable_after_the_synced_end` is its expected failure. A preloaded library gives the reads that we measured on a real volume in that state: short before the range, and `EIO` within it. There the node failed twice with the same message as in the test, and was ready after a new mount.
+The error advises that, and `log_that_is_unreadable_after_the_synced_end_costs_only_a_new_mount` checks that the failed start changes nothing. A preloaded library gives the reads that we measured on a real volume in that state: short before the range, and `EIO` within it. There the node failed twice with the same message as in the test, and was ready after a new mount.

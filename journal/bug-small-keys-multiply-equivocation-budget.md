@@ -21,7 +21,7 @@
 **Cost.** An exposure can stall commits for about 0.7 s if a small, needed validator had cited more than its budget: 245 KiB at the average stake of 100 validators. Before, that took 4 MiB.
 A tree of conflicting blocks is fetched in one round trip per 256 blocks. In versions 1 and 2 the minimum exceeds 4 MiB, so the budget is still per key.
 
-**What remains.** A long stall still grows the budget of each key without a limit (`known_issue_stall_raises_the_equivocation_budget_without_a_limit`). These were rejected on paper:
+**Growth in a stall.** A long stall still grew the budget of each key by 10 MiB a second. These were rejected on paper:
 
 | Option | Failure |
 | --- | --- |
@@ -31,6 +31,10 @@ A tree of conflicting blocks is fetched in one round trip per 256 blocks. In ver
 
 A hard limit of 56 MiB on the growth was then tried. The expected failure's DAG stays below its bound, but the needed block is never accepted, and that test now asserts that it is.
 Its execution is also legal with an honest author, which cited each block of the chain for a quorum.
+
+No rule tells a needed honest key from a Byzantine one, so some key must be able to get any amount. But only the limit must be infinite, not the rate. The growth is now linear up to the key's part of 1 GiB, and logarithmic beyond, like the DAG in a stall.
+For 33 of 100 equal keys, an hour of stall takes 3.0 GiB instead of 1.1 TiB (computed). The cost falls on a needed validator that has cited more than its part, 10 MiB there: 40 MiB take 19 s instead of 4, and 80 MiB 15 minutes.
+Its [credit](reference-credit.md) lets it cite that much only after 12 s and 24 s without a cheaper quorum. `long_stall_raises_the_equivocation_budget_only_logarithmically` failed first.
 
 ## Receive windows
 

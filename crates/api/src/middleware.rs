@@ -61,6 +61,23 @@ pub async fn mark_stale(
     response
 }
 
+/// Refuses every request while the data directory may be a backup of an abandoned history.
+pub async fn refuse_unconfirmed_history(
+    State(state): State<SharedState>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if state.context.sequencing.get_consensus_status().is_history_confirmed {
+        return next.run(request).await;
+    }
+    let message = format!(
+        "validator {} has not heard from more than 2/3 of stake since its start, so a recovery may \
+         have abandoned its data; ask another validator",
+        state.context.validator
+    );
+    ErrorCode::NotReady.with_message(message).into_response()
+}
+
 /// The routes by which a daemon follows the chain and probes a validator.
 const DAEMON_PATHS: [&str; 3] = ["/v1/certified-status", "/v1/certificates/latest", "/v1/status"];
 

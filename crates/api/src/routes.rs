@@ -34,7 +34,9 @@ use self::submit::post_submissions;
 use crate::connection::ConnectionContext;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::format::JSON_CONTENT_TYPE;
-use crate::middleware::{RouteLabel, label_route, mark_stale, refuse_outdated_daemon};
+use crate::middleware::{
+    RouteLabel, label_route, mark_stale, refuse_outdated_daemon, refuse_unconfirmed_history,
+};
 use crate::state::{ApiState, SharedState};
 use crate::{ApiConfig, ApiContext, EmulatedOutage};
 
@@ -111,14 +113,15 @@ fn is_submission(method: &Method, uri: &Uri) -> bool {
 
 fn build_router(state: SharedState) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
-        .merge(submit::build_routes())
-        .merge(heartbeats::build_routes())
-        .merge(node::build_routes())
         .merge(market::build_routes())
         .merge(deposits::build_routes())
         .merge(offers::build_routes())
         .merge(history::build_routes())
         .merge(streams::build_routes())
+        .route_layer(from_fn_with_state(state.clone(), refuse_unconfirmed_history))
+        .merge(submit::build_routes())
+        .merge(heartbeats::build_routes())
+        .merge(node::build_routes())
         .split_for_parts();
     let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
     router

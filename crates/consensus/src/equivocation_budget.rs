@@ -26,10 +26,26 @@ const MIN_BUDGET_BLOCKS: usize = 8;
 /// A stall doubles the fractions with each such growth, because a quorum can need a small author.
 const FRACTION_DOUBLING_BYTES: usize = 5 * INCREASE_BYTES;
 
+/// The growth of all authors that is linear in a stall's duration. Half is divided by stake, and half
+/// equally.
+const LINEAR_GROWTH_BYTES: f64 = (1 << 30) as f64;
+
+/// Returns the budget of `author` in place of `linear_bytes`. Beyond its part of
+/// [`LINEAR_GROWTH_BYTES`] it grows only logarithmically: a hard limit could halt the chain for good,
+/// and a linear growth lets a coalition that stalls the commits exhaust the memory.
+fn damp_growth(epoch: &Epoch, author: ValidatorIndex, linear_bytes: usize) -> usize {
+    let equal_share = 1.0 / epoch.committee().size() as f64;
+    let limit = LINEAR_GROWTH_BYTES * (get_stake_share(epoch, author) + equal_share) / 2.0;
+    linear_bytes.min((limit * (1.0 + (linear_bytes as f64 / limit).max(1.0).ln())) as usize)
+}
+
+fn get_stake_share(epoch: &Epoch, author: ValidatorIndex) -> f64 {
+    epoch.committee().get_stake(author).0 as f64 / epoch.committee().total_stake().0 as f64
+}
+
 /// Returns the part of `equivocation_bytes` and of its growth that `author` gets. It can exceed 1.
 fn compute_fraction(epoch: &Epoch, author: ValidatorIndex) -> f64 {
-    let committee = epoch.committee();
-    let share = committee.get_stake(author).0 as f64 / committee.total_stake().0 as f64;
+    let share = get_stake_share(epoch, author);
     let min_bytes = MIN_BUDGET_BLOCKS * (MIN_BLOCK_COST + epoch.config().max_payload_bytes);
     (FRACTION_SUM * share).max(min_bytes as f64 / epoch.limits().equivocation_bytes as f64)
 }
@@ -184,7 +200,9 @@ impl Growth {
         let base_bytes = if is_equivocator { 0 } else { view.epoch.limits().equivocation_bytes };
         let factor = (self.stall_bytes as f64 / FRACTION_DOUBLING_BYTES as f64).exp2();
         let fraction = factor * compute_fraction(&view.epoch, author);
-        let budget = scale_bytes(base_bytes + self.extra_bytes, fraction);
+        let linear_bytes = scale_bytes(base_bytes + self.extra_bytes, fraction);
+        let budget =
+            damp_growth(&view.epoch, author, linear_bytes).max(compute_base_budget(view, author));
         let is_spent = self.approved_bytes.get(&author).is_some_and(|&bytes| bytes > budget);
         if is_spent { compute_base_budget(view, author) } else { budget }
     }

@@ -46,7 +46,7 @@ impl<E: Into<redb::Error>> From<E> for HistoryError {
 /// The data directory cannot be opened, read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
-    #[error("{}: {cause}", path.display())]
+    #[error("{}: {cause}{}", path.display(), get_io_advice(cause))]
     Io { path: PathBuf, cause: io::Error },
     #[error(
         "{} is corrupt: {cause}; keep the data directory under another name, and start the node on an \
@@ -86,6 +86,14 @@ pub enum StorageError {
     WrongValidator { path: PathBuf, expected: ValidatorId, actual: ValidatorId },
     #[error("{}: {cause}", path.display())]
     History { path: PathBuf, cause: HistoryError },
+}
+
+/// After a failed writeback, ext4 reports an I/O error for the unwritten blocks until the next mount.
+fn get_io_advice(cause: &io::Error) -> &'static str {
+    match cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) {
+        true => "; if a sync has failed on this volume, unmount it and mount it again",
+        false => "",
+    }
 }
 
 pub(crate) type Result<T, E = StorageError> = std::result::Result<T, E>;

@@ -67,6 +67,8 @@ pub(crate) struct Follower {
     archived_index: CheckpointIndex,
     /// The generation of a manifest that the validator is known to have applied to some directory.
     required_generation: u32,
+    /// [`Self::is_history_confirmed`] held in an earlier epoch.
+    was_history_confirmed: bool,
     /// The checkpoints whose records no validator holds. They do not count as missing.
     lost_history_ranges: Vec<RangeInclusive<CheckpointIndex>>,
     /// The commit whose evaluation ends the catch-up. It is set once the node is not behind.
@@ -118,6 +120,7 @@ impl Follower {
             certified_index: evaluator.certified_index(),
             archived_index: evaluator.certified_index(),
             required_generation: 0,
+            was_history_confirmed: false,
             lost_history_ranges: Vec::new(),
             catch_up_target: Some(CommitIndex(0)),
             next_tick_at: now,

@@ -169,15 +169,23 @@ impl Recovery {
     }
 
     /// Ends an active recovery if that is safe, and returns the round above which to sign.
-    /// `settled_round` is that of the last evaluated commit.
+    /// `settled_round` is that of the last evaluated commit, and `missing_record_count` the number of
+    /// checkpoints that the verdict history lacks.
     pub fn poll_signing_floor(
         &mut self,
         now: Duration,
         consensus: &Consensus,
         settled_round: Round,
+        missing_record_count: u64,
         is_connected: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<Round> {
-        let outcome = self.find_signing_floor(now, consensus, settled_round, is_connected);
+        let outcome = self.find_signing_floor(
+            now,
+            consensus,
+            settled_round,
+            missing_record_count,
+            is_connected,
+        );
         self.wait = outcome.err();
         match outcome {
             Ok(signing_floor) => {
@@ -226,6 +234,7 @@ impl Recovery {
         now: Duration,
         consensus: &Consensus,
         settled_round: Round,
+        missing_record_count: u64,
         is_connected: impl Fn(ValidatorIndex) -> bool,
     ) -> Result<Round, RecoveryWait> {
         let signed_round = self.bound_signed_round()?;
@@ -239,6 +248,10 @@ impl Recovery {
             let due_round = signed_round.saturating_add(get_max_due_distance(&self.epoch));
             if settled_round < due_round {
                 return Err(RecoveryWait::NetworkProgress { round: due_round });
+            }
+            // It counts as lost until it has replaced its copy of the history.
+            if missing_record_count > 0 {
+                return Err(RecoveryWait::Backfill { checkpoint_count: missing_record_count });
             }
             return has_passed.then_some(round).ok_or(RecoveryWait::NetworkProgress { round });
         }

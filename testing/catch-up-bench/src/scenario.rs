@@ -80,10 +80,10 @@ impl Scenario {
         ABSENT_VALIDATOR.0 + 1..self.validators
     }
 
-    /// Returns the fewest validators that hold more than 1/3 of stake. They have the highest
+    /// Returns the fewest validators that form a quorum with the absent one. They have the highest
     /// indexes, because a validator keeps dialing those above it.
     pub fn get_servers(&self) -> Range<u16> {
-        self.validators - (self.validators / 3 + 1)..self.validators
+        self.validators - 2 * self.validators / 3..self.validators
     }
 }
 

@@ -217,3 +217,24 @@ async fn a_validator_that_is_behind_serves_certified_facts_but_not_the_end_of_a_
             .await;
     }
 }
+
+#[tokio::test]
+async fn a_validator_serves_nothing_certified_until_a_quorum_has_confirmed_its_history() {
+    let mut node = start_market().await;
+    let connection = node.connect().await;
+    node.advance_to_round(Round(50));
+    for path in [
+        "slashes?limit=1",
+        "checkpoints",
+        "certificates/1",
+        "challenges/0/verdict",
+        "certified-status?providers=0",
+    ] {
+        let path = format!("/v1/{path}");
+        node.set_history_confirmed(false);
+        connection.send_get(&path).await.assert_error(503, "not_ready", "more than 2/3").await;
+        connection.send_get("/v1/status").await.read_body(200).await;
+        node.set_history_confirmed(true);
+        connection.send_get(&path).await.read_body(200).await;
+    }
+}

@@ -126,7 +126,11 @@ impl TestNode {
         let directory = tempfile::tempdir().unwrap();
         let history = Arc::new(History::open(&directory.path().join("history")).unwrap());
         let (ticket_sender, tickets) = mpsc::unbounded_channel();
-        let status = ConsensusStatus { phase: NodePhase::Ready, ..Default::default() };
+        let status = ConsensusStatus {
+            phase: NodePhase::Ready,
+            is_history_confirmed: true,
+            ..Default::default()
+        };
         let sequencer = Arc::new(TestSequencer {
             status: status.into(),
             is_shedding: false.into(),
@@ -199,6 +203,10 @@ impl TestNode {
 
     pub fn set_backfill_count(&self, checkpoint_count: u64) {
         self.sequencer.status.lock().backfill_checkpoint_count = checkpoint_count;
+    }
+
+    pub fn set_history_confirmed(&self, is_confirmed: bool) {
+        self.sequencer.status.lock().is_history_confirmed = is_confirmed;
     }
 
     pub fn set_phase(&self, phase: NodePhase) {

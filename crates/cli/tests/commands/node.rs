@@ -5,7 +5,6 @@ use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::Command;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::{Amount, ProofScheme, ValidatorId, files};
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
@@ -86,7 +85,7 @@ fn validator_with_a_blocked_sequencer_is_not_ready_until_it_resumes() {
 }
 
 #[test]
-fn validator_starts_although_its_log_is_unreadable_after_the_synced_end() {
+fn log_that_is_unreadable_after_the_synced_end_costs_only_a_new_mount() {
     let mut network = Network::start_with(ProofScheme::Token, |config| {
         config.node_settings.insert("max_log_bytes".into(), (256 << 20).into());
     });
@@ -96,15 +95,20 @@ fn validator_starts_although_its_log_is_unreadable_after_the_synced_end() {
     // The record's header and the segment's number precede the synced length.
     let record = std::fs::read(data_directory.join("0000000000.synced")).unwrap();
     let synced_end = u64::from_le_bytes(record[12..20].try_into().unwrap());
+    let segment_path = data_directory.join("0000000001.segment");
+    let segment = std::fs::read(&segment_path).unwrap();
     let library = network.compile_library("unreadable_tail");
     let mut node = network.directory.spawn_configured(&arguments, |command| {
         command.env("LD_PRELOAD", &library);
-        command.env("UNREADABLE_FILE", data_directory.join("0000000001.segment"));
+        command.env("UNREADABLE_FILE", &segment_path);
         command.env("UNREADABLE_OFFSET", synced_end.next_multiple_of(4096).to_string());
     });
-    expect_failure("0000000001.segment: Input/output error", || {
-        node.wait_for_output("serving the client API");
-    });
+    assert_contains(
+        &node.wait_for_output("0000000001.segment: Input/output error"),
+        "mount it again",
+    );
+    drop(node);
+    assert!(std::fs::read(&segment_path).unwrap() == segment, "the start has changed the log");
     // A new mount ends the errors.
     let _node = network.directory.spawn_command(&arguments);
     network.wait_for_readiness(3, "200 OK");

@@ -90,6 +90,10 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(skip)]
     pub period_deadline_round: Round,
+    /// A quorum has shown since the start that no recovery has abandoned the stored history.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub is_history_confirmed: bool,
     /// Why the validator signs no blocks after its start. Only in JSON.
     #[borsh(skip)]
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -143,6 +147,11 @@ pub enum RecoveryWait {
          with a higher one"
     )]
     Generation { generation: u32 },
+    #[error(
+        "waiting for the verdicts of {checkpoint_count} checkpoints. Delete no other data \
+         directory meanwhile. If no validator holds them, list them in `lost_history_ranges`"
+    )]
+    Backfill { checkpoint_count: u64 },
 }
 
 /// The evaluated state.

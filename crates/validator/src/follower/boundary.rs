@@ -78,6 +78,7 @@ impl Follower {
         peer: ValidatorId,
         epoch: EpochTag,
     ) -> bool {
+        self.record_peer_generation(peer, epoch.generation);
         let is_unknown = epoch > EpochTag::new(self.config.chain.latest_epoch())
             && epoch.generation >= self.get_min_generation();
         let is_own = epoch == self.get_epoch_tag() && self.is_live();
@@ -214,6 +215,7 @@ impl Follower {
         let epoch = self.config.get_epoch(index)?.clone();
         let (leader_round, protocol_version) = (state.leader_round(), epoch.config().version);
         let core = EpochCore::new(&self.config, epoch.clone(), state, Vec::new(), now)?;
+        self.was_history_confirmed = self.is_history_confirmed();
         let previous = std::mem::replace(&mut self.core, core);
         let handover_time = previous.boundary.closed_at.map(|closed_at| now - closed_at);
         let handover_ms = handover_time.map(|time| time.as_millis());

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
-use proofledger_types::{Epoch, ValidatorId, ValidatorIndex};
+use proofledger_types::{Epoch, StakeTally, ValidatorId, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
@@ -28,6 +28,8 @@ pub(super) struct EpochCore {
     pub catch_up: CatchUp,
     pub boundary: Boundary,
     pub restart_votes: RestartVotes,
+    /// This validator, and those that have sent a message in the generation of `epoch`.
+    pub generation_tally: StakeTally,
     /// The peers with a connection, whether or not they are members.
     pub connected: BTreeSet<ValidatorId>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
@@ -61,6 +63,7 @@ impl EpochCore {
             catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
             boundary: Boundary::default(),
             restart_votes: RestartVotes::default(),
+            generation_tally: StakeTally::from_validators(epoch.committee(), own_index),
             connected: BTreeSet::new(),
             new_votes,
             epoch,

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use proofledger_types::api::{RecoveryWait, RestartVoteInfo};
 use proofledger_types::{
     Chain, Checkpoint, CommitIndex, Digest, Handover, MIN_LIVE_PROTOCOL_VERSION, Round, StakeTally,
-    ValidatorIndex, Vote,
+    ValidatorId, ValidatorIndex, Vote,
 };
 
 use super::Follower;
@@ -59,6 +59,21 @@ impl Follower {
             return Err(FatalError::MissedRestart { generation, handovers: Vec::new() });
         }
         Ok(())
+    }
+
+    pub(super) fn record_peer_generation(&mut self, peer: ValidatorId, generation: u32) {
+        if generation == self.core.epoch.epoch_identity().generation
+            && let Some(index) = self.core.epoch.find_index(peer)
+        {
+            self.core.generation_tally.insert(self.core.epoch.committee(), index);
+        }
+    }
+
+    /// Returns whether a quorum has been in the node's generation since the start. A recovery that
+    /// had abandoned the stored history before then would have moved one of them to a later one.
+    pub fn is_history_confirmed(&self) -> bool {
+        self.was_history_confirmed
+            || self.core.epoch.committee().is_quorum(self.core.generation_tally.stake())
     }
 
     /// Returns whether the node holds more than handovers.

@@ -83,6 +83,7 @@ impl<Ticket> Proposer<Ticket> {
             now,
             follower.consensus(),
             self.witness.promises.settled_round(),
+            follower.count_missing_records(),
             |peer| follower.is_connected(peer),
         ) else {
             return false;

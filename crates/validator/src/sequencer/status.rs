@@ -34,6 +34,7 @@ impl<Ticket> Sequencer<Ticket> {
             stall_delay: self.stall_delay,
             heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
             period_deadline_round: follower.deadline_clock().period_deadline,
+            is_history_confirmed: follower.is_history_confirmed(),
             recovery_wait: follower
                 .get_restart_wait()
                 .or(proposer.and_then(Proposer::get_recovery_wait)),
@@ -114,6 +115,7 @@ impl<Ticket> Sequencer<Ticket> {
                 NodePhase::CatchingUp
             }
             NodePhase::Ready if !self.follower.has_connected_quorum() => NodePhase::Isolated,
+            NodePhase::Ready if !self.follower.is_history_confirmed() => NodePhase::Starting,
             phase => phase,
         };
         if phase != self.phase {

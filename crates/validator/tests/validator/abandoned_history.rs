@@ -237,6 +237,33 @@ fn abandoned_backup_is_replaced_while_another_validator_is_down() {
     }
 }
 
+/// No record beside the key names the generation. Validator 1 is restored from that history too.
+#[test]
+fn backup_of_an_abandoned_history_is_never_confirmed() {
+    let is_confirmed = |cluster: &mut Cluster, index| {
+        cluster.get_validator(index).sequencer.get_status().is_history_confirmed
+    };
+    let mut cluster = start_cluster(4);
+    let earlier_backup = cluster.take_backup(1);
+    let (abandoned, bundle) = cluster.abandon_history_through(120, 1);
+    cluster.run_until_resumed(&bundle, 0..4);
+    cluster.stop_all_validators();
+    cluster.restart_with_disk(0, abandoned.backup);
+    cluster.restart_with_disk(1, earlier_backup);
+    assert!(!cluster.run_with_timeout(10, |cluster| is_confirmed(cluster, 0)));
+
+    cluster.stop_validator(1);
+    (2..4).for_each(|index| cluster.start_validator(index));
+    cluster.run_until(|cluster| {
+        assert!(!is_confirmed(cluster, 0));
+        cluster.get_validator(0).error.is_some()
+    });
+    assert!(!is_confirmed(&mut cluster, 2), "half of the stake is in generation 1");
+    cluster.stop_validator(0);
+    cluster.start_validator(0);
+    cluster.run_until(|cluster| is_confirmed(cluster, 2));
+}
+
 /// The record beside the key names the generation. No peer is running.
 #[test]
 fn backup_from_before_an_applied_manifest_is_refused_without_a_peer() {

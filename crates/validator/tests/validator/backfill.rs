@@ -75,6 +75,14 @@ impl Cluster {
         });
     }
 
+    fn run_until_only_backfill_remains(&mut self, index: usize) {
+        self.run_until(|cluster| {
+            let wait = cluster.get_wait(index);
+            assert!(!cluster.is_ready(index), "validator {index} is ready without its history");
+            matches!(wait, Some(api::RecoveryWait::Backfill { .. }))
+        });
+    }
+
     fn get_readiness(&mut self, index: usize) -> (NodePhase, u64) {
         let status = self.get_validator(index).sequencer.get_status();
         (status.phase, status.backfill_checkpoint_count)
@@ -244,7 +252,7 @@ fn records_count_as_missing_until_they_survive_a_crash() {
     cluster.run_until_checkpoint(0, 45);
     cluster.restart_with_empty_disk(3);
     cluster.get_validator(3).is_archive_paused = true;
-    cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
+    cluster.run_until_only_backfill_remains(3);
     assert!(!cluster.get_validator(3).pending_archive.is_empty());
     assert!(cluster.get_readiness(3).1 >= 40);
 
@@ -279,7 +287,7 @@ fn backfill_pauses_while_its_records_await_the_disk() {
     cluster.run_until_checkpoint(0, 205);
     cluster.restart_with_empty_disk(3);
     cluster.get_validator(3).is_archive_paused = true;
-    cluster.run_until(|cluster| cluster.get_phase(3) == NodePhase::Ready);
+    cluster.run_until_only_backfill_remains(3);
     let pending = &cluster.get_validator(3).pending_archive;
     let byte_count: usize = pending.iter().map(ArchiveCommand::count_history_bytes).sum();
     assert!((1..MAX_PENDING_BYTES).contains(&byte_count), "byte_count is {byte_count}");
@@ -309,8 +317,12 @@ fn records_that_no_peer_holds_do_not_block_the_backfill_of_others() {
 
     // Its only gap now includes the lost records.
     cluster.restart_with_empty_disk(3);
-    cluster.run_until(|cluster| cluster.get_readiness(3) == (NodePhase::Ready, 40));
+    let wait = api::RecoveryWait::Backfill { checkpoint_count: 40 };
+    cluster.run_until(|cluster| cluster.get_wait(3) == Some(wait));
     assert!((41..=100).all(|index| cluster.has_record(3, index)));
+    let lost_ranges = vec![CheckpointIndex(1)..=CheckpointIndex(40)];
+    cluster.get_validator(3).sequencer.set_lost_history_ranges(lost_ranges);
+    cluster.run_until_ready(3);
 }
 
 /// Every validator holds the first 21 or more records, and lacks the others through 60.
@@ -451,16 +463,18 @@ fn customers_that_too_few_peers_hold_do_not_block_the_backfill() {
     assert_eq!(count_backfilled_challenges(1..3, |response| response.digest = None), None);
 }
 
+/// The operator deletes the next disk as soon as a validator signs blocks again.
 #[test]
-fn verdicts_survive_disk_replacements_that_do_not_wait_for_the_backfill() {
+fn verdicts_survive_disk_replacements_that_do_not_wait_for_readiness() {
     let mut cluster = start_cluster(1);
     cluster.run_until_checkpoint(0, 25);
     for index in 0..4 {
         cluster.restart_with_empty_disk(index);
         cluster.get_validator(index).is_archive_paused = true;
-        cluster.run_until(|cluster| cluster.get_phase(index) == NodePhase::Ready);
-        assert_ne!(cluster.get_readiness(index).1, 0, "/health/ready must fail");
+        cluster.run_until_only_backfill_remains(index);
+        assert!(!cluster.run_with_timeout(1, |cluster| cluster.get_wait(index).is_none()));
+        cluster.get_validator(index).is_archive_paused = false;
+        cluster.run_until(|cluster| cluster.get_wait(index).is_none());
+        assert!(cluster.has_record(index, 1), "validator {index} signs without checkpoint 1");
     }
-    let is_held = (0..4).any(|index| cluster.has_record(index, 1));
-    expect_failure("no disk holds", || assert!(is_held, "no disk holds checkpoint 1"));
 }

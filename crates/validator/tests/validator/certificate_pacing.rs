@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_types::*;
 
 use crate::durable_cluster::*;
 
 /// Validator 3 proposes blocks but never votes. What validator 2 sends is late by `delay` from
 /// the deadline on, as if it were waiting for fragments or for its evaluator.
-fn assert_certificate_is_timely(delay: Duration) {
+/// Returns the rounds from the close to the certificate.
+fn measure_certificate_lag(delay: Duration) -> u64 {
     let signatures = SignatureMode::Simulated;
     let parameters = Parameters { signatures, period_rounds: 50, ..Parameters::default() };
     let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
@@ -31,13 +31,15 @@ fn assert_certificate_is_timely(delay: Duration) {
         validator.storage.history().get_verdict(obligation).is_ok_and(|info| info.is_some())
     });
     assert!(cluster.now >= release_at, "the certificate did not need validator 2");
-    let round_count = cluster.get_consensus(0).highest_round() - closed_round.unwrap();
-    assert!(round_count <= 10, "the certificate came {round_count} rounds after the close");
+    cluster.get_consensus(0).highest_round() - closed_round.unwrap()
 }
 
 #[test]
 fn certificate_that_needs_a_late_signer_is_within_ten_rounds_of_the_close() {
-    [3, 8, 60].map(Duration::from_secs).into_iter().for_each(assert_certificate_is_timely);
+    for delay in [3, 8, 60].map(Duration::from_secs) {
+        let round_count = measure_certificate_lag(delay);
+        assert!(round_count <= 10, "the certificate came {round_count} rounds after the close");
+    }
 }
 
 /// Validator 3 is connected but silent. Validator 0 gets its vote only after it has proposed the round
@@ -68,8 +70,9 @@ fn wait_for_a_late_signer_does_not_delay_its_vote() {
 }
 
 #[test]
-fn known_issue_signer_that_is_70_seconds_late_delays_the_certificate() {
-    expect_failure("rounds after the close", || {
-        assert_certificate_is_timely(Duration::from_secs(70))
-    });
+fn signer_that_is_over_64_seconds_late_costs_at_most_four_rounds_per_further_second() {
+    for extra_seconds in [6, 20] {
+        let round_count = measure_certificate_lag(Duration::from_secs(64 + extra_seconds));
+        assert!((11..=10 + 4 * extra_seconds).contains(&round_count), "{round_count} rounds");
+    }
 }

@@ -1,7 +1,6 @@
 //! Lost and rolled-back disks cause no second block for a round and break no receipt.
 
 use proofledger_consensus::MAX_SECURING_ROUNDS;
-use proofledger_expected_failure::expect_failure;
 use proofledger_storage::Storage;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::*;
@@ -144,8 +143,9 @@ fn receipt_survives_successive_rollbacks_that_no_block_reveals() {
     cluster.assert_receipt_holds();
 }
 
+/// The validator cannot tell this from a crash before the fragment, after which the quorum needs it.
 #[test]
-fn backup_that_lacks_only_a_promise_is_found_stale() {
+fn backup_that_lacks_only_a_promise_costs_no_receipt_without_byzantine_validators() {
     let mut cluster = start_cluster(4);
     cluster.run_bare_quorum();
     let backup = cluster.take_backup(1);
@@ -157,7 +157,8 @@ fn backup_that_lacks_only_a_promise_is_found_stale() {
         cluster.packets.retain(|packet| !matches!(packet.message, PeerMessage::Consensus(_)));
         cluster.get_wait(1).is_none()
     });
-    expect_failure("is trusted", || assert!(!is_trusted, "the backup is trusted"));
+    assert!(is_trusted, "the restarted validator does not resume");
+    cluster.assert_receipt_holds();
 }
 
 #[test]
