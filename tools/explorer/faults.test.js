@@ -63,7 +63,7 @@ describe("after every slot is evicted", () => {
     const json = await (await devnet.waitForResponse("v1/status")).json();
     json.ledger.is_paused = json.consensus.heartbeats.is_outage = true;
     await page.route("**/v1/status", (route) => route.fulfill({ json }));
-    await page.getByText("Deadlines are paused, because sampled providers").waitFor();
+    await page.getByText("Deadlines are paused, because providers cannot").waitFor();
   });
 
   test("the overview shows refusals", async () => {

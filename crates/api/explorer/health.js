@@ -164,7 +164,7 @@ export function renderSaturation({ genesis, peers, status }) {
   if (3 * stake <= totalStake) {
     if (!status.ledger.is_paused) return "";
     const cause = status.consensus.heartbeats?.is_outage
-      ? "sampled providers send this validator no heartbeats"
+      ? "providers cannot reach this validator"
       : "validators have recently reported an overload or an outage";
     return createBlock(
       "message warning",

@@ -91,6 +91,11 @@ impl Metrics {
             connections.refused_handshakes.clone(),
         );
         prefixed.register(
+            "refused_provider_handshakes",
+            "Those of providers that were refused for lack of capacity, which requests a pause",
+            connections.refused_provider_handshakes.clone(),
+        );
+        prefixed.register(
             "displaced_connections",
             "Connections closed to keep a client, or all of them, within a limit",
             connections.displaced_connections.clone(),
@@ -187,7 +192,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
         ),
         (
             "heartbeat_outage",
-            "1 while missing heartbeats request a pause",
+            "1 while an outage requests a pause",
             heartbeats.is_outage.into(),
         ),
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),

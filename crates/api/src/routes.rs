@@ -65,6 +65,11 @@ pub struct Api {
 }
 
 impl Api {
+    /// Returns the counter of providers' TLS handshakes that were refused for lack of capacity.
+    pub fn get_refused_provider_handshakes(&self) -> prometheus_client::metrics::counter::Counter {
+        self.state.metrics.connections.refused_provider_handshakes.clone()
+    }
+
     /// `/metrics` serves `metrics` beside the API's own. This spawns tasks that live as long as the
     /// result, so call it inside a Tokio runtime.
     pub fn new(context: ApiContext, config: &ApiConfig, metrics: Registry) -> Self {

@@ -5,6 +5,7 @@
 
 mod dial;
 mod established;
+mod probe;
 mod target;
 
 use std::error::Error;
@@ -24,6 +25,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::dial::ConnectionSettings;
 use self::established::{Connection, Lease, SendError};
+pub use self::probe::ApiProbe;
 use self::target::Target;
 use crate::credentials::Credentials;
 use crate::policy::Backoff;

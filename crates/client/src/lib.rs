@@ -46,6 +46,9 @@ mod upgrades;
 mod verified_promises;
 
 pub use client::{Client, ClientConfig, ClientStatistics};
+// Public for the validator. It is not part of the stable interface.
+#[doc(hidden)]
+pub use connection::ApiProbe;
 pub use customer::MarketStatus;
 pub use error::ClientError;
 pub use event_stream::EventStream;

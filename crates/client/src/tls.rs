@@ -20,6 +20,8 @@ pub(crate) enum ValidityCheck {
     LocalOrNetworkTime(Arc<NetworkTime>),
     /// Any time. It is only for the query that finds the network's time.
     Skipped,
+    /// Neither the time, the issuer nor the name matters. It is only for [`crate::ApiProbe`].
+    AnyCertificate,
 }
 
 /// Trusts Mozilla's roots and every certificate in `trusted_pem`.
@@ -108,6 +110,9 @@ impl ServerCertVerifier for Verifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, rustls::Error> {
         let verify_at = |time| {
+            if matches!(self.validity_check, ValidityCheck::AnyCertificate) {
+                return Ok(ServerCertVerified::assertion());
+            }
             if self.trusted.contains(end_entity) {
                 check_validity_and_name(end_entity, server_name, time)?;
                 return Ok(ServerCertVerified::assertion());
@@ -125,6 +130,7 @@ impl ServerCertVerifier for Verifier {
             result => return result,
         };
         let other_times = match &self.validity_check {
+            ValidityCheck::AnyCertificate => Vec::new(),
             ValidityCheck::LocalOrNetworkTime(network_time) => {
                 let time = network_time.estimate_time();
                 Vec::from_iter(

@@ -11,7 +11,7 @@ use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
 use proofledger_types::{ProviderId, ValidatorId};
-use proofledger_validator::{Batch, BatchOutcome, EvaluatorReport};
+use proofledger_validator::{ApiObservation, Batch, BatchOutcome, EvaluatorReport};
 use tokio::sync::oneshot;
 
 use crate::watchdog::Heartbeats;
@@ -29,6 +29,8 @@ pub(crate) enum Completion {
     Reports(Vec<EvaluatorReport>),
     Served(ServedRequest),
     Links(Vec<LinkConditions>),
+    /// At most two per heartbeat interval.
+    Api(ApiObservation),
 }
 
 /// What the sequencer publishes for the API.

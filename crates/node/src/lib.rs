@@ -11,6 +11,7 @@
 //! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
 //! | main, `api` | the client API and admission |
 
+mod api_monitor;
 mod archive_queue;
 mod arguments;
 mod config;

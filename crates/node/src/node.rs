@@ -19,6 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
+use crate::api_monitor::monitor_apis;
 use crate::archive_queue::{ArchiveQueue, count_bytes};
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
@@ -122,6 +123,18 @@ pub(crate) fn run<E: Extension>(
     supervisor.spawn_thread("watchdog", {
         let (handle, feeds) = (handle.clone(), feeds.clone());
         move || run_watchdog(&handle.heartbeats, &feeds)
+    })?;
+
+    // It has a thread of its own, so that a busy API neither delays nor fails its probes.
+    supervisor.spawn_thread("api-monitor", {
+        let (chain, handle) = (chain.clone(), handle.clone());
+        let refusals = api.get_refused_provider_handshakes();
+        move || {
+            let report = |observation| handle.send_completion(Completion::Api(observation));
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+            runtime.block_on(monitor_apis(chain.clone(), own_id, refusals.clone(), report));
+            Ok(())
+        }
     })?;
 
     supervisor.mark_started();

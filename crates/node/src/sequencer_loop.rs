@@ -110,6 +110,7 @@ impl<E: Extension> SequencerLoop<E> {
                     self.sequencer.charge_served(peer, &request, cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
+                Completion::Api(observation) => self.sequencer.handle_api_observation(observation),
                 Completion::Links(links) => self.transport.set_links(&links),
             }
         }

@@ -12,15 +12,15 @@ use proofledger_types::{
     CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart,
-    Snapshot, Store, StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory,
+    PendingRestart, Snapshot, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
-use crate::heartbeat_weight::{read_heartbeat_weight, save_heartbeat_weight};
 use crate::log::{Appender, Log};
+use crate::outage_history::{read_outage_history, save_outage_history};
 use crate::pending_restart::read_pending_restart;
 use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
@@ -224,8 +224,8 @@ impl LogWriter {
                     self.storage.gc_depth.fetch_max(gc_depth, Ordering::Relaxed);
                     appender.raise_gc_depth(gc_depth);
                 }
-                LogCommand::SaveHeartbeatWeight(weight) => {
-                    save_heartbeat_weight(&self.storage.directory, weight)?
+                LogCommand::SaveOutageHistory(history) => {
+                    save_outage_history(&self.storage.directory, &history)?
                 }
                 LogCommand::StartEpoch(epoch) => appender.start_epoch(epoch)?,
                 LogCommand::Sync => appender.sync_records()?,
@@ -259,8 +259,8 @@ impl Store for Storage {
         Ok(self.log.get_signing_floor())
     }
 
-    fn read_heartbeat_weight(&self) -> StoreResult<u32> {
-        Ok(read_heartbeat_weight(&self.directory)?)
+    fn read_outage_history(&self) -> StoreResult<OutageHistory> {
+        Ok(read_outage_history(&self.directory)?)
     }
 
     fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {

@@ -1,23 +1,57 @@
-//! Detects from missing heartbeats that this validator, or the network, serves too few providers.
+//! Decides whether providers are cut off through no fault of their own (journal/outage-evidence.md).
 //!
-//! Heartbeats expire by rounds, as deadlines do. So slow rounds cause no pause by themselves.
+//! Silence alone proves nothing, because a cheater is silent too. There is an outage if a provider is
+//! cut off and somebody whom it does not control sees the same fault: this validator, the other
+//! validators, or most other providers.
+//!
+//! Everything expires by rounds, as deadlines do. So slow rounds cause no pause by themselves.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_ledger::HeartbeatSamples;
 use proofledger_types::api::{HEARTBEAT_TIMEOUT_ROUNDS, HeartbeatStatus};
 use proofledger_types::{ProtocolConfig, ProviderId, Round};
 use tracing::{info, warn};
 
-/// The least rounds between two writes of the expected weight, which a provider can change at will.
+/// The least rounds between two writes of the history, which a provider can change at will.
 const SAVE_INTERVAL_ROUNDS: u64 = 10;
 
-#[derive(Clone, Copy, PartialEq)]
-enum LastHeartbeat {
-    Received(Round),
-    /// The provider has shut down on purpose.
-    Stopping,
+/// What the host has seen of new connections to the validators' APIs.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ApiObservation {
+    /// As a new client, the host has reached the API of an honest validator.
+    ProbeSucceeded,
+    ProbeFailed,
+    /// This validator has refused a provider's TLS handshake for lack of capacity.
+    ProviderRefused,
+}
+
+/// Which silent providers a failed probe speaks for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum ProbeScope {
+    /// No probe has succeeded yet. A provider that got in nevertheless is not behind that fault.
+    #[default]
+    UnknownProviders,
+    AllProviders,
+    /// Probes have failed for so long that this is the network's configuration.
+    NoProvider,
+}
+
+/// What the detector keeps across a restart.
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct OutageHistory {
+    /// The sampled providers that have sent heartbeats, each with `is_stopping` of the last one.
+    pub providers: BTreeMap<ProviderId, bool>,
+    pub probe_scope: ProbeScope,
+}
+
+#[derive(Clone, Copy)]
+struct LastHeartbeat {
+    /// `None` if it preceded the start.
+    round: Option<Round>,
+    is_stopping: bool,
 }
 
 #[derive(Default)]
@@ -25,19 +59,31 @@ pub(crate) struct OutageDetector {
     samples: Arc<HeartbeatSamples>,
     /// Only of the members of `samples`.
     heartbeats: BTreeMap<ProviderId, LastHeartbeat>,
-    /// The greatest weight that has had recent heartbeats or has stopped, at one time.
-    peak_weight: u32,
+    probe_scope: ProbeScope,
+    probe_success_round: Option<Round>,
+    has_last_probe_failed: bool,
+    refusal_round: Option<Round>,
+    /// That of the first own block since the start.
+    start_round: Option<Round>,
     status: HeartbeatStatus,
-    /// The first round of the current outage.
-    outage_round: Option<Round>,
-    saved_weight: u32,
+    saved_history: OutageHistory,
     next_save_round: Round,
 }
 
+fn is_recent(event_round: Option<Round>, round: Round) -> bool {
+    event_round.is_some_and(|event_round| round <= event_round + HEARTBEAT_TIMEOUT_ROUNDS)
+}
+
 impl OutageDetector {
-    /// After a start, the providers with the saved `expected_weight` are silent until they return.
-    pub fn new(expected_weight: u32) -> Self {
-        Self { peak_weight: expected_weight, saved_weight: expected_weight, ..Self::default() }
+    /// After a start, the providers that were running are silent until they return.
+    pub fn new(history: OutageHistory) -> Self {
+        let restore = |(&id, &is_stopping)| (id, LastHeartbeat { round: None, is_stopping });
+        Self {
+            heartbeats: history.providers.iter().map(restore).collect(),
+            probe_scope: history.probe_scope,
+            saved_history: history,
+            ..Self::default()
+        }
     }
 
     pub fn status(&self) -> HeartbeatStatus {
@@ -48,68 +94,104 @@ impl OutageDetector {
         if !Arc::ptr_eq(&self.samples, samples) {
             self.heartbeats.retain(|&provider, _| samples.contains(provider));
             self.samples = samples.clone();
-            // Providers that have left the samples are not silent.
-            if self.status.sample_size > 0 && !self.status.is_outage {
-                self.peak_weight = self.peak_weight.min(self.sum_weight(|_| true));
-            }
         }
     }
 
     pub fn record_heartbeat(&mut self, round: Round, provider: ProviderId, is_stopping: bool) {
         if self.samples.contains(provider) {
-            let heartbeat =
-                if is_stopping { LastHeartbeat::Stopping } else { LastHeartbeat::Received(round) };
-            self.heartbeats.insert(provider, heartbeat);
+            self.heartbeats.insert(provider, LastHeartbeat { round: Some(round), is_stopping });
         }
     }
 
-    /// Returns the greater weight, over both samples, of the members whose heartbeat `is_counted`.
-    fn sum_weight(&self, is_counted: impl Fn(LastHeartbeat) -> bool) -> u32 {
-        let sum_sample = |sample: &[ProviderId]| {
+    pub fn record_observation(&mut self, round: Round, observation: ApiObservation) {
+        match observation {
+            ApiObservation::ProbeSucceeded => {
+                (self.probe_success_round, self.has_last_probe_failed) = (Some(round), false);
+                self.probe_scope = ProbeScope::AllProviders;
+            }
+            ApiObservation::ProbeFailed => self.has_last_probe_failed = true,
+            ApiObservation::ProviderRefused => self.refusal_round = Some(round),
+        }
+    }
+
+    /// Returns the weight in each sample of the members whose last heartbeat `is_counted`.
+    fn sum_weights(&self, is_counted: impl Fn(&LastHeartbeat) -> bool) -> [u32; 2] {
+        [&self.samples.current, &self.samples.previous].map(|sample| {
             let heartbeats = sample.iter().filter_map(|provider| self.heartbeats.get(provider));
-            heartbeats.filter(|&&heartbeat| is_counted(heartbeat)).count() as u32
+            heartbeats.filter(|heartbeat| is_counted(heartbeat)).count() as u32
+        })
+    }
+
+    /// Returns the greater of those weights, because new members take time to learn that they are sampled.
+    fn find_max_weight(&self, is_counted: impl Fn(&LastHeartbeat) -> bool) -> u32 {
+        let [current, previous] = self.sum_weights(is_counted);
+        current.max(previous)
+    }
+
+    /// Forgets the silence that has used up the limit of the first deadline that it can endanger.
+    fn expire_silence(&mut self, config: &ProtocolConfig, round: Round) {
+        let start_round = *self.start_round.get_or_insert(round);
+        let max_rounds = 2 * config.parameters.period_rounds + config.max_pause_rounds;
+        let is_expired = |since: Option<Round>| round >= since.unwrap_or(start_round) + max_rounds;
+        self.heartbeats.retain(|_, heartbeat| !is_expired(heartbeat.round));
+        if self.has_last_probe_failed && is_expired(self.probe_success_round) {
+            self.probe_scope = ProbeScope::NoProvider;
+        }
+    }
+
+    /// Returns the evidence of an outage in `round`, if `served_weight` has recent heartbeats.
+    fn find_evidence(&self, round: Round, served_weight: u32) -> Option<&'static str> {
+        let sample_size = self.samples.current.len() as u32;
+        if sample_size == 0 {
+            return None;
+        }
+        if is_recent(self.refusal_round, round) {
+            return Some("this validator lacks the capacity for providers' TLS handshakes");
+        }
+        // A stopped provider may have started again, so it is not known to be unaffected.
+        let unaffected_weight = match self.probe_scope {
+            ProbeScope::UnknownProviders => self.find_max_weight(|_| true),
+            ProbeScope::AllProviders => served_weight,
+            ProbeScope::NoProvider => sample_size,
         };
-        sum_sample(&self.samples.current).max(sum_sample(&self.samples.previous))
+        if self.has_last_probe_failed
+            && !is_recent(self.probe_success_round.or(self.start_round), round)
+            && unaffected_weight < sample_size
+        {
+            return Some("sampled providers are silent, and the validators' APIs are unreachable");
+        }
+        let lost_weights = self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round));
+        let [lost_weight, known_weight] =
+            [lost_weights, self.sum_weights(|_| true)].map(|weights| weights.iter().sum::<u32>());
+        (2 * lost_weight > known_weight).then_some("most sampled providers have become silent")
     }
 
     /// Updates the status for the own block of `round`.
-    ///
-    /// There is an outage if less than half of the sample has recent heartbeats, and more than a
-    /// quarter of it has become silent without stopping. If no heartbeat is recent, any silent weight suffices.
     pub fn observe_round(&mut self, config: &ProtocolConfig, round: Round) {
-        let is_recent = |heartbeat| matches!(heartbeat, LastHeartbeat::Received(last) if round <= last + HEARTBEAT_TIMEOUT_ROUNDS);
-        let (sample_size, weight) = (self.samples.current.len() as u32, self.sum_weight(is_recent));
-        let explained_weight = self
-            .sum_weight(|heartbeat| is_recent(heartbeat) || heartbeat == LastHeartbeat::Stopping);
-        // By then the outage has used up the limit of the first deadline that it can endanger.
-        let max_rounds = 2 * config.parameters.period_rounds + config.max_pause_rounds;
-        if self.outage_round.is_some_and(|first| round >= first + max_rounds) {
-            self.peak_weight = 0;
-        }
-        self.peak_weight = self.peak_weight.min(sample_size).max(explained_weight);
-        let silent_weight = self.peak_weight - explained_weight;
-        let min_silent_weight = if weight == 0 { 1 } else { sample_size / 4 + 1 };
-        let is_outage = 2 * weight < sample_size && silent_weight >= min_silent_weight;
-        let expected_weight = weight + silent_weight;
-        match (self.status.is_outage, is_outage) {
-            (false, true) => warn!(
-                weight,
-                expected_weight, "requesting a pause, because sampled providers send no heartbeats"
-            ),
-            (true, false) => info!(weight, "no longer requesting a pause for missing heartbeats"),
+        self.expire_silence(config, round);
+        let weight = self.find_max_weight(|it| !it.is_stopping && is_recent(it.round, round));
+        let expected_weight = self.find_max_weight(|it| !it.is_stopping);
+        let evidence = self.find_evidence(round, weight);
+        match (self.status.is_outage, evidence) {
+            (false, Some(cause)) => warn!(weight, expected_weight, "requesting a pause: {cause}"),
+            (true, None) => info!(weight, "no longer requesting a pause for an outage"),
             _ => {}
         }
-        self.outage_round = is_outage.then(|| self.outage_round.unwrap_or(round));
+        let (sample_size, is_outage) = (self.samples.current.len() as u32, evidence.is_some());
         self.status = HeartbeatStatus { sample_size, weight, expected_weight, is_outage };
     }
 
-    /// Returns the weight to expect after a restart, if it must be saved with the own block of `round`.
-    /// It includes stopped providers, because they may start again while the API is unreachable.
-    pub fn take_unsaved_weight(&mut self, round: Round) -> Option<u32> {
-        let weight = self.peak_weight;
-        (weight != self.saved_weight && round >= self.next_save_round).then(|| {
-            (self.saved_weight, self.next_save_round) = (weight, round + SAVE_INTERVAL_ROUNDS);
-            weight
+    /// Returns the history, if it must be saved with the own block of `round`.
+    pub fn take_unsaved_history(&mut self, round: Round) -> Option<OutageHistory> {
+        if round < self.next_save_round {
+            return None;
+        }
+        let providers = self.heartbeats.iter().map(|(&id, it)| (id, it.is_stopping)).collect();
+        let history = OutageHistory { providers, probe_scope: self.probe_scope };
+        (history != self.saved_history).then(|| {
+            self.next_save_round = round + SAVE_INTERVAL_ROUNDS;
+            self.saved_history = history.clone();
+            history
         })
     }
 }

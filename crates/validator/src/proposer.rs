@@ -118,7 +118,7 @@ impl<Ticket> Proposer<Ticket> {
             settled_round: follower.order().settled_round(),
             ..EvaluatedPayload::default()
         });
-        proposer.outage_detector = OutageDetector::new(store.read_heartbeat_weight()?);
+        proposer.outage_detector = OutageDetector::new(store.read_outage_history()?);
         let mut signing_floor = store.read_signing_floor()?;
         if store.get_log_epoch() == epoch.index() {
             proposer.witness.restore_fragments(follower.order(), store)?;

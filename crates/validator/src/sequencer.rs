@@ -156,6 +156,12 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
+    pub fn handle_api_observation(&mut self, observation: crate::ApiObservation) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.handle_api_observation(&self.follower, observation);
+        }
+    }
+
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
         self.follower.handle_log_synced(now);

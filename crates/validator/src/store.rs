@@ -12,6 +12,8 @@ use proofledger_types::{
     ValidatorId,
 };
 
+use crate::OutageHistory;
+
 /// What validators attest about an evaluated commit. It is the same at every honest validator.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct CommitSummary {
@@ -86,8 +88,8 @@ pub enum LogCommand {
     SetSigningFloor(Option<Round>),
     /// Saves the next handover for ever. It must be durable before any later command is.
     SaveHandover(Arc<Handover>),
-    /// Replaces the value of [`Store::read_heartbeat_weight`].
-    SaveHeartbeatWeight(u32),
+    /// Replaces the value of [`Store::read_outage_history`].
+    SaveOutageHistory(OutageHistory),
     /// Marks later blocks and fragments as those of this epoch. In the same atomic step, the promise
     /// floor and a signing floor other than `None` become 0.
     StartEpoch(EpochIndex),
@@ -157,8 +159,8 @@ pub trait Store {
     /// 0 for a new network, and `None` for a lost or stale disk.
     fn read_signing_floor(&self) -> StoreResult<Option<Round>>;
 
-    /// Returns the weight of the sampled providers whose heartbeats the validator expects, at first 0.
-    fn read_heartbeat_weight(&self) -> StoreResult<u32>;
+    /// Returns the default until one has been saved.
+    fn read_outage_history(&self) -> StoreResult<OutageHistory>;
 
     /// Returns the last manifest that has been applied to the directory. It stays after its handover.
     fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {

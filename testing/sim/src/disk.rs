@@ -14,8 +14,8 @@ use proofledger_types::{
     decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, LoggedFragment, PendingRestart, Snapshot, SnapshotPins,
-    Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory, PendingRestart, Snapshot,
+    SnapshotPins, Store, StoreResult,
 };
 use rand::RngExt;
 
@@ -102,7 +102,7 @@ pub struct Disk {
     pending_restart: Option<Arc<PendingRestart>>,
     /// The files from before `pending_restart`.
     kept: Option<Rc<Disk>>,
-    heartbeat_weight: u32,
+    outage_history: OutageHistory,
     snapshot: Option<Arc<Snapshot>>,
     previous_snapshot: Option<Arc<Snapshot>>,
     /// The snapshots before `previous_snapshot` that were pinned at the last save.
@@ -165,7 +165,7 @@ impl Disk {
                 LogCommand::InstallSnapshot(snapshot) => self.save_snapshot(snapshot),
                 LogCommand::SetSigningFloor(floor) => self.signing_floor = floor,
                 LogCommand::SaveHandover(handover) => self.handovers.push(handover),
-                LogCommand::SaveHeartbeatWeight(weight) => self.heartbeat_weight = weight,
+                LogCommand::SaveOutageHistory(history) => self.outage_history = history,
                 LogCommand::StartEpoch(epoch) => {
                     self.log.push_back(LogEntry::EpochStart);
                     (self.log_epoch, self.promise_floor) = (epoch, Round(0));
@@ -346,8 +346,8 @@ impl Store for Disk {
         Ok(self.signing_floor)
     }
 
-    fn read_heartbeat_weight(&self) -> StoreResult<u32> {
-        Ok(self.heartbeat_weight)
+    fn read_outage_history(&self) -> StoreResult<OutageHistory> {
+        Ok(self.outage_history.clone())
     }
 
     fn read_pending_restart(&self) -> StoreResult<Option<PendingRestart>> {

@@ -149,6 +149,7 @@ pub struct ConnectionMetrics {
     pub displaced_connections: Counter,
     pub key_exchanges: Counter,
     pub refused_handshakes: Counter,
+    pub refused_provider_handshakes: Counter,
 }
 
 pub struct ResourceTable {
@@ -291,11 +292,24 @@ impl ResourceTable {
         while stage == StageId::Queued
             && let Some(outdated) = index.handshakes.find_outdated(now)
         {
+            self.count_refusal(index.handshakes.get_client(outdated));
             index.close_connection(outdated);
-            self.metrics.refused_handshakes.inc();
         }
         let admission = index.handshakes.find_room(client, stage, now);
-        admission.inspect_err(|_| _ = self.metrics.refused_handshakes.inc())
+        admission.inspect_err(|_| self.count_refusal(Some(client)))
+    }
+
+    /// Only the first use of a provider's credential counts as its handshake. Those have their own
+    /// room, so neither strangers nor replays cause such a refusal.
+    fn count_refusal(&self, client: Option<ClientId>) {
+        self.metrics.refused_handshakes.inc();
+        if let Some(ClientId::AccountHandshakes {
+            account: Account::Provider(_),
+            is_repeated: false,
+        }) = client
+        {
+            self.metrics.refused_provider_handshakes.inc();
+        }
     }
 }
 

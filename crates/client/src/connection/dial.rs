@@ -73,6 +73,10 @@ impl ConnectionSettings {
         Ok(Self { tls: build_tls(config, ValidityCheck::Skipped)?, ..self.clone() })
     }
 
+    pub(super) fn ignore_certificates(&self, config: &ClientConfig) -> Result<Self, ClientError> {
+        Ok(Self { tls: build_tls(config, ValidityCheck::AnyCertificate)?, ..self.clone() })
+    }
+
     /// Returns whether a background request may dial a validator that has refused its last handshake.
     /// Other validators are exempt, so faulty ones cannot keep the client from them.
     pub(super) fn admit_busy_dial(&self) -> bool {

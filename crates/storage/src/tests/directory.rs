@@ -179,17 +179,22 @@ fn used_bytes_include_the_data_of_an_abandoned_history() {
 }
 
 #[test]
-fn heartbeat_weight_survives_a_restart_and_its_damage_prevents_no_start() {
+fn outage_history_survives_a_restart_and_its_damage_prevents_no_start() {
+    use proofledger_validator::{OutageHistory, ProbeScope};
+
     let directory = DataDirectory::new();
-    let read_weight = || directory.open_storage().unwrap().0.read_heartbeat_weight().unwrap();
-    assert_eq!(read_weight(), 0);
-    for weight in [128, 7] {
-        let command = LogCommand::SaveHeartbeatWeight(weight);
+    let read_history = || directory.open_storage().unwrap().0.read_outage_history().unwrap();
+    assert_eq!(read_history(), OutageHistory::default());
+    for provider_count in [128, 7] {
+        let providers = (0..provider_count).map(|id| (proofledger_types::ProviderId(id), id == 1));
+        let history =
+            OutageHistory { providers: providers.collect(), probe_scope: ProbeScope::AllProviders };
+        let command = LogCommand::SaveOutageHistory(history.clone());
         directory.open_storage().unwrap().1.execute([command, LogCommand::Sync]).unwrap();
-        assert_eq!(read_weight(), weight);
+        assert_eq!(read_history(), history);
     }
     for contents in [&[][..], &[7; 40]] {
-        fs::write(directory.path().join("heartbeat-weight"), contents).unwrap();
-        assert_eq!(read_weight(), u32::MAX);
+        fs::write(directory.path().join("outage-history"), contents).unwrap();
+        assert_eq!(read_history(), OutageHistory::default());
     }
 }

@@ -54,7 +54,7 @@ fn compute_contents(commands: &[LogCommand]) -> Contents {
             | LogCommand::AppendPayload(..)
             | LogCommand::SetPromiseFloor(_)
             | LogCommand::SaveHandover(_)
-            | LogCommand::SaveHeartbeatWeight(_)
+            | LogCommand::SaveOutageHistory(_)
             | LogCommand::InstallSnapshot(_)
             | LogCommand::Sync => {}
         }

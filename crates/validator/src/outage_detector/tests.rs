@@ -1,6 +1,11 @@
 use std::ops::Range;
 
+use super::ApiObservation::{ProbeFailed, ProbeSucceeded, ProviderRefused};
 use super::*;
+
+const TIMEOUT: usize = HEARTBEAT_TIMEOUT_ROUNDS as usize;
+/// Two periods and `max_pause_rounds`, by default.
+const EXPIRY_ROUNDS: usize = 2 * 36_000 + 32 * 600;
 
 fn build_samples(current: Range<u32>, previous: Range<u32>) -> Arc<HeartbeatSamples> {
     let [current, previous] = [current, previous].map(|ids| ids.map(ProviderId).collect());
@@ -11,26 +16,36 @@ fn build_samples(current: Range<u32>, previous: Range<u32>) -> Arc<HeartbeatSamp
 struct Fixture {
     detector: OutageDetector,
     round: Round,
+    /// The result of the probe in each round.
+    probe: ApiObservation,
 }
 
 impl Fixture {
-    fn new(saved_weight: u32) -> Self {
-        let mut detector = OutageDetector::new(saved_weight);
+    fn new(probe: ApiObservation) -> Self {
+        let mut detector = OutageDetector::default();
         detector.set_samples(&build_samples(0..128, 0..128));
-        Self { detector, round: Round(0) }
+        Self { detector, round: Round(0), probe }
+    }
+
+    /// Returns a healthy network in which `providers` have sent heartbeats.
+    fn start_providers(providers: Range<u32>) -> Self {
+        let mut fixture = Self::new(ProbeSucceeded);
+        assert_eq!(fixture.run_rounds(providers, 100), 0);
+        fixture
     }
 
     /// Returns how many of the next `round_count` rounds have an outage, if `providers` send a
     /// heartbeat in each.
-    fn run_rounds(&mut self, providers: Range<u32>, round_count: u64) -> usize {
+    fn run_rounds(&mut self, providers: Range<u32>, round_count: usize) -> usize {
         let config = ProtocolConfig::default();
-        let has_outage = |_: &u64| {
+        let has_outage = |_: &usize| {
             self.round += 1;
             for provider in providers.clone() {
                 self.detector.record_heartbeat(self.round, ProviderId(provider), false);
             }
+            self.detector.record_observation(self.round, self.probe);
             self.detector.observe_round(&config, self.round);
-            self.detector.take_unsaved_weight(self.round);
+            self.detector.take_unsaved_history(self.round);
             self.detector.status().is_outage
         };
         (0..round_count).filter(has_outage).count()
@@ -40,147 +55,186 @@ impl Fixture {
         providers.for_each(|id| self.detector.record_heartbeat(self.round, ProviderId(id), true));
     }
 
-    fn restart(&self) -> Self {
-        Self::new(self.detector.saved_weight)
+    fn restart_with(&self, probe: ApiObservation) -> Self {
+        let mut detector = OutageDetector::new(self.detector.saved_history.clone());
+        detector.set_samples(&self.detector.samples);
+        Self { detector, round: self.round, probe }
     }
 }
 
 #[test]
-fn outage_needs_less_than_half_of_the_sample_and_a_quarter_that_became_silent() {
-    for (before, after, is_outage) in [
-        (128, 64, false),
-        (128, 63, true),
-        (96, 63, true),
-        (95, 63, false),
-        (34, 1, true),
-        (33, 1, false),
-        (1, 0, true),
-    ] {
-        let mut fixture = Fixture::new(0);
-        assert_eq!(fixture.run_rounds(0..before, 10), 0);
-        let expected_count = if is_outage { 100 - HEARTBEAT_TIMEOUT_ROUNDS as usize } else { 0 };
+fn silence_beside_reachable_apis_is_an_outage_only_if_it_is_that_of_most_known_providers() {
+    for (before, after, is_outage) in
+        [(128, 64, false), (128, 63, true), (96, 48, false), (96, 47, true), (1, 0, true)]
+    {
+        let mut fixture = Fixture::start_providers(0..before);
+        let expected_count = if is_outage { 100 - TIMEOUT } else { 0 };
         assert_eq!(fixture.run_rounds(0..after, 100), expected_count, "{before} to {after}");
         assert_eq!(fixture.run_rounds(0..before, 10), 0);
     }
 }
 
 #[test]
-fn clients_without_heartbeats_cause_no_pause() {
-    let mut fixture = Fixture::new(0);
+fn failed_probes_show_an_outage_that_spares_any_share_of_the_sample() {
+    for spared_count in [0, 70, 90, 122, 127] {
+        let mut fixture = Fixture::start_providers(0..128);
+        fixture.probe = ProbeFailed;
+        assert_eq!(fixture.run_rounds(0..spared_count, 100), 100 - TIMEOUT, "{spared_count}");
+        assert!(fixture.restart_with(ProbeFailed).run_rounds(0..spared_count, 100) >= 99 - TIMEOUT);
+        assert_eq!(fixture.run_rounds(0..128, 10), 0);
+    }
+}
+
+#[test]
+fn failed_probes_show_an_outage_that_no_heartbeat_preceded() {
+    for spared_count in [0, 70, 127] {
+        let mut fixture = Fixture::new(ProbeFailed);
+        assert_eq!(fixture.run_rounds(0..spared_count, 100), 99 - TIMEOUT, "{spared_count}");
+        fixture.probe = ProbeSucceeded;
+        assert_eq!(fixture.run_rounds(0..spared_count, 10), 0);
+    }
+}
+
+#[test]
+fn failed_probes_show_an_outage_after_a_clean_stop_of_all_providers() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.stop_providers(0..128);
     assert_eq!(fixture.run_rounds(0..0, 100), 0);
-    assert_eq!(fixture.restart().run_rounds(0..0, 100), 0);
+    assert_eq!(fixture.restart_with(ProbeFailed).run_rounds(0..0, 100), 99 - TIMEOUT);
+    fixture.probe = ProbeFailed;
+    assert_eq!(fixture.run_rounds(0..0, 100), 100 - TIMEOUT);
+}
+
+#[test]
+fn refused_handshake_is_an_outage_although_the_whole_sample_is_served() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.detector.record_observation(fixture.round, ProviderRefused);
+    assert_eq!(fixture.run_rounds(0..128, 100), TIMEOUT);
+}
+
+#[test]
+fn permanent_firewall_between_validators_pauses_no_healthy_network() {
+    let mut fixture = Fixture::new(ProbeFailed);
+    assert_eq!(fixture.run_rounds(0..0, TIMEOUT) + fixture.run_rounds(0..128, 100), 0);
+    assert_eq!(fixture.run_rounds(0..100, 100), 0, "a minority has crashed");
+    let mut restarted = fixture.restart_with(ProbeFailed);
+    assert_eq!(restarted.run_rounds(0..100, 100), 0);
+    restarted.detector.set_samples(&build_samples(128..256, 0..128));
+    assert_eq!(restarted.run_rounds(0..100, 100), 0, "new members have not learned of the sample");
+}
+
+/// That equals an outage which spares all others.
+#[test]
+fn firewall_between_validators_beside_an_absent_provider_pauses_only_once() {
+    let mut fixture = Fixture::new(ProbeFailed);
+    assert_eq!(fixture.run_rounds(0..1, 100_000), EXPIRY_ROUNDS - TIMEOUT - 1);
+    let mut fixture = fixture.restart_with(ProbeFailed);
+    assert_eq!(fixture.run_rounds(0..1, 100), 0);
+    fixture.detector.record_observation(fixture.round, ProbeSucceeded);
+    assert_eq!(fixture.run_rounds(0..1, 100), 100 - TIMEOUT);
+}
+
+#[test]
+fn overdue_probe_is_no_failed_probe() {
+    let mut fixture = Fixture::start_providers(0..0);
+    fixture.detector.observe_round(&ProtocolConfig::default(), fixture.round + 1000);
+    assert!(!fixture.detector.status().is_outage);
+}
+
+#[test]
+fn clients_without_heartbeats_cause_no_pause() {
+    let fixture = Fixture::start_providers(0..0);
+    assert_eq!(fixture.restart_with(ProbeSucceeded).run_rounds(0..0, 100), 0);
 }
 
 #[test]
 fn providers_outside_the_samples_have_no_weight() {
-    let mut fixture = Fixture::new(128);
-    assert_eq!(fixture.run_rounds(128..1000, 10), 10);
-    assert!(fixture.detector.heartbeats.is_empty());
+    let mut fixture = Fixture::start_providers(0..128);
+    assert_eq!(fixture.run_rounds(128..1000, 100), 100 - TIMEOUT);
+    assert_eq!(fixture.detector.heartbeats.len(), 128);
 }
 
 #[test]
 fn sample_rotation_causes_no_pause() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
-    fixture.detector.set_samples(&build_samples(128..256, 0..128));
-    assert_eq!(fixture.run_rounds(0..128, 150) + fixture.run_rounds(0..256, 10), 0);
-    fixture.detector.set_samples(&build_samples(256..384, 128..256));
+    let mut fixture = Fixture::start_providers(0..128);
+    assert_eq!(fixture.run_rounds(0..127, 100), 0);
+    fixture.detector.set_samples(&build_samples(127..255, 0..128));
+    assert_eq!(fixture.run_rounds(0..127, 150) + fixture.run_rounds(0..256, 10), 0);
+    fixture.detector.set_samples(&build_samples(256..384, 127..255));
     assert_eq!(fixture.detector.heartbeats.len(), 128);
     assert_eq!(fixture.run_rounds(128..256, 150), 0);
 }
 
 #[test]
 fn only_provider_with_heartbeats_causes_no_pause_by_leaving_the_samples() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..1, 10);
+    let mut fixture = Fixture::start_providers(0..1);
     fixture.detector.set_samples(&build_samples(128..256, 0..128));
     assert_eq!(fixture.run_rounds(0..1, 100), 0);
     fixture.detector.set_samples(&build_samples(256..384, 128..256));
-    assert_eq!(fixture.run_rounds(0..0, 100) + fixture.restart().run_rounds(0..0, 10), 0);
+    assert_eq!(fixture.run_rounds(0..0, 100), 0);
+    assert_eq!(fixture.restart_with(ProbeSucceeded).run_rounds(0..0, 10), 0);
 }
 
 #[test]
-fn outage_of_a_small_provider_is_detected_beside_stopped_ones_and_across_a_rotation() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
-    fixture.stop_providers(25..128);
-    assert_eq!(fixture.run_rounds(0..25, 100) + fixture.run_rounds(0..0, 20), 0);
-    fixture.detector.set_samples(&build_samples(128..256, 0..128));
-    assert_eq!(fixture.run_rounds(0..0, 100), 80);
-    fixture.detector.set_samples(&build_samples(256..384, 128..256));
-    assert_eq!(fixture.run_rounds(0..0, 100), 100);
+fn outage_lasts_through_a_sample_rotation_until_its_limit() {
+    for probe in [ProbeSucceeded, ProbeFailed] {
+        let mut fixture = Fixture::start_providers(0..128);
+        fixture.detector.set_samples(&build_samples(128..256, 0..128));
+        fixture.probe = probe;
+        assert_eq!(fixture.run_rounds(0..0, 100_000), EXPIRY_ROUNDS - TIMEOUT - 1);
+        assert_eq!(fixture.restart_with(probe).run_rounds(0..0, 100), 0);
+    }
 }
 
 #[test]
-fn outage_lasts_through_sample_rotations_until_its_limit() {
-    let mut fixture = Fixture::new(128);
-    fixture.detector.set_samples(&build_samples(256..384, 128..256));
-    assert_eq!(fixture.run_rounds(0..0, 100_000), 2 * 36_000 + 32 * 600);
-    assert_eq!(fixture.restart().run_rounds(0..0, 10), 0);
-}
-
-#[test]
-fn restarted_validator_detects_an_outage_that_spares_one_provider() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
-    fixture.run_rounds(0..1, 100);
-    let mut fixture = fixture.restart();
+fn restarted_validator_requests_a_pause_until_half_of_the_providers_have_returned() {
+    let mut fixture = Fixture::start_providers(0..128).restart_with(ProbeSucceeded);
     assert_eq!(fixture.run_rounds(0..1, 100), 100);
-    assert_eq!(fixture.restart().run_rounds(0..1, 100), 100);
+    assert_eq!(fixture.restart_with(ProbeSucceeded).run_rounds(0..63, 100), 100);
     assert_eq!(fixture.run_rounds(0..64, 10), 0);
 }
 
 #[test]
 fn providers_that_stop_on_purpose_cause_no_pause() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
+    let mut fixture = Fixture::start_providers(0..128);
     fixture.stop_providers(0..128);
     assert_eq!(fixture.run_rounds(0..0, 100), 0);
-    assert_eq!(fixture.restart().run_rounds(0..0, 100), 100, "a restart expects them again");
+    assert_eq!(fixture.restart_with(ProbeSucceeded).run_rounds(0..0, 100), 0);
     fixture.run_rounds(0..128, 10);
-    assert_eq!(fixture.run_rounds(0..0, 100), 60, "a provider that has returned is expected again");
+    assert_eq!(fixture.run_rounds(0..0, 100), 100 - TIMEOUT, "they are expected again");
 }
 
 #[test]
-fn stopped_providers_hide_no_outage_of_the_others() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
-    fixture.run_rounds(0..80, 40);
-    for _ in 0..100 {
-        fixture.stop_providers(0..80);
-        assert_eq!(fixture.run_rounds(0..0, 1), 1);
-        fixture.run_rounds(0..80, 1);
-    }
+fn restart_beside_a_stopped_majority_causes_no_pause() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.stop_providers(51..128);
+    assert_eq!(fixture.run_rounds(0..51, 100), 0);
+    assert_eq!(fixture.restart_with(ProbeSucceeded).run_rounds(0..51, 100), 0);
+}
+
+#[test]
+fn silence_of_a_small_provider_beside_stopped_ones_is_an_outage_only_if_probes_fail() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.stop_providers(6..128);
+    assert_eq!(fixture.run_rounds(0..0, 100), 0);
+    fixture.probe = ProbeFailed;
+    assert_eq!(fixture.run_rounds(0..0, 100), 100 - TIMEOUT);
 }
 
 #[test]
 fn empty_sample_ends_the_outage() {
-    let mut fixture = Fixture::new(128);
+    let mut fixture = Fixture::start_providers(0..128);
     fixture.detector.set_samples(&build_samples(0..0, 0..128));
-    assert_eq!(fixture.run_rounds(0..0, 10), 0);
-    fixture.detector.set_samples(&build_samples(0..128, 0..0));
-    assert_eq!(fixture.run_rounds(0..0, 10), 0);
+    fixture.probe = ProviderRefused;
+    assert_eq!(fixture.run_rounds(0..0, 100), 0);
 }
 
 #[test]
-fn expected_weight_is_saved_at_most_every_10_rounds() {
-    let mut fixture = Fixture::new(0);
-    let saved_weights = (1..=21).map(|weight| {
-        fixture.run_rounds(0..weight, 1);
-        fixture.detector.saved_weight
+fn history_is_saved_at_most_every_10_rounds() {
+    let mut fixture = Fixture::new(ProbeSucceeded);
+    let saved_counts = (1..=21).map(|count| {
+        fixture.run_rounds(0..count, 1);
+        fixture.detector.saved_history.providers.len()
     });
-    assert_eq!(Vec::from_iter(saved_weights), [&[1; 10][..], &[11; 10], &[21]].concat());
-}
-
-/// Forgetting the stopped providers instead would slash them if they had started behind a firewall.
-#[test]
-fn known_issue_restart_beside_a_stopped_majority_pauses_a_healthy_network() {
-    let mut fixture = Fixture::new(0);
-    fixture.run_rounds(0..128, 10);
-    fixture.stop_providers(51..128);
-    assert_eq!(fixture.run_rounds(0..51, 100), 0);
-    let outage_count = fixture.restart().run_rounds(0..51, 100);
-    proofledger_expected_failure::expect_failure("rounds are paused", || {
-        assert!(outage_count == 0, "{outage_count} rounds are paused")
-    });
+    assert_eq!(Vec::from_iter(saved_counts), [&[1; 10][..], &[11; 10], &[21]].concat());
 }

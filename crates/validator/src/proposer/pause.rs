@@ -4,8 +4,8 @@ use proofledger_types::api::HeartbeatStatus;
 use proofledger_types::{ProviderId, QueueDelay, Round};
 
 use super::Proposer;
-use crate::LogCommand;
 use crate::follower::Follower;
+use crate::{ApiObservation, LogCommand};
 
 impl<Ticket> Proposer<Ticket> {
     pub fn get_heartbeat_status(&self) -> HeartbeatStatus {
@@ -23,12 +23,16 @@ impl<Ticket> Proposer<Ticket> {
         self.outage_detector.record_heartbeat(round, provider, is_stopping);
     }
 
+    pub fn handle_api_observation(&mut self, follower: &Follower, observation: ApiObservation) {
+        self.outage_detector.record_observation(follower.consensus().highest_round(), observation);
+    }
+
     /// Updates the outage detection for the own block of `round`.
     pub(super) fn detect_outage(&mut self, follower: &mut Follower, round: Round) {
         self.outage_detector.set_samples(&follower.deadline_clock().heartbeat_samples);
         self.outage_detector.observe_round(self.epoch.config(), round);
-        if let Some(weight) = self.outage_detector.take_unsaved_weight(round) {
-            follower.append_to_log(LogCommand::SaveHeartbeatWeight(weight), 0);
+        if let Some(history) = self.outage_detector.take_unsaved_history(round) {
+            follower.append_to_log(LogCommand::SaveOutageHistory(history), 0);
         }
     }
 

@@ -120,6 +120,22 @@ impl Simulation<'_> {
         loss_percent.is_some_and(|percent| self.random.random_ratio(percent, 100))
     }
 
+    /// Probes fail while outages drop all packets of validators with two thirds of stake.
+    pub(super) fn model_api_probe(&self) -> proofledger_validator::ApiObservation {
+        use proofledger_validator::ApiObservation::{ProbeFailed, ProbeSucceeded};
+
+        let committee = self.chain.genesis_epoch().committee();
+        let is_unreachable = |&validator: &ValidatorIndex| {
+            self.iter_active_faults().any(|fault| {
+                matches!(fault.kind, FaultKind::ApiOutage { loss_percent: 100, .. })
+                    && fault.validators.contains(&validator)
+            })
+        };
+        let unreachable = committee.iter_validators().filter(is_unreachable);
+        let stake = unreachable.map(|validator| committee.get_stake(validator)).sum();
+        if committee.is_quorum(stake) { ProbeFailed } else { ProbeSucceeded }
+    }
+
     pub(super) fn handle_api_event(&mut self, event: ApiEvent) {
         if self.is_api_event_lost(&event) {
             return self.schedule_within(MAX_RETRANSMISSION_DELAY, Event::Api(event));

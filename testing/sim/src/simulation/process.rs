@@ -135,6 +135,7 @@ impl Simulation<'_> {
         while let Some(input) = process.inbox.pop_front() {
             self.handle_input(process, local_time, input)?;
         }
+        process.sequencer.handle_api_observation(self.model_api_probe());
         self.advance_requests(process)?;
         let count_unsent_bytes = |peer| self.network.count_unsent_bytes(id.validator, peer);
         process.sequencer.update_unsent_bytes(count_unsent_bytes);

@@ -1,7 +1,6 @@
 //! Faults between the providers and the validators, while rounds advance. The checker allows the SDK's
 //! providers no miss.
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{Round, Stake, ValidatorId};
 
@@ -82,14 +81,14 @@ fn api_outage_causes_a_miss_without_heartbeats() {
     assert!(violation.contains("the SDK missed"), "{violation}");
 }
 
-/// No heartbeat precedes the outage, so validators cannot tell it from providers that never start.
+/// No heartbeat precedes the outage, so only the probes tell it from providers that never start.
 #[test]
-fn known_issue_api_outage_from_genesis_causes_no_slash() {
+fn api_outage_from_genesis_causes_no_slash() {
     let mut schedule = Schedule::new(0, 4);
     start_market(&mut schedule, 9);
     let outage = build_outage(Direction::Both, 100, 0..4).with_duration_ms(40_000);
     schedule.faults = vec![Fault { round: Round(1), ..outage }];
-    expect_failure("the SDK missed", || _ = run_checked(&schedule));
+    assert_ne!(run_checked(&schedule).counters.get(Counter::Slashes), 0, "the cheater escaped");
 }
 
 /// The APIs return 12 s after the peer connections, and so after the original deadline.

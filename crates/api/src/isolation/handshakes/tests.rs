@@ -8,7 +8,7 @@ use proofledger_types::api::{Account, Credential};
 use proofledger_types::{ProviderId, Signature};
 
 use super::*;
-use crate::isolation::{Connection, ResourceTable};
+use crate::isolation::{Connection, ConnectionMetrics, ResourceTable};
 
 const TICK: Duration = Duration::from_millis(10);
 const KEY_EXCHANGES_PER_TICK: usize = 10;
@@ -16,6 +16,7 @@ const KEY_EXCHANGES_PER_TICK: usize = 10;
 /// A validator that does 1,000 key exchanges a second.
 struct Server {
     table: Arc<ResourceTable>,
+    metrics: ConnectionMetrics,
     now: Instant,
     arrival_count: u32,
     /// With each connection, the time from its key exchange to its first request.
@@ -28,8 +29,10 @@ struct Server {
 impl Server {
     fn new() -> Self {
         let config = toml::from_str("tls = { certificate_file = '', key_file = '' }").unwrap();
+        let metrics = ConnectionMetrics::default();
         Self {
-            table: ResourceTable::new(config, Default::default()),
+            table: ResourceTable::new(config, metrics.clone()),
+            metrics,
             now: Instant::now(),
             arrival_count: 0,
             queued: VecDeque::new(),
@@ -170,4 +173,26 @@ fn connections_without_a_client_hello_displace_no_handshake_and_share_its_limit(
     let silent = Vec::from_iter((0..10_000).map(connect));
     let silent_count = silent.iter().filter(|connection| !connection.closed.is_cancelled()).count();
     assert_eq!([count_open(&server), silent_count], [handshake_count, 4096 - handshake_count]);
+}
+
+#[test]
+fn only_an_excess_of_providers_counts_as_their_refusal() {
+    for (provider_count, stranger_count, expected) in
+        [(5, 0, false), (1, 100, false), (20, 0, true)]
+    {
+        let mut server = Server::new();
+        for _ in 0..500 {
+            for index in 0..provider_count + stranger_count {
+                server.offer_handshake(None, index < provider_count, Some(TICK));
+            }
+            // The fair queue gives the handshakes of accounts a share of their own.
+            let is_stranger = |(it, _): &(Arc<Connection>, _)| {
+                !matches!(it.get_client().id, ClientId::AccountHandshakes { .. })
+            };
+            server.queued.make_contiguous().sort_by_key(is_stranger);
+            server.run_tick();
+        }
+        assert_eq!(server.metrics.refused_handshakes.get() > 0, provider_count != 5);
+        assert_eq!(server.metrics.refused_provider_handshakes.get() > 0, expected);
+    }
 }

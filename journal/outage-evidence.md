@@ -1,0 +1,42 @@
+# Evidence of an outage
+
+**Problem.** The first [pause rule](pause-rule.md) took an outage from heartbeats alone, and an [independent test](review-pause.md) slashed honest providers twice where release 0.4.0 did not: in an outage that no heartbeat preceded,
+and in one that spared providers with 55% of the slots. A third way was known from reasoning: a validator short of CPU time lets the sampled daemons in first, since they dial most often, and then keeps the last ones out without a pause.
+Two patches to the thresholds had each caused a false pause.
+
+**Cause.** Every one of these has a twin with the same heartbeats and the opposite right answer. An outage from genesis equals providers that never start. A spared 55% equals a crash of 45%. No threshold separates twins, so the rule needed a second input.
+
+**Decision.** A validator requests a pause while a provider is cut off and somebody whom it does not control sees the same fault: the validator itself, the other validators as new clients of each other's APIs, or most other providers.
+The stored peak weight, the thresholds of a half and a quarter, and the special case of no heartbeat are gone. The detector keeps the last heartbeat of each sampled provider.
+
+## Options
+
+None of the rejected ones was built. Each fails the scenario that is named.
+
+| Option | Why not |
+| --- | --- |
+| Pause until the first heartbeat | It pauses every healthy start, and a network whose providers never start for the whole limit. It does nothing for a spared majority |
+| Probes as the only evidence | A firewall that lets validators through and no provider pauses deadlines today, and would slash everybody |
+| Probes without silent providers | Any firewall between validators pauses a healthy network |
+| Probes for the lockout too | A probe has no account, so it waits in another queue than daemons do. With half of the handshakes refused, four tries in 40 rounds succeed in 94% of the windows (computed). The validator knows of its own refusals for free |
+| Refusals only while a sampled provider is silent | The sampled ones are in first |
+| Any refused handshake | Strangers could then pause deadlines without keeping a provider out |
+| Decide by the majority of a small sample of validators | Byzantine validators with just under 1/3 need only one honest request, and a sample of 3 is mostly theirs with a probability of 26% |
+| Probe all validators in each interval, as version 4 did | 100 handshakes a second at each validator, or 6% of an API thread with RSA (computed) |
+| Others probe this validator, and it counts their heartbeats | It needs authenticated probes, so a new format, and n/3 of them per timeout |
+| Stop a TLS probe at the certificate, as version 4 did | A proxy whose validator is unreachable would answer |
+| Ignore probes that have never succeeded | That is the outage from genesis |
+| Tell a killed daemon from a dropped one by its closed connection | A proxy closes connections in both cases |
+
+A sample can only confirm the last result of probing all validators. That makes a failure exact and a success cheap: 3 probes per interval in any steady state, also with a third of the validators down.
+A probe counts as failed only if the last one failed and none has succeeded for 40 rounds, so validators that start a second apart, or a starved thread, request nothing.
+
+## Twins that remain
+
+| Twins | Choice |
+| --- | --- |
+| A firewall between validators since genesis beside a provider that never runs; an outage since genesis that spares the others | Pause, as the lesser harm. It ends after `2 * period_rounds + max_pause_rounds`, and a restart does not repeat it. Providers that were heard through that firewall cause no pause by crashing later |
+| A small daemon is killed beside cleanly stopped ones; it is cut off by a firewall that lets validators through | No pause. The previous rule paused both, which let 5% of the slots pause a healthy network |
+| Validators restart beside cleanly stopped providers; those have started again behind such a firewall | No pause. The previous rule paused both, for 2.5 hours by default |
+
+The last two slash a provider that the previous rule protected, but only behind a firewall with an exception for validators.
