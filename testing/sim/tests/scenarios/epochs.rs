@@ -241,7 +241,8 @@ fn rolling_upgrade_takes_effect_once_a_quorum_has_the_new_binary() {
         let build_fault = |(index, duration_ms)| {
             Fault::new(kind.clone(), [index], Round(1)).with_duration_ms(duration_ms)
         };
-        schedule.faults = (0..4).zip([300, 600, 9000, 10_500]).map(build_fault).collect();
+        // The third validator completes the quorum about five rounds after `CLOSE`.
+        schedule.faults = (0..4).zip([300, 600, 9800, 10_500]).map(build_fault).collect();
     });
     for report in &reports {
         assert_eq!(get_last_close(report).round, CLOSE + PERIOD_ROUNDS);
