@@ -190,11 +190,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
             "Sampled weight that has sent heartbeats and has not stopped",
             heartbeats.expected_weight.into(),
         ),
-        (
-            "heartbeat_outage",
-            "1 while an outage requests a pause",
-            heartbeats.is_outage.into(),
-        ),
+        ("heartbeat_outage", "1 while an outage requests a pause", heartbeats.is_outage.into()),
         ("owed_proofs", "Proofs owed in the open period", ledger.owed_count.into()),
         ("counted_proofs", "Proofs counted in the open period", ledger.proved_count.into()),
         ("connected_stake", "Stake of this validator and its connected peers", connected_stake.0),

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use proofledger_client::ApiProbe;
 use proofledger_types::api::compute_heartbeat_interval;
-use proofledger_types::{Chain, Epoch, Stake, ValidatorId};
+use proofledger_types::{Chain, Roster, Stake, ValidatorId};
 use proofledger_validator::ApiObservation;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
@@ -32,7 +32,7 @@ pub(crate) async fn monitor_apis(
     let (period, probe) = (compute_heartbeat_interval(parameters), ApiProbe::new(parameters));
     let (probe, book_owner) = (Arc::new(probe), chain.clone());
     let is_reachable = move |validator| {
-        let api_url = book_owner.address_book().get_addresses(validator).api_url.clone();
+        let api_url = book_owner.get_addresses(validator).api_url.clone();
         let probe = probe.clone();
         async move { probe.is_reachable(validator, &api_url).await }
     };
@@ -47,7 +47,7 @@ pub(crate) async fn monitor_apis(
     let report_probes = repeat_every(period, async || {
         let epoch = chain.latest_epoch();
         if epoch.config().heartbeat_sample_size > 0 {
-            report(match prober.probe_committee(&list_stakes(epoch)).await {
+            report(match prober.probe_committee(&list_stakes(epoch.roster())).await {
                 true => ApiObservation::ProbeSucceeded,
                 false => ApiObservation::ProbeFailed,
             });
@@ -65,9 +65,8 @@ async fn repeat_every(period: Duration, mut step: impl AsyncFnMut()) {
     }
 }
 
-fn list_stakes(epoch: &Epoch) -> Vec<(ValidatorId, Stake)> {
-    let get_entry = |index| (epoch.get_member(index).id, epoch.committee().get_stake(index));
-    epoch.committee().iter_validators().map(get_entry).collect()
+fn list_stakes(roster: &Roster) -> Vec<(ValidatorId, Stake)> {
+    roster.iter_validators().map(|validator| (validator, roster.get_stake(validator))).collect()
 }
 
 struct CommitteeProber<F> {

@@ -233,3 +233,22 @@ async fn session_proves_through_a_server_that_offers_only_http1() {
         assert!(request.headers.contains_key(CREDENTIAL_HEADER));
     }
 }
+
+#[tokio::test]
+async fn probe_accepts_an_untrusted_certificate_but_no_error_and_reuses_no_connection() {
+    let key = KeyPair::generate().unwrap();
+    let certificate = build_ca_parameters("other.invalid", None).self_signed(&key).unwrap();
+    let (network, _) =
+        start_server(&certificate, &key, None, |request| match request.validator.0 {
+            0 => Response::Body(b"{}".into()),
+            _ => Response::ProxyError,
+        })
+        .await;
+    let probe = proofledger_client::ApiProbe::new(network.chain.latest_epoch().parameters());
+    for validator in [0, 1, 0].map(ValidatorId) {
+        let api_url = &network.chain.get_addresses(validator).api_url;
+        assert_eq!(probe.is_reachable(validator, api_url).await, validator.0 == 0);
+    }
+    assert_eq!(network.list_requests("/v1/heartbeats").len(), 3);
+    wait_until(async || network.count_open_connections() == 0).await;
+}

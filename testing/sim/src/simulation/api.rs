@@ -124,8 +124,8 @@ impl Simulation<'_> {
     pub(super) fn model_api_probe(&self) -> proofledger_validator::ApiObservation {
         use proofledger_validator::ApiObservation::{ProbeFailed, ProbeSucceeded};
 
-        let committee = self.chain.genesis_epoch().committee();
-        let is_unreachable = |&validator: &ValidatorIndex| {
+        let committee = self.chain.latest_epoch().roster();
+        let is_unreachable = |&validator: &ValidatorId| {
             self.iter_active_faults().any(|fault| {
                 matches!(fault.kind, FaultKind::ApiOutage { loss_percent: 100, .. })
                     && fault.validators.contains(&validator)
