@@ -32,13 +32,13 @@ The checker would accept the run if it noticed a restart of 103 ms in round 767,
 
 `known_issue_upgrade_starts_without_a_supporter_that_lagged_and_then_stopped` shows the longer timeout after a lag, beside a control without the lag.
 
-**Byzantine validators can prolong one false positive (open).** Seed 20001222 and 6 of 276 other timings of it miss the limit, by several periods. Logging the guard's inputs showed that every stale supporter was Byzantine, and that the only live honest one was the validator itself.
+**Byzantine validators can prolong one false positive.** Seed 20001222 and 6 of 276 other timings of it miss the limit, by several periods. Logging the guard's inputs showed that every stale supporter was Byzantine, and that the only live honest one was the validator itself.
 A validator that withholds its support looks like one that lacks the version. So once one has withheld, the live supporters are no quorum, and all keep withholding while any stale announcement exists. A coalition renews one every few dozen rounds.
 
-| Option | Why it was not built |
+| Option | Result |
 | --- | --- |
 | Withhold only if the stale and the live supporters together are a quorum | After a real stop, the others would withhold and announce in alternate rounds, and the close could fall on an announcement |
 | Count a former supporter with a recent block as live | A downgraded validator would count too. Beside one that has just stopped, the upgrade would then halt the chain |
-| A value in the block header for "supports, but withholds" | It removes the cause, but changes the format, and the ledger's slower guard needs it too |
+| A value in the block header for "supports, but withholds" | Chosen for version 5. Both guards count such a validator as a live supporter, and only the close does not. So honest validators that all sign blocks end the withholding by themselves |
 
-The test is `known_issue_stale_byzantine_supporters_keep_support_withheld`.
+The tests are `stale_byzantine_supporters_do_not_keep_support_withheld`, which was the expected failure, and `stale_announcement_does_not_prolong_withheld_support`.

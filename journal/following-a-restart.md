@@ -51,4 +51,4 @@ Deleted with the cutoff: deferred promises, the fetch of uncommitted fragments, 
 
 A ledger of an earlier version is replayed but never extended, so the inline mempool, its replication and the transport of earlier releases are deleted.
 `init` refuses such a genesis. A node that has one waits (`migration`) until a peer serves the manifest.
-No code reads `block_target_bytes`, `round_target_bytes` and `uncommitted_bytes` any more. They remain in `Limits`, because removing them changes the schedule of every simulator seed.
+The limits `block_target_bytes`, `round_target_bytes` and `uncommitted_bytes` went with them. No format held them, but their removal changed the schedule of every simulator seed.

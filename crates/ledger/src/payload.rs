@@ -7,12 +7,13 @@ use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
 use proofledger_types::{
     Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
-    KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProtocolVersion,
-    ProviderId, ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody,
-    Vote, verify_evidence_batch,
+    KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProviderId,
+    ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody, Vote,
+    verify_evidence_batch,
 };
 
 use crate::accounts::Placement;
+use crate::payload_header::Announcement;
 use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
 use crate::{Ledger, SharedLedger, split_payload};
 
@@ -65,7 +66,7 @@ impl Item {
 #[derive(Default)]
 pub struct ParsedPayload<'a> {
     pub certificate: Option<Certificate>,
-    pub announced_version: Option<ProtocolVersion>,
+    pub announced_version: Option<Announcement>,
     pub announced_recovery_ms: Option<u64>,
     /// The `is_delayed` of a fragment.
     pub is_delayed: bool,
@@ -131,7 +132,7 @@ impl<'a> Parser<'a, '_> {
             PayloadSource::Block(bytes) => {
                 let (header, rest) = split_payload(bytes, self.epoch.config())?;
                 let inline = if self.epoch.config().uses_streams { &[] } else { rest };
-                payload.announced_version = header.get_announced_version(self.epoch.config());
+                payload.announced_version = header.get_announcement(self.epoch.config());
                 payload.announced_recovery_ms =
                     header.votes.iter().filter_map(Vote::get_announced_recovery_ms).max();
                 payload.certificate = header.certificate;

@@ -19,11 +19,25 @@ pub struct PayloadHeader {
     pub reveal: Option<BlsSignature>,
     /// The latest protocol version that the author can run, if that is later than the active one.
     pub supported_version: Option<ProtocolVersion>,
+    /// The author can run `supported_version`, but does not count toward the quorum that starts it.
+    pub is_support_withheld: bool,
     /// The author asks that deadlines stop.
     pub is_pause_requested: bool,
 }
 
+/// What a block states about the next protocol version.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Announcement {
+    pub max_version: ProtocolVersion,
+    pub is_withheld: bool,
+}
+
 impl PayloadHeader {
+    pub(crate) fn get_announcement(&self, config: &ProtocolConfig) -> Option<Announcement> {
+        let max_version = self.get_announced_version(config)?;
+        Some(Announcement { max_version, is_withheld: self.is_support_withheld })
+    }
+
     /// Returns the encoding in the protocol version of `config`.
     pub fn encode(&self, config: &ProtocolConfig) -> Vec<u8> {
         if config.has_header_fields {

@@ -127,6 +127,8 @@ pub struct Version5State {
     pub restart: Option<Restart>,
     /// No commit with a lower leader round starts a window or files a challenge.
     pub grace_end_round: Round,
+    /// The supporters of the next version whose last committed block withholds that support.
+    pub withholding_supporters: BTreeSet<proofledger_types::ValidatorIndex>,
     /// Present while the open period is one that an abandoned history can have closed.
     pub waived_slots: Option<BTreeSet<SlotId>>,
     pub keys: RotatedKeys,

@@ -1,8 +1,7 @@
 //! When a validator withholds its support, so that an upgrade waits for the next period.
 //!
-//! The rules for closing an epoch are released and cannot change: a validator with an older binary
-//! evaluates the closing commit too. But under those rules a block without an announcement withdraws
-//! its author's support, so validators can avoid a harmful close without a new rule.
+//! A validator that withholds still announces the version, so the condition does not depend on who
+//! withholds: it ends as soon as a quorum of supporters signs blocks, whatever the stale ones do.
 
 use crate::Ledger;
 
@@ -24,12 +23,11 @@ impl Ledger {
         self.get_imminent_version().is_some() && expiry_round >= self.get_period_deadline()
     }
 
-    /// Returns why this validator's next blocks must not announce the next version, if they must not.
+    /// Returns why this validator's next blocks must withhold their support, if they must.
     pub fn find_upgrade_obstacle(&self) -> Option<UpgradeObstacle> {
         if !self.is_upgrade_near() {
             return None;
         }
-        // A withdrawal leaves no entry, so this holds until the stopped supporters expire or return.
         let live_stake = self.sum_recent_support(LIVE_SUPPORT_ROUNDS);
         (live_stake < self.sum_supporting_stake() && !self.epoch.committee().is_quorum(live_stake))
             .then_some(UpgradeObstacle::StoppedSupporters)

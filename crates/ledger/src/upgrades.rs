@@ -13,6 +13,7 @@ use proofledger_types::{
 
 use crate::Ledger;
 use crate::checks::require;
+use crate::payload_header::Announcement;
 
 /// The oldest release that can have evaluated a commit of protocol version 1, by the latest version
 /// that it has. In version 1 these releases do not connect to each other, and none opens the data
@@ -98,6 +99,14 @@ impl Ledger {
         self.sum_recent_support(u64::MAX)
     }
 
+    /// Returns the stake of the supporters that do not withhold their support.
+    fn sum_starting_stake(&self) -> Stake {
+        let withholding = &self.state.version5.withholding_supporters;
+        let starting =
+            self.state.upgrades.supporters.keys().filter(|each| !withholding.contains(each));
+        starting.map(|&validator| self.epoch.committee().get_stake(validator)).sum()
+    }
+
     /// Returns the stake of the supporters with a block in a commit of the last `round_count` rounds.
     pub(crate) fn sum_recent_support(&self, round_count: u64) -> Stake {
         let is_recent = |&(_, round): &(_, &Round)| {
@@ -112,11 +121,12 @@ impl Ledger {
     pub(crate) fn record_support(
         &mut self,
         leader_round: Round,
-        announcements: impl Iterator<Item = (ValidatorIndex, Option<ProtocolVersion>)> + Clone,
+        announcements: impl Iterator<Item = (ValidatorIndex, Option<Announcement>)> + Clone,
     ) {
         let committee = self.epoch.committee();
-        let version_3_authors = (announcements.clone())
-            .filter_map(|(author, max_version)| (max_version >= Some(3)).then_some(author));
+        let version_3_authors = (announcements.clone()).filter_map(|(author, announcement)| {
+            (announcement?.max_version >= 3).then_some(author)
+        });
         if self.epoch.config().predates_upgrades
             && committee.exceeds_one_third(
                 StakeTally::from_validators(committee, version_3_authors).stake(),
@@ -126,12 +136,19 @@ impl Ledger {
         }
         let (config, supporters) = (self.epoch.config(), &mut self.state.upgrades.supporters);
         supporters.retain(|_, round| leader_round < *round + config.support_lifetime_rounds);
-        for (author, max_version) in announcements {
-            match max_version > Some(config.version) {
-                true => supporters.insert(author, leader_round),
-                false => supporters.remove(&author),
+        let withholding = &mut self.state.version5.withholding_supporters;
+        for (author, announcement) in announcements {
+            let announcement = announcement.filter(|each| each.max_version > config.version);
+            match announcement {
+                Some(_) => supporters.insert(author, leader_round),
+                None => supporters.remove(&author),
+            };
+            match announcement.is_some_and(|each| each.is_withheld) {
+                true => withholding.insert(author),
+                false => withholding.remove(&author),
             };
         }
+        withholding.retain(|validator| supporters.contains_key(validator));
         if !self.accepts_upgrades() {
             match self.epoch.committee().exceeds_one_third(self.sum_supporting_stake()) {
                 true => self.state.upgrades.oldest_release = OldestRelease::Version2,
@@ -202,7 +219,7 @@ impl Ledger {
     /// Returns the next epoch's version if closing the open period in this commit ends the epoch.
     pub(crate) fn get_due_version(&self) -> Option<ProtocolVersion> {
         self.get_imminent_version()
-            .filter(|_| self.epoch.committee().is_quorum(self.sum_supporting_stake()))
+            .filter(|_| self.epoch.committee().is_quorum(self.sum_starting_stake()))
             .or(self
                 .get_adoption(self.state.open_period.period + 1)
                 .map(|_| self.epoch.config().version))

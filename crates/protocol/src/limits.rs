@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use crate::{FragmentBody, MAX_VALIDATORS};
+use crate::FragmentBody;
 
 /// The largest binary encoding of a [`SubmitRequest`].
 pub const MAX_SUBMIT_BYTES: usize = 512 * 1024;
@@ -54,12 +54,6 @@ define_limits! {
     /// The votes of a block; one with more is ignored. Older unsent votes are dropped, so the minimum
     /// exceeds the checkpoints that usually close between two own blocks.
     block_votes: 8..=64,
-    /// The size at which a block takes no further batch.
-    block_target_bytes: 1..=1 << 20,
-    /// The sum of that size over all validators.
-    round_target_bytes: MAX_VALIDATORS..=12 << 20,
-    /// The own payload in uncommitted blocks, from which a block takes no batch.
-    uncommitted_bytes: 1..=48 << 20,
     /// A signer's queued submissions, from which its next one is refused.
     signer_queue_bytes: 1..=1 << 20,
     /// The size of the mempool from which each signer may queue only 1/32 of that.

@@ -13,7 +13,7 @@ pub struct DeadlineClock {
     /// The commit counts as saturated, so it has moved deadlines.
     pub is_saturated: bool,
     pub heartbeat_samples: Arc<HeartbeatSamples>,
-    /// While it is present, own blocks announce no later protocol version.
+    /// While it is present, own blocks withhold their support for the next protocol version.
     pub upgrade_obstacle: Option<UpgradeObstacle>,
     /// Present support still counts when the scheduled version is due.
     pub is_upgrade_near: bool,

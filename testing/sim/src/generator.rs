@@ -192,13 +192,10 @@ impl Generator {
         }
     }
 
-    /// The SDK needs long deadlines, and blocks with room for the load.
-    fn add_sdk_providers(&mut self, Schedule { parameters, limits, load, .. }: &mut Schedule) {
+    /// The SDK needs long deadlines.
+    fn add_sdk_providers(&mut self, Schedule { parameters, load, .. }: &mut Schedule) {
         parameters.period_rounds = PUNCTUAL_MARGIN_ROUNDS + self.0.random_range(10..=100);
         parameters.response_window_rounds = self.choose_value([40, 80, 120, 600]);
-        let Limits { block_target_bytes, round_target_bytes, uncommitted_bytes, .. } =
-            Limits::default();
-        *limits = Limits { block_target_bytes, round_target_bytes, uncommitted_bytes, ..*limits };
         let provider_count = self.0.random_range(1..=load.provider_count);
         load.sdk = Some(SdkLoad { provider_count, first_choice: None, lead_rounds: None });
         load.challenges_per_round = self.choose_value([0, 0, 1, 2]);

@@ -1,6 +1,6 @@
 //! Announcements, schedules and the end of an epoch.
 
-use proofledger_ledger::{CommitOutput, split_payload};
+use proofledger_ledger::{CommitOutput, PayloadHeader, split_payload};
 use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
@@ -73,12 +73,15 @@ impl Harness {
     }
 
     /// Commits each round up to `last_round`, or up to the end of the epoch, with a block of each of
-    /// `authors` that announces the next version unless the ledger reports an obstacle.
+    /// `authors` that announces the next version, and withholds it if the ledger reports an obstacle.
     fn run_supporters(&mut self, authors: &[usize], last_round: u64) {
         for round in self.get_status().commit_round.0 + 1..=last_round {
             let is_withheld = self.read_ledger().find_upgrade_obstacle().is_some();
-            let mut payloads =
-                self.build_announcements(if is_withheld { &[] } else { authors }, &[]);
+            let mut payloads = self.build_announcements(authors, &[]);
+            payloads
+                .iter_mut()
+                .filter(|_| is_withheld)
+                .for_each(|each| self.withhold_support(each));
             // A malformed payload neither renews nor withdraws its author's support.
             (0..4)
                 .filter(|author| !authors.contains(author))
@@ -91,6 +94,13 @@ impl Harness {
                 return;
             }
         }
+    }
+
+    /// Before version 5, a validator can only omit its announcement.
+    fn withhold_support(&self, payload: &mut Vec<u8>) {
+        let (header, rest) = split_payload(payload, &self.get_config()).unwrap();
+        let header = PayloadHeader { votes: Vec::new(), is_support_withheld: true, ..header };
+        *payload = [&self.encode_header(&header), rest].concat();
     }
 
     fn get_first_period(&self) -> Option<Period> {
@@ -271,6 +281,21 @@ fn upgrade_waits_while_a_supporter_that_the_quorum_needs_has_stopped() {
             assert_eq!(first_round, expected_round + 1, "version {version}, round {stop_round}");
         }
     }
+}
+
+/// Validator 3 announces the version and falls silent, and validator 2 lags once.
+#[test]
+fn stale_announcement_does_not_prolong_withheld_support() {
+    let mut harness =
+        start_in_version(LATEST_PROTOCOL_VERSION, build_parameters(), [1; 4], build_registry());
+    harness.commit_support(1, &[0, 1, 2], &[]);
+    harness.commit_support(2, &[0, 1, 2], &harness.build_schedule(2));
+    harness.commit_support(10, &[0, 1, 2], &[]);
+    harness.run_supporters(&[0, 1, 2, 3], 150);
+    harness.run_supporters(&[0, 1], 165);
+    assert!(harness.read_ledger().find_upgrade_obstacle().is_some());
+    harness.run_supporters(&[0, 1, 2], 400);
+    assert_eq!(harness.executor.get_next_epoch().unwrap().first_round, 201);
 }
 
 /// Validator 3 lacks the next version, so that version has no quorum without validator 2. That one

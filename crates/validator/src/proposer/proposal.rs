@@ -31,11 +31,10 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Returns the payload of the own block at `round`.
     fn build_payload(&mut self, follower: &Follower, now: Duration, round: Round) -> Vec<u8> {
-        let is_supporting = !self.must_withhold_support(follower, round);
+        let is_withheld = self.must_withhold_support(follower, round);
         let (epoch, mut header) = (&self.epoch, self.outbox.take_header(round));
-        if is_supporting {
-            header.announce_version(self.config.max_protocol_version, epoch.config());
-        }
+        header.announce_version(self.config.max_protocol_version, epoch.config());
+        header.is_support_withheld = is_withheld && header.supported_version.is_some();
         if follower.consensus().commit_state().get_first_leader(epoch, round) == self.own_index {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }

@@ -1,4 +1,4 @@
-//! Whether an own block announces the next protocol version.
+//! Whether an own block withholds its support for the next protocol version.
 //!
 //! The ledger notices a stopped supporter only after 10 rounds of commits. The newest blocks show
 //! it sooner, while own blocks can still reach the commit that would close the epoch.
@@ -25,6 +25,8 @@ pub(super) struct StopDetector {
     last_samples: BTreeMap<ValidatorIndex, (Round, u64)>,
     /// The greatest lag at which a supporter was taken for stopped, but then signed another block.
     false_positive_lag_rounds: u64,
+    /// A stale supporter was needed at the last check.
+    is_needed: bool,
 }
 
 impl StopDetector {
@@ -48,14 +50,13 @@ impl StopDetector {
 }
 
 impl<Ticket> Proposer<Ticket> {
-    /// Returns whether the own block at `round` must not announce the next version.
+    /// Returns whether the own block at `round` must withhold its support.
     pub(super) fn must_withhold_support(&mut self, follower: &Follower, round: Round) -> bool {
         follower.deadline_clock().is_upgrade_near && self.needs_stale_supporter(follower, round)
             || follower.deadline_clock().upgrade_obstacle.is_some()
     }
 
-    /// A validator that has withheld its support counts as no supporter, so the result holds until
-    /// the stale ones return or expire.
+    /// A validator that withholds its support still counts as a supporter.
     fn needs_stale_supporter(&mut self, follower: &Follower, round: Round) -> bool {
         let (epoch, own_index) = (&self.epoch, self.own_index);
         let (committee, config) = (epoch.committee(), epoch.config());
@@ -74,9 +75,9 @@ impl<Ticket> Proposer<Ticket> {
         });
         let live_authors = live.iter().map(|block| block.author());
         let live_stake =
-            StakeTally::from_validators(committee, live_authors.clone().chain([own_index])).stake();
+            StakeTally::from_validators(committee, live_authors.chain([own_index])).stake();
         let is_needed = !stale.is_empty() && !committee.is_quorum(live_stake);
-        if is_needed && { live_authors }.any(|author| author == own_index) {
+        if !std::mem::replace(&mut self.stop_detector.is_needed, is_needed) && is_needed {
             let obstacle = UpgradeObstacle::StoppedSupporters;
             warn!("withholding support for the scheduled upgrade: {obstacle}");
         }

@@ -312,7 +312,10 @@ impl ReferenceLedger {
         if let Some(vote) = reveal {
             self.seeds.add_reveal(vote.share);
         }
-        self.record_support(ValidatorId(author.0), header.supported_version);
+        self.record_support(
+            ValidatorId(author.0),
+            header.supported_version.filter(|_| !header.is_support_withheld),
+        );
         Some(())
     }
 }

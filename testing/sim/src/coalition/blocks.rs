@@ -123,6 +123,7 @@ impl BlockFactory {
         let (config, mut header) = (self.epoch.config(), PayloadHeader::default());
         if (round / SUPPORT_INTERVAL_ROUNDS).is_multiple_of(2) {
             header.announce_version(config.version + 1, config);
+            header.is_support_withheld = round.is_multiple_of(5);
         }
         for vote in self.next_votes.drain(..) {
             if vote.index == 0 {

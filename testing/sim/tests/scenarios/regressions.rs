@@ -1,7 +1,6 @@
 //! Random schedules that once failed. They are stored as data, so that a change of the generator
 //! cannot replace them. `proofledger-sim export SEED` writes such a file.
 
-use proofledger_expected_failure::allow_failure;
 use proofledger_sim::*;
 use proofledger_types::Limits;
 
@@ -31,12 +30,10 @@ fn lagging_supporter_does_not_delay_an_upgrade_repeatedly() {
 /// Byzantine validators keep a stale announcement, and an honest one has withheld its support once.
 /// About one timing in 50 shows it.
 #[test]
-fn known_issue_stale_byzantine_supporters_keep_support_withheld() {
-    allow_failure("epoch 0 has not ended", || {
-        for seed in [20_001_427, 20_001_482] {
-            run_checked(&Schedule { seed, ..load_schedule(20_001_222) });
-        }
-    });
+fn stale_byzantine_supporters_do_not_keep_support_withheld() {
+    for seed in [20_001_222, 20_001_427, 20_001_482] {
+        run_checked(&Schedule { seed, ..load_schedule(20_001_222) });
+    }
 }
 
 /// Too few peers hold the customers of hundreds of checkpoints.
