@@ -4,7 +4,7 @@
 A tester released an offline provider's slot, wiped two of four disks and recovered at once: the period listed the slot as `not_owed`. The audit's `local-epochs` scenario met the same escape in one of three runs.
 
 **What has to be known.** A provider learns that a slot has left it only from a certificate of a later period. So the waiver is needed exactly if such a certificate can exist.
-It cannot if validators with 1/3 of stake never voted in a later period. The hard part is "never": a restored backup looks like a directory after a crash.
+It cannot if a quorum never voted in a later period. The hard part is "never": a restored backup looks like a directory after a crash.
 
 | Evidence | Result |
 | --- | --- |
@@ -17,6 +17,9 @@ It cannot if validators with 1/3 of stake never voted in a later period. The har
 
 A node without a record starts one only once it is ready. Otherwise a backup that somebody starts before the recovery would state its own period.
 
-**What remains.** Every doubt waives, as before: fewer witnesses, a read-only key directory, or a network of an earlier release. An image of the whole volume that holds the key keeps the inode.
+**What remains.** Every doubt waives, as before: keys that were lost with the data, a read-only key directory, or a network of an earlier release. An image of the whole volume that holds the key keeps the inode.
 Such images count only if they are of the base's own period, and then only a `--certificate` or `--lost-periods` shows the loss.
-A Byzantine witness can lie if the lost and the Byzantine stake together are a quorum, in which case it can hide receipts too.
+
+**A wrong first version** took the statements of 1/3 of stake, which the survivors alone can give. A review found that this trusts every one of them: 30% of liars and 4% of lagging honest stake
+would end the waiver, and slash an honest provider, once the others have lost their records. No rule can tell two honest survivors of four from one liar and one laggard, so it takes a quorum, and
+validators that have lost only their data export their statement too. Taking the manifest's own votes as the statements was rejected: every validator without a record would have to refuse, and force a second bundle.

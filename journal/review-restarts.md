@@ -7,7 +7,7 @@ One provider ran a daemon and one was offline. After each run, every validator h
 
 | Find | Effect | Outcome |
 | --- | --- | --- |
-| A recovery from a base before a `release` reopens a period that owes the slot. The provider has deleted the file, and the repeated `release` acts only from the next period | An honest provider is slashed | Such slots are now [waived](../docs/restarts.md#waived-slots), if the market repeats the release in time. A cheater whose slot is released or moved in that period then escapes too, even if the recovery lost nothing. A run confirmed that for a release, and [witnesses](bug-waived-cheater.md) now prevent it |
+| A recovery from a base before a `release` reopens a period that owes the slot. The provider has deleted the file, and the repeated `release` acts only from the next period | An honest provider is slashed | Such slots are now [waived](../docs/restarts.md#waived-slots), if the market repeats the release in time. A cheater whose slot is released or moved in that period then escapes too, even if the recovery lost nothing. A run confirmed that for a release, and [the voted periods](bug-waived-cheater.md) now prevent it |
 | A backup from before an earlier restart yields that restart's generation again, even beside a `--certificate` that states it | `verify` reports a fork, and running daemons refuse every validator | Fixed. If no directory, record or certificate shows the generation, only the operators can raise it |
 | "Have everybody install this release" before the stop: a daemon that restarts then proves nothing | An honest provider is slashed | The step now says to keep the old daemon running |
 | A node moves a restored backup to `abandoned-N/`. `recover` then ignores it, and offers to continue from genesis | The only history is not used | Fixed: `prepare` names it |

@@ -1,5 +1,5 @@
-//! The slots that nobody is slashed for in the period that a recovery has reopened, unless witnesses
-//! show that the abandoned history never closed it.
+//! The slots that nobody is slashed for in the period that a recovery has reopened, unless a quorum
+//! states that the abandoned history never closed it.
 //!
 //! A release takes effect with the next period. The abandoned history may have reached that period, and
 //! the provider may then have deleted the file, so in the reopened period a release counts at once.

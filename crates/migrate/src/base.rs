@@ -35,8 +35,8 @@ pub struct Base {
     pub(crate) applied: AppliedSubmissions,
     /// The sequence numbers that the unordered market operations have used.
     pub(crate) used_sequences: Range<u64>,
-    /// Empty, or the valid statements of at least 1/3 of stake.
-    pub(crate) witnesses: Vec<VotedPeriod>,
+    /// Empty, or the valid statements of a quorum.
+    pub(crate) voted_periods: Vec<VotedPeriod>,
 }
 
 /// What an operator needs to know about a [`Base`].
@@ -57,8 +57,8 @@ pub struct BaseSummary {
     pub default_grace_rounds: u64,
     /// The duration of the grace with the shortest rounds.
     pub min_grace: Duration,
-    /// The validators whose statements show that a recovery has lost no period, if it has enough.
-    pub witnesses: Vec<ValidatorId>,
+    /// The validators whose statements show that a recovery has lost no period, if they are a quorum.
+    pub stating_validators: Vec<ValidatorId>,
 }
 
 /// The result of a derivation, before any vote.
@@ -111,7 +111,7 @@ impl Base {
             apply_submissions(&mut ledger, &bundle.submissions, &bundle.selected_operations)?;
         base.used_sequences = first_sequence..ledger.get_status().market_sequence;
         drop(ledger);
-        base.set_witnesses(&bundle.witnesses);
+        base.set_voted_periods(&bundle.voted_periods);
         Ok(base)
     }
 
@@ -127,7 +127,7 @@ impl Base {
             decided_headers: Vec::new(),
             applied: AppliedSubmissions::default(),
             used_sequences: 0..0,
-            witnesses: Vec::new(),
+            voted_periods: Vec::new(),
         };
         let pool = bundle.fragments.iter().map(|fragment| (fragment.digest(), fragment.clone()));
         let pool = FragmentPool::from_iter(pool);
@@ -231,7 +231,7 @@ impl Base {
             grace_rounds,
             default_grace_rounds: self.get_default_grace_rounds(),
             min_grace: Duration::from_millis(grace_ms),
-            witnesses: self.witnesses.iter().map(|witness| witness.validator).collect(),
+            stating_validators: self.voted_periods.iter().map(|each| each.validator).collect(),
         }
     }
 

@@ -35,7 +35,7 @@ pub struct Bundle {
     /// The submissions that are applied after the last commit.
     pub submissions: Vec<OrderedSubmission>,
     /// The statements which show that a recovery has lost no period.
-    pub witnesses: Vec<VotedPeriod>,
+    pub voted_periods: Vec<VotedPeriod>,
 }
 
 /// The choices of the operator who prepares a bundle.
@@ -60,7 +60,6 @@ pub struct RestartRequest {
 /// What the operator who prepares a recovery knows about the periods of the abandoned history.
 #[derive(Clone, Default)]
 pub struct PeriodEvidence {
-    /// Statements in addition to those in the exports.
     pub statements: Vec<VotedPeriod>,
     /// The last period of a certified checkpoint that the operator holds.
     pub certified: PeriodPosition,
@@ -82,7 +81,6 @@ pub struct BundleBuilder {
     /// The last commit that each exporting validator claims.
     claimed_commits: BTreeMap<ValidatorId, CommitIndex>,
     known_generation: u32,
-    statements: Vec<VotedPeriod>,
 }
 
 impl BundleBuilder {
@@ -99,7 +97,6 @@ impl BundleBuilder {
             certified: Vec::new(),
             claimed_commits: BTreeMap::new(),
             known_generation: log.generation,
-            statements: Vec::new(),
             log,
         };
         builder.add_export(export).map(|()| builder)
@@ -116,7 +113,6 @@ impl BundleBuilder {
         }
         self.known_generation = self.known_generation.max(epoch.epoch_identity().generation);
         self.claimed_commits.insert(export.validator, export.commit_index);
-        self.statements.extend(export.voted_period);
         for submission in export.list_submissions(epoch.config()) {
             if self.submission_digests.insert(Digest::hash_bytes(&encode(&submission))) {
                 self.submissions.push(submission);
@@ -184,7 +180,7 @@ impl BundleBuilder {
             blocks: self.blocks.into_values().collect(),
             fragments: self.fragments.into_values().collect(),
             submissions: self.submissions,
-            witnesses: Vec::new(),
+            voted_periods: Vec::new(),
         };
         let mut base = Base::new(&self.network, &bundle)?;
         for (validator, CertifiedCheckpoint { checkpoint, .. }) in self.certified {
@@ -203,7 +199,6 @@ impl BundleBuilder {
         }
 
         let PeriodEvidence { mut statements, certified: held, is_lost } = request.periods;
-        statements.extend(self.statements);
         statements.retain(|statement| statement.find_signer(base.epoch()).is_some());
         let last_known = statements.iter().map(|each| each.position).fold(held, Ord::max);
         if request.kind == RestartKind::Recovery && !is_lost && last_known <= base.get_position() {
@@ -211,8 +206,8 @@ impl BundleBuilder {
             let last = bundle.certified.as_ref().map(|certified| &certified.checkpoint);
             let min_position = last.map(PeriodPosition::from_checkpoint).unwrap_or_default();
             statements.retain(|statement| statement.position >= min_position);
-            base.set_witnesses(&statements);
-            bundle.witnesses = base.witnesses.clone();
+            base.set_voted_periods(&statements);
+            bundle.voted_periods = base.voted_periods.clone();
         }
 
         let config = base.epoch().config();

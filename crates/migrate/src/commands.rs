@@ -51,8 +51,8 @@ fn replay_directory(
     replay().with_context(|| format!("cannot read the data directory {}", path.display()))
 }
 
-/// Writes the export of `data_directory` to `output_file`, unless the directory is missing or empty.
-/// Nothing in the directory changes.
+/// Writes `voted_period` and the export of `data_directory` to `output_file`, unless both are absent.
+/// Returns `None` if the directory is missing or empty. Nothing in the directory changes.
 pub fn export_directory(
     network: &Network,
     data_directory: &Path,
@@ -64,13 +64,13 @@ pub fn export_directory(
         "{} exists and is not an export, so it is not replaced",
         output_file.display()
     );
-    let Some(mut log) = replay_directory(network, data_directory, |_| Ok(Vec::new()))? else {
-        return Ok(None);
-    };
-    let mut writer = RecordWriter::create(output_file, EXPORT)?;
-    log.export.voted_period = voted_period;
-    writer.append_record(&log.export)?;
-    writer.finish()?;
+    let log = replay_directory(network, data_directory, |_| Ok(Vec::new()))?;
+    if log.is_some() || voted_period.is_some() {
+        let mut writer = RecordWriter::create(output_file, EXPORT)?;
+        writer.append_record(&(voted_period, log.as_ref().map(|log| &log.export)))?;
+        writer.finish()?;
+    }
+    let Some(log) = log else { return Ok(None) };
     let Export { validator, certified, commit_index, .. } = log.export;
     Ok(Some(ExportSummary {
         validator,
@@ -105,7 +105,7 @@ pub struct PreparedBundle {
 pub fn prepare_bundle(
     network: &Network,
     sources: &BundleSources,
-    request: RestartRequest,
+    mut request: RestartRequest,
     output_file: &Path,
 ) -> Result<PreparedBundle> {
     ensure!(
@@ -137,7 +137,10 @@ pub fn prepare_bundle(
     }
     let mut builder = BundleBuilder::new(network.clone(), log)?;
     for path in sources.export_files {
-        let export = RecordReader::open(path, EXPORT)?.read_record()?;
+        let (statement, export): (Option<VotedPeriod>, Option<Export>) =
+            RecordReader::open(path, EXPORT)?.read_record()?;
+        request.periods.statements.extend(statement);
+        let Some(export) = export else { continue };
         builder.add_export(export).with_context(|| format!("cannot use {}", path.display()))?;
     }
     let claimed_commits = Vec::from_iter(builder.claimed_commits().clone());

@@ -110,8 +110,8 @@ pub enum RestartError {
     )]
     LostPeriod { known: PeriodPosition, base: PeriodPosition },
     #[error(
-        "the bundle names this validator as a witness that no period is lost, but the record of its last \
+        "the bundle has this validator's statement that no period is lost, but the record of its last \
          vote beside the key is missing or a copy; prepare it again with a current export of this validator"
     )]
-    OutdatedWitness,
+    OutdatedStatement,
 }

@@ -16,13 +16,13 @@ mod bundle;
 pub mod commands;
 mod error;
 mod history;
+mod lost_period;
 mod record_stream;
 mod refusals;
 mod replayed_log;
 mod replayer;
 mod unordered;
 mod voted_period;
-mod witnesses;
 
 pub use base::{Base, BaseSummary, Manifest};
 pub use bundle::{Bundle, BundleBuilder, PeriodEvidence, RestartRequest};

@@ -16,7 +16,7 @@ use proofledger_validator::{ArchiveCommand, LoggedFragment, Snapshot};
 
 use crate::error::Result;
 use crate::replayer::{FragmentPool, Replayer, hash_commit_chain};
-use crate::{Network, RestartError, VotedPeriod};
+use crate::{Network, RestartError};
 
 /// What a validator contributes to a restart. Nothing in it is trusted.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -34,8 +34,6 @@ pub struct Export {
     pub fragments: Vec<Arc<Fragment>>,
     /// The other submissions that the validator has promised, and that have not counted.
     pub promised_submissions: Vec<OrderedSubmission>,
-    /// The record beside the validator's key.
-    pub voted_period: Option<VotedPeriod>,
 }
 
 /// One data directory after the replay of its log.
@@ -119,7 +117,6 @@ impl ReplayedLog {
             blocks,
             fragments: orderable.into_iter().map(|logged| logged.fragment.clone()).collect(),
             promised_submissions,
-            voted_period: None,
         };
         Ok(Self {
             export,

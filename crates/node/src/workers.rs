@@ -230,7 +230,7 @@ impl WorkerContext {
             let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
             let identity = evaluator.epoch().identity();
             if let Err(error) = writer.record_vote(identity, &record.checkpoint, is_current) {
-                warn!(%error, "cannot record the period beside key_file, so this validator is no witness for `recover`");
+                warn!(%error, "cannot record the period beside key_file, so a `recover` may waive slots needlessly");
             }
         }
     }

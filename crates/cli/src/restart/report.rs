@@ -62,11 +62,12 @@ pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
     let selections = base.selected_operations.iter();
     fields.extend(selections.map(|description| ("selected", description.clone())));
     if *kind == RestartKind::Recovery {
-        let witnesses = Vec::from_iter(base.witnesses.iter().map(ToString::to_string)).join(", ");
-        let waiver = match witnesses.is_empty() {
+        let validators =
+            Vec::from_iter(base.stating_validators.iter().map(ToString::to_string)).join(", ");
+        let waiver = match validators.is_empty() {
             true => format!("slots that leave in period {}, which may have closed", status.period),
             false => {
-                format!("nothing, because validators {witnesses} witness that no period is lost")
+                format!("nothing, because validators {validators} have voted in no later period")
             }
         };
         fields.push(("waived", waiver));

@@ -85,9 +85,14 @@ pub fn run_export(kind: RestartKind, config_file: &Path, output_file: &Path) -> 
     let network = load_network(&config)?;
     let voted_period = read_own_statement(&config, &network);
     let summary = export_directory(&network, &config.data_directory, voted_period, output_file)?;
-    print_export(&summary.with_context(|| {
-        format!("{} holds no data, so there is nothing to export", config.data_directory.display())
-    })?)?;
+    let directory = config.data_directory.display();
+    match (summary, voted_period) {
+        (Some(summary), _) => print_export(&summary)?,
+        (None, Some(_)) => print_diagnostic!(
+            "{directory} holds no data, so the export has only the last period that the key has voted in."
+        ),
+        (None, None) => anyhow::bail!("{directory} holds no data, so there is nothing to export"),
+    }
     print_diagnostic!(
         "Next: send {} to the operator who runs `proofledger {} prepare`, and keep the node stopped.",
         output_file.display(),

@@ -197,16 +197,17 @@ fn records_beside_the_keys_show_whether_a_recovery_loses_a_period() {
     network.devnet.get_validator(ValidatorId(3)).start().unwrap();
     wait_for_period(&network, 0);
     network.kill_all();
-    for index in [2, 3] {
+    network.devnet.get_validator(ValidatorId(1)).wipe_data().unwrap();
+    for index in [1, 2, 3] {
         let option = network.get_config_option(index);
         network.directory.run_command(&format!("recover export {option} --output {index}.export"));
     }
     let option = network.get_config_option(3);
     for (index, (arguments, expected)) in [
-        ("2.export 3.export", "validators 3, 2 witness that no period is lost"),
-        ("3.export", "which may have closed"),
-        ("2.export 3.export --lost-periods", "which may have closed"),
-        ("--from backup", "which may have closed"),
+        ("1.export 2.export", "validators 3, 1, 2 have voted in no later period"),
+        ("2.export 3.export", "which may have closed"),
+        ("1.export 2.export --lost-periods", "which may have closed"),
+        ("1.export --from backup", "which may have closed"),
     ]
     .into_iter()
     .enumerate()

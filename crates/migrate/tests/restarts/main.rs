@@ -6,6 +6,6 @@ mod durable_cluster;
 mod earlier_versions;
 mod files;
 mod harness;
+mod lost_period;
 mod migration;
 mod recovery;
-mod witnesses;

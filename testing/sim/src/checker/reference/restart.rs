@@ -14,8 +14,8 @@ use crate::violation::Checked;
 pub struct RestartInputs {
     pub restart: Restart,
     pub grace_rounds: u64,
-    /// The exports of at least 1/3 of stake state that they have not left the base's period.
-    pub has_witnesses: bool,
+    /// A quorum states that it has not left the base's period.
+    pub has_voted_periods: bool,
     /// Everything in the exports, including what the bundle leaves out.
     pub submissions: Vec<OrderedSubmission>,
     pub selected_operations: Vec<Digest>,
@@ -70,7 +70,7 @@ impl ReferenceLedger {
         if inputs.restart.kind == RestartKind::Recovery {
             self.market_sequence = u64::from(inputs.restart.incarnation.generation) << 32;
         }
-        if inputs.restart.kind == RestartKind::Recovery && !inputs.has_witnesses {
+        if inputs.restart.kind == RestartKind::Recovery && !inputs.has_voted_periods {
             let accepted = self.iter_offers().filter(|offer| offer.is_accepted);
             let slots = (0..).map(SlotId).zip(&self.slots);
             let leaving = slots.filter_map(|(id, slot)| slot.next_owner.map(|_| id));

@@ -67,7 +67,6 @@ impl Simulation<'_> {
         let mut exports = Vec::new();
         for &validator in exporters {
             let mut export = logs[validator.to_usize()].0.export.clone();
-            export.voted_period = self.sign_voted_period(validator, &export);
             if !self.schedule.is_honest(validator) {
                 self.forge_export(&mut export);
             }
@@ -106,10 +105,10 @@ impl Simulation<'_> {
         Ok(Some(derivation))
     }
 
-    /// Stands for the record beside the key, which an even validator keeps. The simulated providers never
+    /// Stands for the record beside the key. The simulated providers never
     /// delete a file, so that of a backup need not be true.
     fn sign_voted_period(&self, validator: ValidatorId, export: &Export) -> Option<VotedPeriod> {
-        let certified = export.certified.as_ref().filter(|_| validator.0.is_multiple_of(2))?;
+        let certified = export.certified.as_ref()?;
         let seed = testnet::TestnetSeed(self.schedule.seed).derive_validator_seed(validator);
         let key = ValidatorKeys::from_seed(&seed).signing_key;
         let position = PeriodPosition::from_checkpoint(&certified.checkpoint);
@@ -144,6 +143,10 @@ impl Simulation<'_> {
         let mut source =
             exports.iter().max_by_key(|it| rank_source(it)).expect("a validator exports").0;
         self.restarts.generation += self.restarts.random.random_range(1..=2);
+        let statements = exports
+            .iter()
+            .filter_map(|(validator, export)| self.sign_voted_period(*validator, export))
+            .collect();
         let mut request = RestartRequest {
             kind,
             requires_upgrade: false,
@@ -152,7 +155,7 @@ impl Simulation<'_> {
             known_generation: 0,
             grace_rounds: self.get_operation().plan.grace_rounds,
             selected_operations: Vec::new(),
-            periods: PeriodEvidence::default(),
+            periods: PeriodEvidence { statements, ..PeriodEvidence::default() },
         };
         for _ in 0..100 {
             let certificates = match kind {
@@ -205,15 +208,17 @@ impl Simulation<'_> {
         Err(Violation::from_error("prepare has failed 100 times"))
     }
 
-    /// Returns whether a validator would refuse the witnesses of `base`.
+    /// Returns whether a validator would refuse the statements of `base`.
     fn has_later_period(&self, base: &Base) -> Checked<bool> {
         let confirmation = Confirmation {
             checkpoint: Some(base.get_checkpoint_index()),
             abandoned_checkpoint: Some(CheckpointIndex::MAX),
             ..Confirmation::default()
         };
-        for validator in
-            self.list_validators().into_iter().filter(|_| !base.summarize().witnesses.is_empty())
+        for validator in self
+            .list_validators()
+            .into_iter()
+            .filter(|_| !base.summarize().stating_validators.is_empty())
         {
             let result = base.check_log(&self.replay_disk(validator, &[])?.0, &confirmation);
             if matches!(result, Err(RestartError::LostPeriod { .. })) {
@@ -260,7 +265,7 @@ impl Simulation<'_> {
         let inputs = RestartInputs {
             restart: bundle.restart,
             grace_rounds: self.get_operation().plan.grace_rounds.unwrap_or(default_rounds),
-            has_witnesses: !bundle.witnesses.is_empty(),
+            has_voted_periods: !bundle.voted_periods.is_empty(),
             submissions,
             selected_operations: bundle.selected_operations.clone(),
         };

@@ -42,11 +42,11 @@ impl Cluster {
         self.prepare_from(&[self.get_directory(0), self.get_directory(1)], request).unwrap()
     }
 
-    /// Prepares a recovery of which validators 0 and 1 are the witnesses, and writes their records.
-    fn prepare_with_witnesses(&self) -> BundleFile {
-        let statements = vec![self.sign_period(0, 1), self.sign_period(1, 1)];
+    /// Prepares a recovery with the statements of validators 0 to 2, and writes their records.
+    fn prepare_with_statements(&self) -> BundleFile {
+        let statements = Vec::from([0, 1, 2].map(|index| self.sign_period(index, 1)));
         let bundle = self.prepare_with(PeriodEvidence { statements, ..Default::default() });
-        (0..2).for_each(|index| self.record_period(&bundle, index, 1));
+        (0..3).for_each(|index| self.record_period(&bundle, index, 1));
         bundle
     }
 
@@ -58,59 +58,59 @@ impl Cluster {
 }
 
 #[test]
-fn released_slot_is_owed_in_the_reopened_period_only_with_witnesses() {
-    for has_witnesses in [true, false] {
+fn released_slot_is_owed_in_the_reopened_period_only_with_statements() {
+    for has_statements in [true, false] {
         let mut cluster = Cluster::stop_after_release();
         (2..4).for_each(|index| cluster.erase_disk(index));
-        let bundle = match has_witnesses {
-            true => cluster.prepare_with_witnesses(),
+        let bundle = match has_statements {
+            true => cluster.prepare_with_statements(),
             false => cluster.prepare_with(PeriodEvidence::default()),
         };
         cluster.restart_with(&bundle, &[0, 1, 2, 3]);
-        assert_eq!(cluster.is_proof_missing(0, 1), has_witnesses);
+        assert_eq!(cluster.is_proof_missing(0, 1), has_statements);
     }
 }
 
 #[test]
-fn witnesses_need_a_third_of_stake_and_no_sign_of_a_later_period() {
+fn statements_need_a_quorum_and_no_sign_of_a_later_period() {
     let cluster = Cluster::stop_after_release();
-    let [first, second] = [0, 1].map(|index| cluster.sign_period(index, 1));
-    let count_witnesses = |statements: &[VotedPeriod], certified_period, is_lost| {
+    let [first, second, third] = [0, 1, 2].map(|index| cluster.sign_period(index, 1));
+    let count_statements = |statements: &[VotedPeriod], certified_period, is_lost| {
         let (statements, certified) = (statements.to_vec(), build_position(certified_period));
         let bundle = cluster.prepare_with(PeriodEvidence { statements, certified, is_lost });
-        bundle.prepared.base.witnesses.len()
+        bundle.prepared.base.stating_validators.len()
     };
-    assert_eq!(count_witnesses(&[first, second, first], 1, false), 2);
-    assert_eq!(count_witnesses(&[first, second], 2, false), 0);
-    assert_eq!(count_witnesses(&[first, second], 1, true), 0);
-    assert_eq!(count_witnesses(&[first, second, cluster.sign_period(2, 2)], 1, false), 0);
+    assert_eq!(count_statements(&[first, second, third, first], 1, false), 3);
+    assert_eq!(count_statements(&[first, second, third], 2, false), 0);
+    assert_eq!(count_statements(&[first, second, third], 1, true), 0);
+    assert_eq!(count_statements(&[first, second, third, cluster.sign_period(3, 2)], 1, false), 0);
     let forged = VotedPeriod { position: first.position, ..cluster.sign_period(1, 2) };
     for other in [first, forged, cluster.sign_period(1, 0)] {
-        assert_eq!(count_witnesses(&[first, other], 1, false), 0);
+        assert_eq!(count_statements(&[first, third, other], 1, false), 0);
     }
 }
 
 #[test]
-fn bundle_cannot_name_witnesses_that_have_signed_nothing_or_a_later_period() {
+fn bundle_cannot_count_statements_that_are_forged_or_of_a_later_period() {
     let cluster = Cluster::stop_after_release();
     let builder = BundleBuilder::new(cluster.get_network(), cluster.replay_log(0)).unwrap();
     let (mut bundle, _) = builder.finish(build_request(Recovery)).unwrap();
-    let [first, second] = [0, 1].map(|index| cluster.sign_period(index, 1));
+    let [first, second, third] = [0, 1, 2].map(|index| cluster.sign_period(index, 1));
     let forged = VotedPeriod { validator: second.validator, ..first };
     for (other, is_lost) in [(second, false), (forged, true), (cluster.sign_period(1, 2), true)] {
-        bundle.witnesses = vec![first, other];
+        bundle.voted_periods = vec![first, third, other];
         let base = Base::new(&cluster.get_network(), &bundle).unwrap();
         assert_eq!(base.may_have_lost_period(), is_lost);
     }
 }
 
 #[test]
-fn apply_refuses_witnesses_that_the_own_record_or_a_certificate_contradicts() {
+fn apply_refuses_statements_that_the_own_record_or_a_certificate_contradicts() {
     let cluster = Cluster::stop_after_release();
-    let bundle = cluster.prepare_with_witnesses();
+    let bundle = cluster.prepare_with_statements();
     let confirmation = Confirmation { known_period: build_position(2), ..bundle.confirm_base() };
     assert_refusal(cluster.apply_with(&bundle, 0, &confirmation), "never closed");
-    for index in [0, 2] {
+    for index in [0, 3] {
         cluster.record_period(&bundle, index, 2);
         assert_refusal(cluster.apply(&bundle, index.into()), "period 2 of generation 0");
     }

@@ -1,7 +1,7 @@
 //! The evidence that the history which a recovery abandons has not closed the base's period.
 //!
-//! A provider learns that a slot has left it only from a certificate of a later period. That needs the
-//! votes of more than 2/3 of stake, so none exists if *witnesses* with 1/3 of stake have not voted there.
+//! A provider learns that a slot has left it only from a certificate of a later period. Its quorum would
+//! share an honest validator with any quorum that states to have voted in no such period.
 
 use proofledger_types::{RestartKind, StakeTally, ValidatorId};
 
@@ -14,38 +14,37 @@ impl Base {
         PeriodPosition { generation: self.epoch().epoch_identity().generation, period }
     }
 
-    /// Sets the witnesses to the signers of the `statements` that do not exceed the base's period, if
-    /// they have at least 1/3 of stake, and otherwise to none.
-    pub(crate) fn set_witnesses(&mut self, statements: &[VotedPeriod]) {
+    /// Keeps the authentic `statements` that do not exceed the base's period, if they are a quorum's.
+    pub(crate) fn set_voted_periods(&mut self, statements: &[VotedPeriod]) {
         let (epoch, position) = (self.epoch(), self.get_position());
-        let (committee, mut witnesses) = (epoch.committee(), Vec::new());
+        let (committee, mut counted) = (epoch.committee(), Vec::new());
         let mut tally = StakeTally::new(committee);
         for statement in statements.iter().filter(|statement| statement.position <= position) {
             if statement.find_signer(epoch).is_some_and(|index| tally.insert(committee, index)) {
-                witnesses.push(*statement);
+                counted.push(*statement);
             }
         }
-        if committee.is_quorum(committee.total_stake() - tally.stake()) {
-            witnesses.clear();
+        if !committee.is_quorum(tally.stake()) {
+            counted.clear();
         }
-        self.witnesses = witnesses;
+        self.voted_periods = counted;
     }
 
     /// Returns whether a certificate of a later period than the base's can exist.
     pub fn may_have_lost_period(&self) -> bool {
-        self.restart.kind == RestartKind::Recovery && self.witnesses.is_empty()
+        self.restart.kind == RestartKind::Recovery && self.voted_periods.is_empty()
     }
 
-    /// Fails if the bundle has witnesses, although a validator or a certificate has reached `known`.
+    /// Fails if the bundle denies a lost period, although a validator or a certificate has reached `known`.
     pub(crate) fn check_known_period(&self, known: PeriodPosition) -> Result<()> {
         let base = self.get_position();
-        if known > base && !self.witnesses.is_empty() {
+        if known > base && !self.voted_periods.is_empty() {
             return Err(RestartError::LostPeriod { known, base });
         }
         Ok(())
     }
 
-    /// Fails unless the current `record` of `validator` agrees with the bundle's witnesses.
+    /// Fails unless the current `record` of `validator` agrees with the bundle's statements.
     pub(crate) fn check_voted_period(
         &self,
         validator: ValidatorId,
@@ -53,8 +52,8 @@ impl Base {
     ) -> Result<()> {
         match record {
             Some(record) => self.check_known_period(record.position),
-            None if self.witnesses.iter().any(|witness| witness.validator == validator) => {
-                Err(RestartError::OutdatedWitness)
+            None if self.voted_periods.iter().any(|each| each.validator == validator) => {
+                Err(RestartError::OutdatedStatement)
             }
             None => Ok(()),
         }
