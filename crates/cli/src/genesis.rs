@@ -113,6 +113,9 @@ impl GenesisArguments {
             validators,
             market_public_key: self.market_public_key,
             registry_digest: registry.compute_digest(),
+            handovers: Vec::new(),
+            addresses: Vec::new(),
+            allow_private_addresses: false,
         })?;
         proofledger_directory::create_directory(&self.output_directory)
             .with_context(|| format!("cannot create {}", self.output_directory.display()))?;

@@ -40,7 +40,6 @@ impl Flood {
         runtime.block_on(devnet.wait_until_ready(Duration::from_secs(60))).unwrap();
         let mut transport = Transport::bind(TransportConfig {
             chain: devnet.chain().clone(),
-            own_id: FLOODER,
             transport_seed: derive_keys(FLOODER).transport_seed,
             listen_address: devnet.chain().genesis().validators[0].peer_address.parse().unwrap(),
             protocol_version: PEER_PROTOCOL_VERSION,

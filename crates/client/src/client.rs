@@ -230,7 +230,7 @@ impl Client {
             endpoint: Endpoint::new(
                 ConnectionPool::new(
                     index,
-                    &chain.get_addresses(index).api_url,
+                    &chain.get_addresses(index),
                     connection_settings.clone(),
                     credentials.clone(),
                 ),
@@ -338,7 +338,7 @@ impl Client {
         let mut changes = Vec::new();
         for Link { endpoint, probe_request, .. } in &self.shared.links {
             let validator = endpoint.validator;
-            if endpoint.pool.set_api_url(&chain.get_addresses(validator).api_url) {
+            if endpoint.pool.set_api_url(&chain.get_addresses(validator)) {
                 self.shared.update_view(|view| view.remove_ping(validator));
                 self.shared.ping_queue.add_validator(validator);
                 probe_request.notify_waiters();

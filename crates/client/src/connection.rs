@@ -18,8 +18,8 @@ use http_body_util::combinators::BoxBody;
 use http_body_util::{BodyExt, Full};
 use hyper::{Request, Response};
 use parking_lot::Mutex;
-use proofledger_types::ValidatorId;
 use proofledger_types::api::{CONNECTION_SCOPE, CREDENTIAL_HEADER, CREDENTIAL_SCOPE_HEADER};
+use proofledger_types::{Addresses, ValidatorId};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -87,12 +87,12 @@ struct PoolSignals {
 impl ConnectionPool {
     pub fn new(
         validator: ValidatorId,
-        api_url: &str,
+        addresses: &Addresses,
         settings: ConnectionSettings,
         credentials: Arc<Credentials>,
     ) -> Arc<Self> {
         let state = Mutex::new(PoolState {
-            target: Target::new(api_url, &settings.resolver).into(),
+            target: Target::new(addresses, &settings.resolver).into(),
             connections: Vec::new(),
             is_dialing: false,
             dial_count: 0,
@@ -106,6 +106,16 @@ impl ConnectionPool {
         self.state.lock().target.api_url.clone()
     }
 
+    /// Returns the `api_url`, with its restriction.
+    pub fn get_addresses(&self) -> Addresses {
+        let Target { api_url, must_be_public, .. } = &*self.state.lock().target;
+        Addresses {
+            api_url: api_url.clone(),
+            must_be_public: *must_be_public,
+            ..Addresses::default()
+        }
+    }
+
     /// Counts below HTTP, which delivers nothing until a frame of 16 KiB is complete.
     pub fn count_received_bytes(&self) -> u64 {
         self.signals.received_bytes.load(Relaxed)
@@ -116,11 +126,11 @@ impl ConnectionPool {
         self.signals.is_busy.load(Relaxed)
     }
 
-    /// Sends later requests to `api_url`. Returns whether that is a change.
-    pub fn set_api_url(&self, api_url: &str) -> bool {
+    /// Sends later requests to the `api_url` of `addresses`. Returns whether that is a change.
+    pub fn set_api_url(&self, addresses: &Addresses) -> bool {
         let (target, mut state) =
-            (Target::new(api_url, &self.settings.resolver), self.state.lock());
-        if target.api_url == state.target.api_url {
+            (Target::new(addresses, &self.settings.resolver), self.state.lock());
+        if state.target.has_addresses(addresses) {
             return false;
         }
         state.connections.drain(..).for_each(|connection| connection.retire());

@@ -86,8 +86,9 @@ impl Shared {
         let committee = self.chain.latest_epoch().roster();
         let fetch_checkpoint = async |validator| {
             let Endpoint { pool, downloads, .. } = &self.get_link(validator).endpoint;
-            let url = pool.get_api_url();
-            let pool = ConnectionPool::new(validator, &url, settings.clone(), credentials.clone());
+            let addresses = pool.get_addresses();
+            let pool =
+                ConnectionPool::new(validator, &addresses, settings.clone(), credentials.clone());
             let endpoint = Endpoint::new(pool, downloads.clone(), &self.config);
             let certified: CertifiedCheckpoint =
                 endpoint.fetch_binary("/v1/certificates/latest").await.ok()?;

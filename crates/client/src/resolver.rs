@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
-use proofledger_resolver::{Host, NameService};
+use proofledger_resolver::{Host, NameService, build_private_address_error};
+use proofledger_types::is_public_ip;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -37,8 +38,9 @@ impl Resolver {
     }
 
     /// `name` is `host:port`.
-    pub fn create_name(&self, name: String) -> Arc<HostName> {
-        let (host, lookups) = (Host::new(name).into(), Mutex::default());
+    pub fn create_name(&self, name: String, must_be_public: bool) -> Arc<HostName> {
+        let is_allowed = if must_be_public { is_public_ip } else { |_| true };
+        let (host, lookups) = (Host::with_filter(name, is_allowed).into(), Mutex::default());
         Arc::new(HostName { resolver: self.clone(), host, lookups })
     }
 }
@@ -71,7 +73,11 @@ impl HostName {
                 _ = timeout(MAX_FAST_DURATION, lookup).await;
             }
         }
-        Ok(self.host.lock().addresses().to_vec())
+        let host = self.host.lock();
+        match host.addresses() {
+            [] => Err(build_private_address_error(host.name()).into()),
+            addresses => Ok(addresses.to_vec()),
+        }
     }
 
     async fn run_lookup(self: Arc<Self>) -> LookupResult {
@@ -138,7 +144,8 @@ mod tests {
             let is_answered = thread_count.fetch_add(1, SeqCst) < 10;
             is_answered.then_some(vec![ADDRESS]).ok_or(io::ErrorKind::TimedOut.into())
         }));
-        let names = Vec::from_iter((0..10).map(|index| resolver.create_name(index.to_string())));
+        let names =
+            Vec::from_iter((0..10).map(|index| resolver.create_name(index.to_string(), false)));
         for _ in 0..2 {
             let results = join_all((0..20).map(|index| names[index / 2].resolve_addresses())).await;
             assert!(results.into_iter().all(|result| result.unwrap() == [ADDRESS]));
@@ -158,7 +165,7 @@ mod tests {
             }
             Ok(vec![ADDRESS])
         }));
-        for name in (0..10).map(|index| resolver.create_name(index.to_string())) {
+        for name in (0..10).map(|index| resolver.create_name(index.to_string(), false)) {
             name.lookups.lock().last_duration = are_known_as_slow.then_some(2 * MAX_FAST_DURATION);
             runtime.spawn(async move { name.resolve_addresses().await });
         }
@@ -166,7 +173,7 @@ mod tests {
             sleep(10 * MAX_SHUFFLE_DELAY).await;
             timeout(
                 Duration::from_secs(60),
-                resolver.create_name("fast".into()).resolve_addresses(),
+                resolver.create_name("fast".into(), false).resolve_addresses(),
             )
             .await
         });

@@ -32,9 +32,9 @@ pub(crate) async fn monitor_apis(
     let (period, probe) = (compute_heartbeat_interval(parameters), ApiProbe::new(parameters));
     let (probe, book_owner) = (Arc::new(probe), chain.clone());
     let is_reachable = move |validator| {
-        let api_url = book_owner.get_addresses(validator).api_url.clone();
+        let addresses = book_owner.get_addresses(validator);
         let probe = probe.clone();
-        async move { probe.is_reachable(validator, &api_url).await }
+        async move { probe.is_reachable(validator, &addresses).await }
     };
     let mut prober = CommitteeProber::new(own_id, period, is_reachable);
     let mut refused_count = 0;

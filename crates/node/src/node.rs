@@ -247,7 +247,6 @@ fn bind_transport(config: &NodeConfig, identity: &Config) -> anyhow::Result<Tran
     let listen_address = config.peer_listen_address;
     Transport::bind(TransportConfig {
         chain: identity.chain.clone(),
-        own_id: identity.own_id,
         transport_seed: identity.keys.transport_seed.clone(),
         listen_address,
         protocol_version: PEER_PROTOCOL_VERSION,

@@ -6,9 +6,9 @@ use append_only_vec::AppendOnlyVec;
 use parking_lot::Mutex;
 
 use crate::{
-    AddressBook, Addresses, ChainIdentity, Checkpoint, CheckpointIndex, Digest, Epoch,
-    EpochDescriptor, EpochIdentity, EpochIndex, Genesis, GenesisError, Handover, LimitError,
-    Limits, ValidatorId, VerificationError,
+    AddressBook, AddressRecord, Addresses, ChainIdentity, Checkpoint, CheckpointIndex, Digest,
+    Epoch, EpochDescriptor, EpochIdentity, EpochIndex, Genesis, GenesisError, Handover, LimitError,
+    Limits, Member, PublicKey, ValidatorId, VerificationError,
 };
 
 /// Each epoch after genesis with the handover that leads to it.
@@ -26,7 +26,7 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Validates `genesis`, including every BLS proof of possession.
+    /// Validates `genesis`, including every BLS proof of possession and every appended handover.
     pub fn new(genesis: Genesis) -> Result<Self, GenesisError> {
         Self::from_genesis(genesis, Limits::default())
     }
@@ -41,11 +41,14 @@ impl Chain {
         genesis.validate()?;
         let identity = Arc::new(ChainIdentity::new(&genesis));
         let epoch = Epoch::new(identity, EpochDescriptor::from_genesis(&genesis), limits, None)?;
-        Ok(Self::from_epoch(genesis, Arc::new(epoch)))
+        let chain = Self::from_epoch(genesis, Arc::new(epoch));
+        chain.add_handovers(&chain.genesis.handovers).map_err(GenesisError::InvalidHandovers)?;
+        Ok(chain)
     }
 
     fn from_epoch(genesis: Genesis, genesis_epoch: Arc<Epoch>) -> Self {
-        let address_book = AddressBook::new(&genesis_epoch.descriptor().validators);
+        let address_book = AddressBook::default();
+        address_book.load_genesis(genesis_epoch.identity(), &genesis);
         let (histories, append_lock) = (AppendOnlyVec::new(), Mutex::default());
         histories.push(Successors::new());
         Self { genesis, address_book, genesis_epoch, histories, append_lock }
@@ -55,7 +58,7 @@ impl Chain {
         &self.histories[self.histories.len() - 1]
     }
 
-    /// Returns a copy that knows no handover, like a process that has just read genesis.
+    /// Returns a copy that knows no handover, not even those that the genesis file has.
     pub fn clone_at_genesis(&self) -> Self {
         Self::from_epoch(self.genesis.clone(), self.genesis_epoch.clone())
     }
@@ -78,8 +81,81 @@ impl Chain {
     }
 
     /// Returns the addresses of `validator`, which are empty if unknown.
-    pub fn get_addresses(&self, validator: ValidatorId) -> &Addresses {
-        self.address_book.get_addresses(validator)
+    pub fn get_addresses(&self, validator: ValidatorId) -> Addresses {
+        let key = self.find_member(validator).map(|member| member.entry.transport_public_key);
+        key.map(|key| self.address_book.get_addresses(&key)).unwrap_or_default()
+    }
+
+    /// Adds `record` if it is the newest of a member of the latest epoch, and returns whether it did.
+    pub fn add_address_record(&self, record: &AddressRecord) -> bool {
+        let mut members = self.latest_epoch().members().iter();
+        members.any(|member| member.entry.transport_public_key == record.transport_public_key)
+            && self.address_book.add_record(self.identity(), record)
+    }
+
+    /// Returns the known records of the members of the latest epoch.
+    pub fn list_address_records(&self) -> Vec<AddressRecord> {
+        let members = self.latest_epoch().members().iter();
+        members
+            .filter_map(|it| self.address_book.get_record(&it.entry.transport_public_key))
+            .collect()
+    }
+
+    /// Takes the addresses of `other`, which was read from a later copy of the genesis file.
+    pub fn reload_addresses(&self, other: &Self) -> Result<(), VerificationError> {
+        let (expected, actual) = (self.id(), other.id());
+        if expected != actual {
+            return Err(VerificationError::OtherGenesis { expected, actual });
+        }
+        self.address_book.load_genesis(self.identity(), &other.genesis);
+        Ok(())
+    }
+
+    /// Returns the genesis document with the known handovers and records. Addresses that were edited
+    /// in it are kept.
+    pub fn export_genesis(&self) -> Genesis {
+        let listed = self.genesis.handovers.iter().map(Some).chain(std::iter::repeat(None));
+        let handovers = self.iter_handovers().zip(listed).map(|(handover, listed)| {
+            let signed = handover.clone_signed();
+            listed.filter(|listed| listed.clone_signed() == signed).cloned().unwrap_or(signed)
+        });
+        let (handovers, addresses) = (handovers.collect(), self.list_address_records());
+        Genesis { handovers, addresses, ..self.genesis.clone() }
+    }
+
+    /// Returns validator `id` as the last epoch with it lists it.
+    pub fn find_member(&self, id: ValidatorId) -> Option<&Member> {
+        self.iter_epochs().rev().find_map(|epoch| Some(epoch.get_member(epoch.find_index(id)?)))
+    }
+
+    /// Returns the identifier of the validator that signs blocks with `public_key` in any known epoch.
+    pub fn find_validator_id(&self, public_key: &PublicKey) -> Option<ValidatorId> {
+        let mut epochs = self.iter_epochs().rev();
+        epochs.find_map(|epoch| Some(epoch.get_id(epoch.find_validator(public_key)?)))
+    }
+
+    /// Returns the handover that has brought in the committee of the latest epoch, unless that is
+    /// the committee of genesis.
+    pub fn find_last_committee_change(&self) -> Option<&Handover> {
+        let latest = self.latest_epoch();
+        let replaced = self.iter_epochs().rfind(|epoch| !epoch.has_committee_of(latest))?;
+        self.iter_handovers().nth(replaced.index().to_usize())
+    }
+
+    /// Fails if a replaced committee has certified `checkpoint`, unless it is the last that it did.
+    /// Retired keys can sign anything, so only a checkpoint that passes shows a current state.
+    pub fn check_current_committee(
+        &self,
+        checkpoint: &Checkpoint,
+    ) -> Result<(), VerificationError> {
+        match self.find_last_committee_change().map(|handover| &handover.certified.checkpoint) {
+            Some(closing)
+                if checkpoint.get_epoch() <= closing.get_epoch() && checkpoint != closing =>
+            {
+                Err(VerificationError::ReplacedCommittee(checkpoint.get_epoch()))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn genesis_epoch(&self) -> &Arc<Epoch> {

@@ -338,7 +338,7 @@ pub struct Certificate {
 }
 
 /// The reason why a receipt, certificate, status or verdict is not authentic.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum VerificationError {
     #[error("validator {0} is not in the committee")]
     UnknownValidator(ValidatorIndex),
@@ -377,6 +377,10 @@ pub enum VerificationError {
     UnknownCommittee(EpochIndex),
     #[error("the restart of generation {generation} has abandoned checkpoint {index}")]
     AbandonedCheckpoint { index: CheckpointIndex, generation: u32 },
+    #[error("the committee of epoch {0} has been replaced")]
+    ReplacedCommittee(EpochIndex),
+    #[error("the genesis describes chain {actual}, not chain {expected}")]
+    OtherGenesis { expected: Digest, actual: Digest },
     #[error("FORK: two incarnations have generation {0}")]
     Fork(u32),
     #[error("the restart of generation {0} is not signed by the latest known committee")]

@@ -61,6 +61,7 @@ pub enum Domain {
     EpochReceipt,
     VotedPeriod,
     Approval,
+    Address,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
@@ -75,6 +76,7 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> Vec<Vec<u8>> {
         "proofledger/v5/receipt",
         "proofledger/v5/voted-period",
         "proofledger/v5/approval",
+        "proofledger/v5/address",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
     .into()

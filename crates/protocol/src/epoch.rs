@@ -7,9 +7,9 @@ use macro_rules_attribute::apply;
 use crate::genesis::validate_validators;
 use crate::{
     CertifiedCheckpoint, ChainIdentity, CheckpointIndex, Committee, Digest, EpochIdentity,
-    EpochIndex, Genesis, GenesisError, Incarnation, Limits, Parameters, ProtocolConfig,
-    ProtocolVersion, PublicKey, Restart, Roster, Round, SchemeRange, SignatureMode, ValidatorEntry,
-    ValidatorId, ValidatorIndex, VerificationError,
+    EpochIndex, Genesis, GenesisError, Incarnation, Limits, MAX_VALIDATOR_ID, Parameters,
+    ProtocolConfig, ProtocolVersion, PublicKey, Restart, Roster, Round, SchemeRange, SignatureMode,
+    ValidatorEntry, ValidatorId, ValidatorIndex, VerificationError,
 };
 
 /// A validator of one epoch. The digest of the epoch does not cover the entry's addresses.
@@ -131,7 +131,9 @@ impl Epoch {
         let mut indexes = Vec::new();
         for (index, Member { id, .. }) in committee.iter_validators().zip(validators) {
             indexes.resize(indexes.len().max(id.to_usize() + 1), None);
-            indexes[id.to_usize()] = Some(index);
+            if *id > MAX_VALIDATOR_ID || indexes[id.to_usize()].replace(index).is_some() {
+                return Err(GenesisError::InvalidValidatorId(*id));
+            }
         }
         let bls_keys = entries
             .filter(|_| identity.signature_mode() == SignatureMode::Real)
@@ -190,6 +192,15 @@ impl Epoch {
 
     pub fn epoch_identity(&self) -> EpochIdentity {
         self.epoch_identity
+    }
+
+    /// Returns whether `other` has the same members, stakes and keys, in the same order.
+    pub fn has_committee_of(&self, other: &Self) -> bool {
+        self.epoch_identity.committee_digest == other.epoch_identity.committee_digest
+    }
+
+    pub fn members(&self) -> &[Member] {
+        &self.descriptor.validators
     }
 
     /// Returns the identity that this epoch's formats contain. They have none before version 5.

@@ -10,12 +10,15 @@ use macro_rules_attribute::apply;
 
 use crate::encoding::read_non_default;
 use crate::{
-    Amount, BlsPublicKey, BlsSignature, Digest, LATEST_PROTOCOL_VERSION, Period, ProtocolVersion,
-    PublicKey, Round, Stake,
+    AddressRecord, Amount, BlsPublicKey, BlsSignature, Digest, Handover, LATEST_PROTOCOL_VERSION,
+    Period, ProtocolVersion, PublicKey, Round, Stake, ValidatorId, VerificationError,
 };
 
 /// The largest committee.
 pub const MAX_VALIDATORS: usize = 256;
+
+/// The greatest identifier of a validator. Nodes use higher ones for their other peers.
+pub const MAX_VALIDATOR_ID: ValidatorId = ValidatorId(0xefff);
 
 /// The most samples of one proof or response.
 pub const MAX_SAMPLE_COUNT: u32 = 64;
@@ -340,6 +343,19 @@ pub struct Genesis {
     pub market_public_key: PublicKey,
     /// The digest of the initial providers, customers and slots.
     pub registry_digest: Digest,
+    /// The handovers that `update-genesis` has appended. They are not part of the chain id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
+    /// The records that `update-genesis` has appended. They are not part of the chain id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub addresses: Vec<AddressRecord>,
+    /// Dial published addresses in private networks, although this file has no such IP address. It
+    /// is not part of the chain id, so it may be edited.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub allow_private_addresses: bool,
 }
 
 /// A genesis document that cannot found a chain.
@@ -364,6 +380,10 @@ pub enum GenesisError {
     InvalidValidator { index: usize, name: String, cause: &'static str },
     #[error("market_public_key is not a valid Ed25519 key")]
     InvalidMarketKey,
+    #[error("handovers is invalid: {0}")]
+    InvalidHandovers(VerificationError),
+    #[error("validator {0} is listed twice, or has an identifier above {MAX_VALIDATOR_ID}")]
+    InvalidValidatorId(ValidatorId),
 }
 
 impl Genesis {

@@ -8,6 +8,7 @@ mod encoding;
 
 mod account;
 mod address_book;
+mod address_record;
 mod authority;
 mod bitmap;
 mod bls;
@@ -48,6 +49,7 @@ mod verdict_details;
 
 pub use account::*;
 pub use address_book::*;
+pub use address_record::*;
 pub use authority::*;
 pub use bitmap::Bitmap;
 pub use bls::{BlsPublicKey, BlsSecretKey, BlsSignature};

@@ -3,7 +3,7 @@
 //! The SDK and the peer transport share these rules. A lookup blocks, so each of them runs
 //! [`NameService::look_up`] on threads of its own choice and passes the result to a [`Host`].
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 use std::{fmt, io};
@@ -51,16 +51,31 @@ impl fmt::Debug for NameService {
     }
 }
 
+/// Returns the error for the published `name` of a [`Host`] whose filter has omitted every address.
+pub fn build_private_address_error(name: &str) -> io::Error {
+    let message = format!(
+        "the published address {name} is not public; to dial it, set allow_private_addresses in the genesis file"
+    );
+    io::Error::new(io::ErrorKind::PermissionDenied, message)
+}
+
 /// A `host:port` and the result of its last successful lookup, which outlasts a failing name server.
 #[derive(Debug)]
 pub struct Host {
     name: String,
     addresses: Vec<SocketAddr>,
+    is_allowed: fn(IpAddr) -> bool,
 }
 
 impl Host {
     pub fn new(name: String) -> Self {
-        Self { addresses: Vec::from_iter(name.parse().ok()), name }
+        Self::with_filter(name, |_| true)
+    }
+
+    /// Returns a host that omits every IP address for which `is_allowed` fails.
+    pub fn with_filter(name: String, is_allowed: fn(IpAddr) -> bool) -> Self {
+        let literal = name.parse().ok().filter(|address: &SocketAddr| is_allowed(address.ip()));
+        Self { addresses: Vec::from_iter(literal), name, is_allowed }
     }
 
     pub fn name(&self) -> &str {
@@ -84,7 +99,7 @@ impl Host {
         let is_first_ipv4 = resolved.first().is_some_and(SocketAddr::is_ipv4);
         let (first_family, other_family): (Vec<SocketAddr>, Vec<SocketAddr>) = (resolved.iter())
             .unique()
-            .filter(|address| !self.addresses.contains(address))
+            .filter(|address| (self.is_allowed)(address.ip()) && !self.addresses.contains(address))
             .partition(|address| address.is_ipv4() == is_first_ipv4);
         self.addresses.extend(first_family.into_iter().interleave(other_family));
         self.addresses.truncate(MAX_ADDRESSES);

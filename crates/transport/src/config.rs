@@ -5,11 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_resolver::NameService;
-use proofledger_types::{Chain, SecretSeed, ValidatorId};
+use proofledger_types::{Chain, SecretSeed};
 
 pub struct TransportConfig {
     pub chain: Arc<Chain>,
-    pub own_id: ValidatorId,
     pub transport_seed: SecretSeed,
     pub listen_address: SocketAddr,
     pub protocol_version: u32,

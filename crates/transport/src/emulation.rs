@@ -24,25 +24,17 @@ pub struct LinkConditions {
 const BURST_DURATION: Duration = Duration::from_millis(1);
 
 /// Frames that wait for their emulated delay. It holds what is sent during the longest delay.
+#[derive(Default)]
 pub(crate) struct DelayQueue {
     /// Keyed by due time and then by arrival number.
     frames: BTreeMap<(Instant, u64), (ValidatorId, Frame)>,
     arrival_count: u64,
-    last_due_at: Vec<Instant>,
+    last_due_at: BTreeMap<ValidatorId, Instant>,
     /// For each peer, the start and the jitter of the latest burst.
-    bursts: Vec<Option<(Instant, Duration)>>,
+    bursts: BTreeMap<ValidatorId, Option<(Instant, Duration)>>,
 }
 
 impl DelayQueue {
-    pub fn new(validator_count: usize) -> Self {
-        Self {
-            frames: BTreeMap::new(),
-            arrival_count: 0,
-            bursts: vec![None; validator_count],
-            last_due_at: vec![Instant::now(); validator_count],
-        }
-    }
-
     pub fn push_frame(
         &mut self,
         peer: ValidatorId,
@@ -50,12 +42,12 @@ impl DelayQueue {
         link: LinkConditions,
         extra_delay: Duration,
     ) {
-        let (now, burst) = (Instant::now(), &mut self.bursts[peer.to_usize()]);
+        let (now, burst) = (Instant::now(), self.bursts.entry(peer).or_default());
         burst.take_if(|(started_at, _)| now >= *started_at + BURST_DURATION);
         let draw_jitter = || Duration::from_micros(rand::random_range(0..=link.jitter_us));
         let &mut (_, jitter) = burst.get_or_insert_with(|| (now, draw_jitter()));
         let delay = Duration::from_micros(link.delay_us) + jitter;
-        let due_at = &mut self.last_due_at[peer.to_usize()];
+        let due_at = self.last_due_at.entry(peer).or_insert(now);
         *due_at = (now + delay + extra_delay).max(*due_at);
         self.arrival_count += 1;
         self.frames.insert((*due_at, self.arrival_count), (peer, frame));

@@ -1,6 +1,7 @@
 //! Prioritized messages between validators over mutually authenticated TLS 1.3.
 //!
-//! Each pair of validators shares one connection, which the lower index dials. All connections are
+//! Each pair of validators shares one connection, which the lower identifier dials. A node whose
+//! address the others may not know dials them too. All connections are
 //! driven by [`Transport::poll`] on the caller's thread, so a message reaches the protocol without
 //! a thread handoff.
 
@@ -21,4 +22,4 @@ pub use emulation::LinkConditions;
 pub use frame::{Frame, Priority};
 pub use mio::Waker;
 pub use proofledger_resolver::NameService;
-pub use transport::{Transport, TransportEvent};
+pub use transport::{PeerEntry, Transport, TransportEvent};

@@ -1,9 +1,11 @@
-//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that must be in genesis.
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250) that must be those of peers.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use proofledger_types::{Chain, PublicKey, SecretSeed, ValidatorId};
+use parking_lot::RwLock;
+use proofledger_types::{Digest, PublicKey, SecretSeed, ValidatorId};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{WebPkiSupportedAlgorithms, aws_lc_rs, verify_tls13_signature_with_raw_key};
@@ -15,6 +17,8 @@ use rustls::{
     AlertDescription, ClientConfig, ClientConnection, Connection, DigitallySignedStruct,
     DistinguishedName, Error, ServerConfig, ServerConnection, SignatureScheme,
 };
+
+use crate::transport::OWN_ID;
 
 /// The DER encodings of an Ed25519 key pair, up to the 32 key bytes (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -60,19 +64,21 @@ pub(crate) struct TlsContext {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     verifier: Arc<CommitteeVerifier>,
+    own_key: PublicKey,
 }
 
 impl TlsContext {
     /// The handshake fails unless both sides have the same chain and `protocol_version`.
-    pub fn new(chain: Arc<Chain>, seed: &SecretSeed, protocol_version: u32) -> Result<Self, Error> {
+    pub fn new(chain_id: Digest, seed: &SecretSeed, protocol_version: u32) -> Result<Self, Error> {
         let provider = Arc::new(aws_lc_rs::default_provider());
-        let protocols = vec![format!("proofledger/{protocol_version}/{}", chain.id()).into()];
+        let protocols = vec![format!("proofledger/{protocol_version}/{chain_id}").into()];
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &seed.0].concat());
-        let public_key = [PUBLIC_KEY_PREFIX, &seed.to_signing_key().public_key().0].concat();
+        let own_key = seed.to_signing_key().public_key();
+        let public_key = [PUBLIC_KEY_PREFIX, &own_key.0].concat();
         let signer = provider.key_provider.load_private_key(private_key.into())?;
         let key = Arc::new(CertifiedKey::new(vec![public_key.into()], signer));
         let algorithms = provider.signature_verification_algorithms;
-        let verifier = Arc::new(CommitteeVerifier { chain, algorithms });
+        let verifier = Arc::new(CommitteeVerifier { peers: RwLock::default(), algorithms });
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -90,7 +96,16 @@ impl TlsContext {
             .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(key)));
         server.alpn_protocols = protocols;
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), verifier })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), verifier, own_key })
+    }
+
+    pub fn own_key(&self) -> PublicKey {
+        self.own_key
+    }
+
+    /// Accepts the keys of `peers`, and the own one.
+    pub fn set_peers(&self, peers: impl Iterator<Item = (PublicKey, ValidatorId)>) {
+        *self.verifier.peers.write() = peers.chain([(self.own_key, OWN_ID)]).collect();
     }
 
     pub fn start_session(&self, is_dialer: bool) -> Result<Connection, Error> {
@@ -111,7 +126,7 @@ impl TlsContext {
 
 #[derive(Debug)]
 struct CommitteeVerifier {
-    chain: Arc<Chain>,
+    peers: RwLock<BTreeMap<PublicKey, ValidatorId>>,
     algorithms: WebPkiSupportedAlgorithms,
 }
 
@@ -119,10 +134,9 @@ impl CommitteeVerifier {
     fn find_validator(&self, der: &CertificateDer) -> Result<ValidatorId, Error> {
         let key =
             der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok()).map(PublicKey);
-        (self.chain.latest_epoch().descriptor().validators.iter())
-            .find(|member| Some(member.entry.transport_public_key) == key)
-            .map(|member| member.id)
-            .ok_or_else(|| Error::General("the peer's transport key is not in genesis".into()))
+        key.and_then(|key| self.peers.read().get(&key).copied()).ok_or_else(|| {
+            Error::General("the peer's transport key is of no known member or candidate".into())
+        })
     }
 }
 

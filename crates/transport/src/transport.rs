@@ -1,6 +1,7 @@
 //! The set of connections: the event loop, reading, writing and timeouts.
 
 mod handshake;
+mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
@@ -10,14 +11,17 @@ use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
 use mio::{Events, Interest, Poll, Token, Waker};
-use proofledger_types::{MAX_VALIDATORS, ValidatorId};
+use proofledger_types::{MAX_VALIDATORS, Member, ValidatorId};
 use socket2::SockRef;
 use tracing::{debug, warn};
 
+pub(crate) use self::peers::OWN_ID;
+pub use self::peers::PeerEntry;
+use self::peers::{Peer, Peers};
 use crate::congestion::select_bbr;
 use crate::connection::Connection;
 use crate::emulation::DelayQueue;
-use crate::instance::{InstanceHistory, InstanceId, KeyStatus};
+use crate::instance::{InstanceId, KeyStatus};
 use crate::resolver::Resolver;
 use crate::tls::TlsContext;
 use crate::{Frame, LinkConditions, TransportConfig, TransportOptions};
@@ -64,38 +68,8 @@ enum LogTopic {
     OwnDuplicate,
 }
 
-#[derive(Clone)]
-struct Peer {
-    /// The established connection.
-    token: Option<Token>,
-    next_dial_at: Instant,
-    /// Why the last connection or attempt failed. A repeated cause is not logged again.
-    last_failure: Option<ErrorKind>,
-    next_log_times: BTreeMap<LogTopic, Instant>,
-    instances: InstanceHistory,
-    link: LinkConditions,
-}
-
-impl Peer {
-    fn new(next_dial_at: Instant) -> Self {
-        let (token, last_failure, next_log_times, instances, link) = Default::default();
-        Self { token, next_dial_at, last_failure, next_log_times, instances, link }
-    }
-
-    /// Returns whether a line on `topic` is due, and if so starts a new interval.
-    fn try_log(&mut self, now: Instant, topic: LogTopic) -> bool {
-        let next_log_at = self.next_log_times.entry(topic).or_insert(now);
-        let is_due = now >= *next_log_at;
-        if is_due {
-            *next_log_at = now + LOG_INTERVAL;
-        }
-        is_due
-    }
-}
-
 /// The connections of one validator.
 pub struct Transport {
-    own_id: ValidatorId,
     instance_id: InstanceId,
     /// Where the probe of the own address found another process with the own key.
     original_address: Option<SocketAddr>,
@@ -110,7 +84,7 @@ pub struct Transport {
     /// Tokens are never reused, so the first entry is the oldest connection.
     connections: BTreeMap<Token, Box<Connection>>,
     last_token: Token,
-    peers: Vec<Peer>,
+    peers: Peers,
     /// The peers whose connections are not read.
     paused: BTreeSet<ValidatorId>,
     delayed: DelayQueue,
@@ -131,6 +105,7 @@ pub struct Transport {
 }
 
 impl Transport {
+    /// The peers are the members of the latest epoch of the chain, until [`Self::set_peers`].
     pub fn bind(config: TransportConfig) -> io::Result<Self> {
         Self::bind_with_options(config, TransportOptions::default())
     }
@@ -151,29 +126,25 @@ impl Transport {
                  and add bbr to net.ipv4.tcp_allowed_congestion_control"
             );
         }
-        let validator_count = config.chain.latest_epoch().roster().size();
         let first_dial_at = Instant::now() + FIRST_PROBE_TIMEOUT;
-        let mut peers = vec![Peer::new(first_dial_at); validator_count];
-        peers[config.own_id.to_usize()].next_dial_at = Instant::now();
-        Ok(Self {
-            own_id: config.own_id,
+        let mut transport = Self {
             instance_id: rand::random(),
             original_address: None,
             idle_timeout: options.idle_timeout,
             max_message_bytes: config.max_message_bytes,
             events: Events::with_capacity(2 * MAX_VALIDATORS),
             tls: TlsContext::new(
-                config.chain.clone(),
+                config.chain.id(),
                 &config.transport_seed,
                 config.protocol_version,
             )
             .map_err(io::Error::other)?,
-            resolver: Resolver::new(&config.chain, options.name_service, waker.clone()),
+            resolver: Resolver::new(options.name_service, waker.clone()),
             connections: BTreeMap::new(),
             last_token: WAKER,
-            peers,
+            peers: Peers::new(),
             paused: BTreeSet::new(),
-            delayed: DelayQueue::new(validator_count),
+            delayed: DelayQueue::default(),
             readable: Vec::new(),
             writable: Vec::new(),
             unreported_disconnects: Vec::new(),
@@ -189,12 +160,22 @@ impl Transport {
             poll,
             waker,
             listener,
-        })
+        };
+        let members = config.chain.latest_epoch().members().iter();
+        let build_entry = |member: &Member| {
+            PeerEntry::new(&config.chain, member.id, member.entry.transport_public_key)
+        };
+        transport.set_peers(members.map(build_entry).collect());
+        Ok(transport)
     }
 
     /// Returns a handle with which another thread can end the wait in [`Self::poll`].
     pub fn get_waker(&self) -> Arc<Waker> {
         self.waker.clone()
+    }
+
+    pub fn list_connected_peers(&self) -> Vec<ValidatorId> {
+        self.peers.0.iter().filter_map(|(&id, peer)| peer.token.map(|_| id)).collect()
     }
 
     /// Returns the bytes written to sockets, TLS overhead included, since the last call.
@@ -204,20 +185,22 @@ impl Transport {
 
     /// Returns the memory that the send queue of `peer` takes, without fragments.
     pub fn count_unsent_bytes(&self, peer: ValidatorId) -> usize {
-        let token = self.peers[peer.to_usize()].token;
+        let token = self.peers.get_token(peer);
         token.map_or(0, |token| self.connections[&token].queue.count_unsent_bytes())
     }
 
     /// Returns whether two processes have recently connected with the key of `validator`.
     pub fn has_duplicate_key(&self, validator: ValidatorId) -> bool {
-        self.peers[validator.to_usize()].instances.get_status(Instant::now()) != KeyStatus::Unique
+        let peer =
+            self.peers.0.get(if validator == self.get_own_id() { &OWN_ID } else { &validator });
+        peer.is_some_and(|peer| peer.instances.get_status(Instant::now()) != KeyStatus::Unique)
     }
 
     /// Stops reading from exactly `peers`, so that TCP slows them and no message is lost. A paused
     /// peer does not time out, and gets no new connection.
     pub fn set_paused_peers(&mut self, peers: BTreeSet<ValidatorId>) {
         let resumed = self.paused.difference(&peers);
-        for token in resumed.filter_map(|peer| self.peers[peer.to_usize()].token) {
+        for token in resumed.filter_map(|&peer| self.peers.get_token(peer)) {
             if self.readable.iter().all(|&(other, _)| other != token) {
                 self.readable.push((token, false));
             }
@@ -233,11 +216,14 @@ impl Transport {
 
     /// Sets the emulated conditions of each peer's link. Peers past the end of `links` get none.
     pub fn set_links(&mut self, links: &[LinkConditions]) {
-        for index in 0..self.peers.len() {
-            let link = links.get(index).copied().unwrap_or_default();
-            let was_cut = std::mem::replace(&mut self.peers[index].link, link).is_cut;
+        for peer in (0..).map(ValidatorId).take(links.len()) {
+            self.peers.insert_peer(peer, self.first_dial_at);
+        }
+        for peer in Vec::from_iter(self.peers.0.keys().copied()) {
+            let link = links.get(peer.to_usize()).copied().unwrap_or_default();
+            let was_cut = std::mem::replace(&mut self.peers[peer].link, link).is_cut;
             // Messages may be lost only together with their connection.
-            if let Some(token) = self.peers[index].token.filter(|_| was_cut && !link.is_cut) {
+            if let Some(token) = self.peers[peer].token.filter(|_| was_cut && !link.is_cut) {
                 self.close_connection(token, ErrorKind::ConnectionReset.into());
             }
         }
@@ -245,7 +231,7 @@ impl Transport {
 
     /// Queues `frame` for the next [`Self::poll`], or drops it if `peer` is not connected.
     pub fn send_frame(&mut self, peer: ValidatorId, frame: Frame, extra_delay: Duration) {
-        let Peer { token: Some(token), link, .. } = self.peers[peer.to_usize()] else { return };
+        let Some(&Peer { token: Some(token), link, .. }) = self.peers.0.get(&peer) else { return };
         if link == LinkConditions::default()
             && extra_delay.is_zero()
             && self.delayed.get_next_due_time().is_none()
@@ -259,7 +245,7 @@ impl Transport {
     /// Writes queued frames, waits up to `timeout` for activity, and reports what happened.
     ///
     /// Fails with [`ErrorKind::AlreadyExists`] if another process with the own key answers at the
-    /// own genesis address.
+    /// own `peer_address`.
     pub fn poll(
         &mut self,
         timeout: Duration,
@@ -307,7 +293,7 @@ impl Transport {
         let cause = format!(
             "another process with the key of validator {} answers at its peer_address {address}; \
              two nodes with the same key would sign conflicting blocks",
-            self.own_id
+            self.get_own_id()
         );
         Err(io::Error::new(ErrorKind::AlreadyExists, cause))
     }
@@ -379,8 +365,7 @@ impl Transport {
 
     fn write_connections(&mut self, now: Instant) {
         while let Some((peer, frame)) = self.delayed.pop_due_frame(now) {
-            let token =
-                self.peers[peer.to_usize()].token.expect("a disconnect discards delayed frames");
+            let token = self.peers[peer].token.expect("a disconnect discards delayed frames");
             self.queue_frame(token, frame);
         }
         for token in std::mem::take(&mut self.writable) {
@@ -404,7 +389,7 @@ impl Transport {
         }
         if now >= self.next_heartbeat_at {
             self.next_heartbeat_at = now + self.idle_timeout / HEARTBEATS_PER_IDLE_TIMEOUT;
-            for token in Vec::from_iter(self.peers.iter().filter_map(|peer| peer.token)) {
+            for token in Vec::from_iter(self.peers.0.values().filter_map(|peer| peer.token)) {
                 let connection = self.connections.get_mut(&token).expect("a peer's token is open");
                 if !std::mem::take(&mut connection.has_sent) {
                     self.queue_frame(token, Frame::new(&[]));
@@ -440,7 +425,7 @@ impl Transport {
             return self.record_inbound_failure(connection.address, &error);
         };
         if connection.handshake_duration.is_some() {
-            self.peers[peer.to_usize()].token = None;
+            self.peers[peer].token = None;
             self.delayed.discard_frames(peer);
             self.unreported_disconnects.push(peer);
         }
@@ -454,7 +439,7 @@ impl Transport {
 
     /// Anyone can fail a handshake, so all addresses share one log interval.
     fn record_inbound_failure(&mut self, address: SocketAddr, error: &io::Error) {
-        let state = &mut self.peers[self.own_id.to_usize()];
+        let state = &mut self.peers[OWN_ID];
         if error.kind() == ErrorKind::Unsupported
             && state.try_log(Instant::now(), LogTopic::Failure(error.kind()))
         {
@@ -466,13 +451,14 @@ impl Transport {
 
     fn record_failure(&mut self, peer: ValidatorId, error: &io::Error) {
         let now = Instant::now();
-        if peer == self.own_id {
+        if peer == OWN_ID {
             // Many networks do not route a host's public address back to it.
             debug!(%error, "cannot probe the own peer_address");
             return self.finish_probe(now);
         }
-        let state = &mut self.peers[peer.to_usize()];
-        if state.last_failure != Some(error.kind())
+        let state = &mut self.peers[peer];
+        if state.entry.is_some()
+            && state.last_failure != Some(error.kind())
             && state.try_log(now, LogTopic::Failure(error.kind()))
         {
             state.last_failure = Some(error.kind());

@@ -98,6 +98,9 @@ impl TestnetSeed {
             validators: validators.collect(),
             market_public_key: self.derive_market_seed().to_signing_key().public_key(),
             registry_digest: registry.compute_digest(),
+            handovers: Vec::new(),
+            addresses: Vec::new(),
+            allow_private_addresses: false,
         }
     }
 }

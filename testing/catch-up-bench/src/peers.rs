@@ -34,7 +34,6 @@ impl Peers {
         let entry = &self.chain.genesis().validators[own_index.to_usize()];
         let mut transport = Transport::bind(TransportConfig {
             chain: self.chain.clone(),
-            own_id: self.chain.genesis_epoch().get_id(own_index),
             transport_seed: derive_keys(own_index).transport_seed,
             listen_address: entry.peer_address.parse()?,
             protocol_version: PEER_PROTOCOL_VERSION,

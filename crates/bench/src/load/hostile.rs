@@ -77,7 +77,8 @@ impl Worker {
         mut bodies: broadcast::Receiver<Arc<[u8]>>,
     ) {
         let chain = self.client.chain();
-        let (address, id) = (get_api_address(&chain.get_addresses(validator).api_url), validator);
+        let api_url = chain.get_addresses(validator).api_url;
+        let (address, id) = (get_api_address(&api_url), validator);
         let key = self.scenario().seed.derive_provider_seed(provider).to_signing_key();
         let mut connection = None;
         loop {
@@ -113,7 +114,8 @@ impl Worker {
             while monitor.faults.is_active(fault_index) {
                 let validator_count = chain.latest_epoch().roster().size() as u16;
                 let validator = ValidatorId(rand::random_range(0..validator_count));
-                let address = get_api_address(&chain.get_addresses(validator).api_url);
+                let api_url = chain.get_addresses(validator).api_url;
+                let address = get_api_address(&api_url);
                 let send_and_hold = async {
                     let _connection = self.send_as_stranger(index, address, &bytes).await;
                     std::future::pending::<()>().await

@@ -8,7 +8,7 @@ use hyper::Request;
 use hyper::header::CONTENT_TYPE;
 use parking_lot::Mutex;
 use proofledger_types::api::HEARTBEAT_PATH;
-use proofledger_types::{Parameters, ValidatorId};
+use proofledger_types::{Addresses, Parameters, ValidatorId};
 
 use super::ConnectionSettings;
 use super::target::Target;
@@ -36,19 +36,19 @@ impl ApiProbe {
         Self { settings, targets: Mutex::default() }
     }
 
-    fn get_target(&self, validator: ValidatorId, api_url: &str) -> Arc<Target> {
-        let create_target = || Arc::new(Target::new(api_url, &self.settings.resolver));
+    fn get_target(&self, validator: ValidatorId, addresses: &Addresses) -> Arc<Target> {
+        let create_target = || Arc::new(Target::new(addresses, &self.settings.resolver));
         let mut targets = self.targets.lock();
         let target = targets.entry(validator).or_insert_with(create_target);
-        if target.api_url != api_url.trim_end_matches('/') {
+        if !target.has_addresses(addresses) {
             *target = create_target();
         }
         target.clone()
     }
 
-    /// Returns whether `api_url` accepts an empty heartbeat on a new connection. The caller sets the timeout.
-    pub async fn is_reachable(&self, validator: ValidatorId, api_url: &str) -> bool {
-        let target = self.get_target(validator, api_url);
+    /// Returns whether the `api_url` accepts an empty heartbeat on a new connection. The caller sets the timeout.
+    pub async fn is_reachable(&self, validator: ValidatorId, addresses: &Addresses) -> bool {
+        let target = self.get_target(validator, addresses);
         let body = format!("{:BODY_BYTES$}", r#"{"providers":[]}"#);
         let request = Request::post(HEARTBEAT_PATH).header(CONTENT_TYPE, "application/json");
         let request = request.body(Full::new(body.into())).expect("every part is a constant");
@@ -58,7 +58,7 @@ impl ApiProbe {
             response.map(|response| response.status()).map_err(|failure| failure.error)
         };
         let result = result.await;
-        tracing::trace!(api_url, ?result, "probed an API");
+        tracing::trace!(api_url = addresses.api_url, ?result, "probed an API");
         result.is_ok_and(|status| status.is_success())
     }
 }

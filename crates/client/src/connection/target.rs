@@ -5,6 +5,7 @@ use std::sync::Arc;
 use hyper::header::{HOST, HeaderValue};
 use hyper::http::uri::Scheme;
 use hyper::{Request, Uri};
+use proofledger_types::Addresses;
 use rustls::pki_types::ServerName;
 
 use super::{ConnectionError, create_error};
@@ -24,12 +25,22 @@ pub(super) struct Target {
     pub api_url: String,
     /// An invalid URL fails only the requests to its own validator.
     server: Option<Server>,
+    pub must_be_public: bool,
 }
 
 impl Target {
-    pub fn new(api_url: &str, resolver: &Resolver) -> Self {
-        let api_url = api_url.trim_end_matches('/');
-        Self { api_url: api_url.into(), server: parse_server(api_url, resolver) }
+    pub fn new(addresses: &Addresses, resolver: &Resolver) -> Self {
+        let api_url = addresses.api_url.trim_end_matches('/');
+        Self {
+            api_url: api_url.into(),
+            must_be_public: addresses.must_be_public,
+            server: parse_server(api_url, addresses.must_be_public, resolver),
+        }
+    }
+
+    pub fn has_addresses(&self, addresses: &Addresses) -> bool {
+        self.api_url == addresses.api_url.trim_end_matches('/')
+            && self.must_be_public == addresses.must_be_public
     }
 
     pub fn get_server(&self) -> Result<&Server, ConnectionError> {
@@ -53,7 +64,7 @@ impl Target {
     }
 }
 
-fn parse_server(api_url: &str, resolver: &Resolver) -> Option<Server> {
+fn parse_server(api_url: &str, must_be_public: bool, resolver: &Resolver) -> Option<Server> {
     let uri: Uri = api_url.parse().ok()?;
     let (host, is_tls) = (uri.host()?, *uri.scheme()? == Scheme::HTTPS);
     if !is_tls && *uri.scheme()? != Scheme::HTTP {
@@ -62,7 +73,7 @@ fn parse_server(api_url: &str, resolver: &Resolver) -> Option<Server> {
     let port = uri.port_u16().unwrap_or(if is_tls { 443 } else { 80 });
     let tls_name = is_tls.then(|| host.trim_matches(['[', ']']).to_owned().try_into());
     Some(Server {
-        name: resolver.create_name(format!("{host}:{port}")),
+        name: resolver.create_name(format!("{host}:{port}"), must_be_public),
         tls_name: tls_name.transpose().ok()?,
         host_header: uri.authority()?.as_str().try_into().ok()?,
         path_prefix: uri.path().trim_end_matches('/').into(),

@@ -247,7 +247,18 @@ async fn probe_accepts_an_untrusted_certificate_but_no_error_and_reuses_no_conne
     let probe = proofledger_client::ApiProbe::new(network.chain.latest_epoch().parameters());
     for validator in [0, 1, 0].map(ValidatorId) {
         let api_url = &network.chain.get_addresses(validator).api_url;
-        assert_eq!(probe.is_reachable(validator, api_url).await, validator.0 == 0);
+        assert_eq!(
+            probe
+                .is_reachable(
+                    validator,
+                    &proofledger_types::Addresses {
+                        api_url: api_url.clone(),
+                        ..Default::default()
+                    }
+                )
+                .await,
+            validator.0 == 0
+        );
     }
     assert_eq!(network.list_requests("/v1/heartbeats").len(), 3);
     wait_until(async || network.count_open_connections() == 0).await;

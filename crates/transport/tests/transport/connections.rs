@@ -54,12 +54,10 @@ fn peer_that_does_not_read_is_disconnected_at_the_queue_limit() {
 
 #[test]
 fn wrong_key_or_protocol_version_is_refused() {
-    // Key 9 is not in genesis; key 2 is, but for another validator.
-    for (impostor, key_index, protocol_version) in
-        [(0, 9, 1), (1, 9, 1), (0, 2, 1), (1, 2, 1), (0, 0, 2)]
-    {
+    // Key 9 is not in genesis; key 2 is, but not for the address that is dialed.
+    for (impostor, key_index, protocol_version) in [(0, 9, 1), (1, 9, 1), (1, 2, 1), (0, 0, 2)] {
         let mut network = Network::start_pair(|config| {
-            if config.own_id.to_usize() == impostor {
+            if config.transport_seed.0 == derive_keys(impostor as u16).transport_seed.0 {
                 config.transport_seed = derive_keys(key_index).transport_seed;
                 config.protocol_version = protocol_version;
             }

@@ -2,6 +2,7 @@
 
 mod connections;
 mod duplicate_keys;
+mod membership;
 mod name_lookups;
 mod network;
 mod priorities;

@@ -81,7 +81,6 @@ impl Network {
         }
         let mut config = TransportConfig {
             chain: Arc::new(Chain::new(genesis).unwrap()),
-            own_id: ValidatorId(index),
             transport_seed: derive_keys(index).transport_seed,
             listen_address: self.addresses[usize::from(index)],
             protocol_version: 1,

@@ -1,6 +1,8 @@
 //! Tests of the signed formats and of offline verification.
 
+mod addresses;
 mod certificates;
+mod committees;
 mod compact;
 mod decoders;
 mod evidence;
