@@ -96,6 +96,7 @@ impl Ledger {
             ),
             identity: self.epoch.get_stated_identity(),
             restart: None,
+            logs: None,
         })
     }
 

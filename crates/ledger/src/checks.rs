@@ -269,8 +269,7 @@ impl Ledger {
         leader_round: Round,
     ) -> Result<ProviderId, Rejection> {
         let state = &self.state;
-        let customer =
-            state.market.get_customer(request.customer).ok_or(Rejection::UnknownSigner)?;
+        let quota = self.get_quota(request.customer).ok_or(Rejection::UnknownSigner)?;
         let rounds_left =
             request.expiry_round.checked_sub(leader_round).ok_or(Rejection::TooLate)?;
         require(!self.is_in_grace(leader_round), Rejection::InGrace)?;
@@ -279,7 +278,7 @@ impl Ledger {
         let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;
         require(!self.is_waived(request.slot), Rejection::UnknownSlot)?;
         let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
-        let has_quota = filed_count.is_some_and(|&count| count < customer.challenge_quota);
+        let has_quota = filed_count.is_some_and(|&count| count < quota.challenge_quota);
         require(has_quota, Rejection::QuotaExceeded)?;
         require(!self.is_in_maintenance(provider, leader_round), Rejection::ProviderInMaintenance)?;
         let (config, filer) =
@@ -330,9 +329,16 @@ impl Ledger {
         let (config, market) = (self.epoch.config(), &self.state.market);
         let deposits = &self.state.version5.deposits;
         market.check_operation(config, &self.accounts, deposits, sequence, operation)?;
-        if let MarketOperation::RotateKey(rotation) = operation {
-            self.check_rotation(rotation)?;
+        match *operation {
+            MarketOperation::SetSlotCustomer { customer, ref slots } => {
+                self.check_slot_customer(customer, slots)
+            }
+            MarketOperation::SetQuota { customer, .. } => self.check_customer(customer),
+            MarketOperation::RefundSlash { slash_sequence, ref reason, .. } => {
+                self.check_refund(slash_sequence, reason)
+            }
+            MarketOperation::RotateKey(ref rotation) => self.check_rotation(rotation),
+            _ => self.check_schedule(operation),
         }
-        self.check_schedule(operation)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 
-use proofledger_types::{Amount, OfferOrigin, ProviderId, SlotId};
+use proofledger_types::{Amount, OfferOrigin, ProviderId, SlotChangeReason, SlotId};
 
 use crate::Ledger;
 use crate::market::SlotOwners;
@@ -100,6 +100,7 @@ impl Ledger {
                 released.extend(slots[kept_count as usize..].iter().map(|&slot| (slot, None)));
             }
         }
+        self.set_release_reason(released.keys().copied(), SlotChangeReason::InsufficientCollateral);
         let origin = OfferOrigin::InsufficientCollateral;
         let (releases, limits) = (&self.state.version5.releases, self.epoch.limits());
         let is_offered = |provider, slot| releases.get_period(provider, slot).is_none();

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use parking_lot::{RwLock, RwLockWriteGuard};
 use proofledger_types::api::ChallengeInfo;
 use proofledger_types::{
-    Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord, CommitIndex,
-    CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Restart, Round, Stake,
-    ValidatorIndex,
+    Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointLogs, CheckpointRecord,
+    CommitIndex, CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Restart, Round,
+    RunningDigests, Stake, ValidatorIndex,
 };
 
 use crate::checkpoint_log::CheckpointLog;
@@ -16,6 +16,7 @@ use crate::parallel::map_items;
 use crate::payload::{ParsedPayload, PayloadSource, parse_payloads};
 use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::signatures::{BlockSignatures, verify_blocks};
+use crate::slot_states::StatesRoots;
 use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
 use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
 
@@ -107,6 +108,9 @@ pub struct Executor {
     ledger: SharedLedger,
     log: CheckpointLog,
     status_view: Arc<StatusView>,
+    states_roots: StatesRoots,
+    /// Those of the next checkpoint. They follow from the last one, so snapshots omit them.
+    running_digests: RunningDigests,
 }
 
 /// The blocks and then the fragments of one commit, with `None` for an ignored one.
@@ -118,7 +122,9 @@ impl Executor {
         let mut ledger = Ledger::new(epoch.clone(), registry);
         let status_view = Arc::new(StatusView::new(&mut ledger));
         let log = CheckpointLog::new(&epoch);
-        Self { epoch, ledger: Arc::new(RwLock::new(ledger)), log, status_view }
+        let (ledger, (states_roots, running_digests)) =
+            (Arc::new(RwLock::new(ledger)), Default::default());
+        Self { epoch, ledger, log, status_view, states_roots, running_digests }
     }
 
     pub fn ledger(&self) -> &SharedLedger {
@@ -195,7 +201,7 @@ impl Executor {
         let mut record = self.build_record(|ledger| ledger.close_for_restart(restart, terms));
         let bytes = encode_snapshot(&self.ledger.read(), &self.log, consensus_state);
         record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
-        self.log.append_digest(record.checkpoint.compute_digest());
+        self.append_checkpoint(&record.checkpoint);
         (record, bytes)
     }
 
@@ -215,7 +221,8 @@ impl Executor {
             return Err(SnapshotError::ProviderRootMismatch(checkpoint.index));
         }
         (self.epoch, self.log) = (epoch, log);
-        self.log.append_digest(checkpoint.compute_digest());
+        self.append_checkpoint(checkpoint);
+        self.states_roots = StatesRoots::default();
         self.status_view = Arc::new(status_view);
         // The swap frees the old state after the lock is released.
         std::mem::swap(&mut *self.ledger.write(), &mut ledger);
@@ -324,17 +331,23 @@ impl Executor {
                 record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
                 output.snapshot = Some(bytes);
             }
-            self.log.append_digest(record.checkpoint.compute_digest());
             if record.checkpoint.closed_period.is_some() || record.checkpoint.index == 1 {
                 output.opening_view = Some((record.checkpoint.index, self.status_view.clone()));
             }
             let closed =
                 record.checkpoint.closed_challenge_start..record.checkpoint.closed_challenge_end;
             output.challenge_customers.extend(ledger.state.challenges.list_customers(closed));
+            drop(ledger);
+            self.append_checkpoint(&record.checkpoint);
             output.records.push(record);
             output.first_view.get_or_insert_with(|| self.status_view.clone());
             output.status_view = Some(self.status_view.clone());
         }
+    }
+
+    fn append_checkpoint(&mut self, checkpoint: &Checkpoint) {
+        self.log.append_digest(checkpoint.compute_digest());
+        self.running_digests = checkpoint.compute_running_digests();
     }
 
     /// Computes the roots of the record that `close_checkpoint` returns.
@@ -347,12 +360,19 @@ impl Executor {
         let changed_providers = ledger.accounts.take_changed();
         let ledger = RwLockWriteGuard::downgrade(ledger);
         self.status_view = Arc::new(self.status_view.build_successor(&ledger, &changed_providers));
-        ledger.add_verdict_details(&mut record);
+        ledger.add_verdict_details(&mut record, &mut self.states_roots);
         let checkpoint = &mut record.checkpoint;
         checkpoint.previous_digest = self.log.get_last_digest();
         checkpoint.missing_root = record.missing.build_tree(checkpoint).root();
         checkpoint.slashes_digest = checkpoint.hash_slashes(&record.slashes);
         checkpoint.provider_root = self.status_view.root();
+        if let Some(extension) =
+            checkpoint.extension.as_mut().filter(|extension| extension.identity.is_some())
+        {
+            let event_count = ledger.state.version5.events.event_count();
+            extension.logs =
+                Some(CheckpointLogs::new(&record.events, event_count, self.running_digests));
+        }
         record
     }
 }

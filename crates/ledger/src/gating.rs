@@ -37,6 +37,9 @@ impl Ledger {
                 AdoptCompactScheme(_) => {
                     require(self.epoch.config().has_compact_scheme, Rejection::InactiveKind)
                 }
+                SetSlotCustomer { .. } | SetQuota { .. } | RefundSlash { .. } => {
+                    require(self.epoch.config().keeps_records, Rejection::InactiveKind)
+                }
                 Deposit { .. } => {
                     require(self.epoch.config().has_deposit_references, Rejection::InactiveKind)
                 }

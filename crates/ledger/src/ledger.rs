@@ -4,16 +4,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::RwLock;
+use proofledger_types::api::Quota;
 use proofledger_types::{
     ChallengeId, ChallengeRequest, Checkpoint, CheckpointIndex, CheckpointRecord, ClosedPeriod,
     CommitIndex, Digest, Epoch, KeyOwner, MarketOperation, MissingSet, ProviderId, RecoveryPoint,
-    Registry, Round, SlotId,
+    Registry, Round, SlotChangeReason, SlotId,
 };
 
 use crate::OrderedCommit;
 use crate::accounts::Accounts;
 use crate::challenges::{ChallengeClock, ChallengeQueue, Target};
 use crate::deadlines::Closure;
+use crate::events::describe_operation;
 use crate::market::Market;
 use crate::overload::{CountedEvidence, Overload};
 use crate::payload::{Item, ParsedPayload};
@@ -111,6 +113,7 @@ impl Ledger {
             ledger.start_streams();
         }
         ledger.enforce_collateral();
+        ledger.emit_slot_changes();
         ledger.start_heartbeat_samples();
         ledger
     }
@@ -239,6 +242,7 @@ impl Ledger {
                 self.update_schedule(operation);
                 self.update_grace(operation);
                 self.update_waivers(operation);
+                self.update_records(operation);
                 if let MarketOperation::RotateKey(rotation) = operation {
                     self.append_key(KeyOwner::Account(rotation.account), rotation.public_key);
                 }
@@ -246,7 +250,26 @@ impl Ledger {
             Err(reason) if reason.uses_sequence() && config.records_rejections => {
                 market.record_operation(config, operation, Some(reason));
             }
-            Err(_) => {}
+            Err(_) => return,
+        }
+        let signer = (sequence, self.get_current_key_index(KeyOwner::Market));
+        self.emit_event(describe_operation(signer, operation, result.err()));
+    }
+
+    /// Applies `operation` if it sets a customer or a quota, or refunds a slash.
+    fn update_records(&mut self, operation: &MarketOperation) {
+        let state = &mut self.state.version5;
+        match *operation {
+            MarketOperation::SetSlotCustomer { customer, ref slots } => slots
+                .iter()
+                .for_each(|&slot| state.slot_customers.schedule_customer(slot, customer)),
+            MarketOperation::SetQuota { customer, challenge_quota, extent_quota } => {
+                state.quotas.schedule_quota(customer, Quota { challenge_quota, extent_quota })
+            }
+            MarketOperation::RefundSlash { slash_sequence, .. } => {
+                state.refunded_slashes.insert(slash_sequence);
+            }
+            _ => {}
         }
     }
 
@@ -336,6 +359,7 @@ impl Ledger {
             missing,
             details: Default::default(),
             slashes: state.slasher.take_slashes(),
+            events: state.version5.events.take_events(),
         }
     }
 
@@ -375,10 +399,14 @@ impl Ledger {
             self.reset_period_extension();
         }
         self.postpone_unannounced_period();
+        self.set_release_reason(evicted_slots, SlotChangeReason::Evicted);
         self.raise_withdrawn_totals();
         self.enforce_collateral();
         self.remove_ended_releases();
         self.pay_withdrawals();
+        self.state.version5.slot_customers.apply_schedule();
+        self.state.version5.quotas.apply_schedule();
+        self.emit_slot_changes();
         self.rotate_heartbeat_samples();
     }
 }

@@ -116,15 +116,29 @@ impl Market {
     /// Iterates over the current owner of every slot. A genesis slot that names no genesis provider
     /// has no owner.
     pub fn iter_owners(&self) -> impl Iterator<Item = Option<ProviderId>> {
-        let Registry { providers, slots, .. } = &*self.registry;
         let mut reassigned = self.reassigned_owners.iter().peekable();
-        (0..self.count_slots() as usize).map(move |index| {
-            match reassigned.next_if(|(slot, _)| slot.to_usize() == index) {
+        (0..self.count_slots()).map(SlotId).map(move |slot| {
+            match reassigned.next_if(|&(&reassigned_slot, _)| reassigned_slot == slot) {
                 Some((_, &owner)) => owner,
-                None => {
-                    Some(slots.get(index)?.provider).filter(|id| id.to_usize() < providers.len())
-                }
+                None => self.get_registry_owner(slot),
             }
+        })
+    }
+
+    /// Returns the owner of `slot` at genesis.
+    pub fn get_registry_owner(&self, slot: SlotId) -> Option<ProviderId> {
+        let Registry { providers, slots, .. } = &*self.registry;
+        Some(slots.get(slot.to_usize())?.provider).filter(|id| id.to_usize() < providers.len())
+    }
+
+    /// Iterates over the retained operations, each with its sequence and its rejection. No sequence
+    /// may have been skipped.
+    pub fn iter_recent_operations(
+        &self,
+    ) -> impl Iterator<Item = (u64, &MarketOperation, Option<Rejection>)> {
+        let sequences = self.next_sequence - self.recent_operations.len() as u64..;
+        sequences.zip(&self.recent_operations).map(|(sequence, operation)| {
+            (sequence, operation, self.recent_rejections.get(&sequence).copied())
         })
     }
 
@@ -213,7 +227,10 @@ impl Market {
                 check_unique(accounts.keys.get_registration(record.public_key).customer.is_some())?;
                 require(record.public_key.is_valid(), Rejection::InvalidPublicKey)
             }
-            MarketOperation::AddCollateral { provider, amount } => check_amount(provider, amount),
+            MarketOperation::AddCollateral { provider, amount }
+            | MarketOperation::RefundSlash { provider, amount, .. } => {
+                check_amount(provider, amount)
+            }
             MarketOperation::Deposit { provider, amount, reference } => {
                 let deposit = DepositQuery { reference, provider, amount };
                 match deposits.find_deposit(&self.deposit_references, deposit) {
@@ -239,6 +256,8 @@ impl Market {
             | MarketOperation::CancelUpgrade
             | MarketOperation::EndGrace
             | MarketOperation::RotateKey(_)
+            | MarketOperation::SetSlotCustomer { .. }
+            | MarketOperation::SetQuota { .. }
             | MarketOperation::AdoptCompactScheme(_) => Ok(()),
         }
     }
@@ -262,6 +281,7 @@ impl Market {
                 self.added_customers.push(record);
             }
             MarketOperation::AddCollateral { provider, amount }
+            | MarketOperation::RefundSlash { provider, amount, .. }
             | MarketOperation::Deposit { provider, amount, .. } => {
                 *self.pending_deposits.entry(provider).or_default() += amount;
                 // The status of a provider with offers shows the deposit.
@@ -286,6 +306,8 @@ impl Market {
             | MarketOperation::CancelUpgrade
             | MarketOperation::EndGrace
             | MarketOperation::RotateKey(_)
+            | MarketOperation::SetSlotCustomer { .. }
+            | MarketOperation::SetQuota { .. }
             | MarketOperation::AdoptCompactScheme(_) => {}
         }
         self.record_operation(config, operation, None);

@@ -52,6 +52,10 @@ impl PeriodState {
         self.announcement_round = None;
     }
 
+    pub fn slot_count(&self) -> u32 {
+        self.slot_count
+    }
+
     pub fn is_announced(&self) -> bool {
         self.announcement_round.is_some()
     }

@@ -1,7 +1,7 @@
 //! Read-only views of the ledger.
 
 use proofledger_types::api::{
-    ChallengeInfo, CustomerAccount, LedgerStatus, ProviderAccount, SlotInfo,
+    ChallengeInfo, CustomerAccount, LedgerStatus, ProviderAccount, Quota, SlotInfo,
 };
 use proofledger_types::{Account, ChallengeId, CustomerId, KeyOwner, ProviderId, SlotId};
 
@@ -61,19 +61,20 @@ impl Ledger {
     }
 
     pub fn get_customer(&self, customer: CustomerId) -> Option<CustomerAccount> {
-        let (record, open_period) =
-            (self.state.market.get_customer(customer)?, &self.state.open_period);
+        let open_period = &self.state.open_period;
         let filed_count = open_period.challenge_counts.get(customer.to_usize()).copied();
         let key = self.get_current_key(KeyOwner::Account(Account::Customer(customer)))?;
+        let Quota { challenge_quota, extent_quota } = self.get_quota(customer)?;
         Some(CustomerAccount {
             customer,
             public_key: key.public_key,
             key_index: key.key_index,
-            challenge_quota: record.challenge_quota,
+            challenge_quota,
+            extent_quota,
+            next_quota: self.get_next_quota(customer),
             period: open_period.period,
             filed_count: filed_count.unwrap_or(0),
-            remaining_count: filed_count
-                .map_or(0, |count| record.challenge_quota.saturating_sub(count)),
+            remaining_count: filed_count.map_or(0, |count| challenge_quota.saturating_sub(count)),
         })
     }
 
@@ -96,6 +97,8 @@ impl Ledger {
                 .unwrap_or(kept_provider)),
             offer,
             release_period,
+            customer: self.state.version5.slot_customers.get_customer(slot),
+            next_customer: self.state.version5.slot_customers.get_next_customer(slot),
             proof_scheme: Some(self.epoch.get_slot_scheme(slot)),
             is_proved: open_period.proved.contains(slot.to_usize()),
         })

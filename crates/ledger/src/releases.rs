@@ -89,6 +89,7 @@ impl Ledger {
     pub(crate) fn schedule_due_releases(&mut self) {
         for (_, slot) in self.list_due_releases() {
             self.state.market.schedule_release(slot);
+            self.set_release_reason([slot], proofledger_types::SlotChangeReason::NoticeEnded);
         }
     }
 

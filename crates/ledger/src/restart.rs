@@ -45,6 +45,9 @@ impl Ledger {
         if !config.uses_streams {
             self.start_streams();
         }
+        if !config.keeps_records {
+            self.emit_migrated_events();
+        }
         if restart.kind == RestartKind::Recovery {
             // An abandoned operation could name a provider or slot whose identifier is assigned again.
             let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;

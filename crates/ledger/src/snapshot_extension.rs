@@ -12,14 +12,17 @@ use crate::challenges::ChallengeTimes;
 use crate::credited_deposits::CreditedDeposits;
 use crate::deadlines::Closure;
 use crate::deposit_references::{DepositReferences, ReferenceHash};
+use crate::events::EventLog;
 use crate::heartbeat_samples::HeartbeatSamples;
 use crate::ledger::State;
 use crate::market::RecentRejections;
 use crate::overload::{AddedRounds, DelayedCounts, Overload, PeriodExtension, ResponseBacklog};
 use crate::provider_operations::ProviderOperations;
+use crate::quotas::Quotas;
 use crate::releases::ScheduledReleases;
 use crate::seed_chain::SeedSchedule;
 use crate::signing_keys::RotatedKeys;
+use crate::slot_customers::SlotCustomers;
 use crate::withdrawals::Withdrawals;
 
 /// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
@@ -138,4 +141,9 @@ pub struct Version5State {
     pub provider_operations: ProviderOperations,
     pub releases: ScheduledReleases,
     pub withdrawals: Withdrawals,
+    pub events: EventLog,
+    pub slot_customers: SlotCustomers,
+    pub quotas: Quotas,
+    /// The sequence numbers of the refunded slashes.
+    pub refunded_slashes: BTreeSet<u64>,
 }

@@ -3,10 +3,15 @@
 use proofledger_types::{Bitmap, ChallengeId, CheckpointRecord, VerdictDetails};
 
 use crate::Ledger;
+use crate::slot_states::StatesRoots;
 
 impl Ledger {
     /// Sets `details` and `details_root` in the `record` of the checkpoint that has just closed.
-    pub(crate) fn add_verdict_details(&self, record: &mut CheckpointRecord) {
+    pub(crate) fn add_verdict_details(
+        &self,
+        record: &mut CheckpointRecord,
+        roots: &mut StatesRoots,
+    ) {
         if !self.epoch.config().has_verdict_details {
             return;
         }
@@ -29,7 +34,9 @@ impl Ledger {
             let misses = self.state.slasher.iter_missing_proofs(checkpoint.index);
             record.details.add_missing_providers(misses);
         }
-        let extension = checkpoint.extension.as_mut().expect("only version 1 has no extension");
+        roots.update_record(self, record);
+        let extension =
+            record.checkpoint.extension.as_mut().expect("only version 1 has no extension");
         extension.details_root = Some(record.details.build_tree().root());
     }
 }

@@ -6,9 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::{
-    Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CommitIndex, Digest,
-    Epoch, EpochIdentity, EpochIndex, Incarnation, Obligation, Parameters, Period, ProtocolVersion,
-    RecoveryPoint, Restart, Round, ScheduledUpgrade, Stake, ValidatorId, ValidatorIndex,
+    Bitmap, BlsSecretKey, BlsSignature, Chain, ChallengeId, CheckpointIndex, CheckpointLogs,
+    CommitIndex, Digest, Epoch, EpochIdentity, EpochIndex, Incarnation, Obligation, Parameters,
+    Period, ProtocolVersion, RecoveryPoint, Restart, Round, ScheduledUpgrade, Stake, ValidatorId,
+    ValidatorIndex,
 };
 
 /// A period whose deadline passed at a checkpoint.
@@ -78,6 +79,7 @@ pub struct Checkpoint {
 
 /// The end of a checkpoint's binary encoding. Its tag tells the format versions apart.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[expect(clippy::large_enum_variant, reason = "a value lives only while it is encoded or decoded")]
 enum CheckpointTail {
     V1,
     V1WithSnapshot(SnapshotSummary),
@@ -100,6 +102,7 @@ struct Version5Tail {
     timing: Option<CheckpointTiming>,
     identity: EpochIdentity,
     restart: Option<Restart>,
+    logs: Option<CheckpointLogs>,
 }
 
 impl CheckpointTail {
@@ -114,10 +117,11 @@ impl CheckpointTail {
                         identity: Some(identity),
                         timing,
                         restart,
+                        logs,
                         ..
                     },
                 ),
-            ) => Self::V5(Version5Tail { snapshot, extension, timing, identity, restart }),
+            ) => Self::V5(Version5Tail { snapshot, extension, timing, identity, restart, logs }),
             (_, Some(extension)) if !extension.recovery_points.is_empty() => {
                 let (timing, points) = (extension.timing, extension.recovery_points.clone());
                 Self::Recovered(snapshot, extension, timing, points)
@@ -145,9 +149,12 @@ impl CheckpointTail {
             Self::Recovered(snapshot, extension, timing, recovery_points) => {
                 (snapshot, Some(CheckpointExtension { timing, recovery_points, ..extension }))
             }
-            Self::V5(Version5Tail { snapshot, extension, timing, identity, restart }) => {
+            Self::V5(Version5Tail { snapshot, extension, timing, identity, restart, logs }) => {
                 let identity = Some(identity);
-                (snapshot, Some(CheckpointExtension { timing, identity, restart, ..extension }))
+                (
+                    snapshot,
+                    Some(CheckpointExtension { timing, identity, restart, logs, ..extension }),
+                )
             }
         })
     }
@@ -213,6 +220,10 @@ pub struct CheckpointExtension {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restart: Option<Restart>,
+    /// Present with `identity`.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub logs: Option<CheckpointLogs>,
 }
 
 /// Where deadlines stand at a checkpoint, from protocol version 3 on.
@@ -262,7 +273,7 @@ impl Checkpoint {
             Some(identity) => {
                 identity.epoch == extension.epoch && extension.recovery_points.is_empty()
             }
-            None => extension.restart.is_none(),
+            None => extension.restart.is_none() && extension.logs.is_none(),
         })
     }
 

@@ -135,6 +135,11 @@ pub struct ProtocolConfig {
     pub has_verdict_details: bool,
     /// The detail tree names the provider of each missing proof.
     pub names_missing_providers: bool,
+    /// Checkpoints certify events and slot states. Slots have customers, quotas change, and slashes
+    /// are refunded.
+    pub keeps_records: bool,
+    /// The most refunds, whose slash sequences the ledger keeps.
+    pub max_refunds: usize,
 
     pub max_providers: u32,
     pub max_customers: u32,
@@ -235,6 +240,8 @@ impl ProtocolConfig {
 
             has_verdict_details: version >= 2,
             names_missing_providers: version >= 3,
+            keeps_records: version >= 5,
+            max_refunds: 1 << 24,
 
             max_providers: 1 << 24,
             max_customers: 1 << 24,

@@ -123,6 +123,16 @@ impl MerkleTree {
         Digest(self.nodes[..self.leaf_count][leaf_index])
     }
 
+    /// Replaces leaf `leaf_index`, which must exist, and the nodes above it.
+    pub fn set_leaf(&mut self, leaf_index: usize, leaf: Digest) {
+        self.nodes[..self.leaf_count][leaf_index] = leaf.0;
+        for (height, level) in iter_lower_levels(self.leaf_count).enumerate() {
+            let left = level.start + ((leaf_index >> height) & !1);
+            let parent = hash_node(&Digest(self.nodes[left]), &Digest(self.nodes[left + 1]));
+            self.nodes[level.end + (leaf_index >> (height + 1))] = parent.0;
+        }
+    }
+
     pub fn get_path(&self, leaf_index: usize) -> Vec<Digest> {
         self.iter_path(leaf_index).collect()
     }

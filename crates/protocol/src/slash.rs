@@ -5,11 +5,10 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
-use crate::merkle::{MerkleTree, hash_leaf};
-use crate::{Amount, ChallengeId, Checkpoint, CheckpointIndex, Digest, Period, ProviderId, SlotId};
-
-/// The slashes in one leaf of a checkpoint's slash tree.
-pub const SLASHES_PER_LEAF: usize = 32;
+use crate::{
+    Amount, ChallengeId, Checkpoint, CheckpointIndex, Digest, LogEntry, Period, ProviderId, SlotId,
+    build_log_tree,
+};
 
 /// The only penalty for one (slot, period).
 #[apply(json_type)]
@@ -59,8 +58,22 @@ impl BorshDeserialize for Slash {
     }
 }
 
-pub fn build_slash_tree(slashes: &[Slash]) -> MerkleTree {
-    MerkleTree::new(slashes.chunks(SLASHES_PER_LEAF).map(|leaf| hash_leaf(&leaf)).collect())
+impl LogEntry for Slash {
+    fn get_sequence(&self) -> u64 {
+        self.sequence
+    }
+
+    fn count_entries(checkpoint: &Checkpoint) -> u64 {
+        checkpoint.slash_count
+    }
+
+    fn get_root(checkpoint: &Checkpoint) -> Option<Digest> {
+        checkpoint.has_slash_tree().then_some(checkpoint.slashes_digest)
+    }
+
+    fn get_earlier_digest(checkpoint: &Checkpoint) -> Option<Digest> {
+        Some(checkpoint.get_logs()?.earlier.slashes)
+    }
 }
 
 /// Returns `Checkpoint::slashes_digest` in protocol version 1.
@@ -69,13 +82,13 @@ pub fn hash_slashes(slashes: &[Slash]) -> Digest {
 }
 
 impl Checkpoint {
-    /// Returns whether `slashes_digest` is the root of [`build_slash_tree`].
+    /// Returns whether `slashes_digest` is the root of [`build_log_tree`].
     pub fn has_slash_tree(&self) -> bool {
         self.get_details_root().is_some()
     }
 
     /// Returns the `slashes_digest` of this checkpoint if it lists `slashes`.
     pub fn hash_slashes(&self, slashes: &[Slash]) -> Digest {
-        if self.has_slash_tree() { build_slash_tree(slashes).root() } else { hash_slashes(slashes) }
+        if self.has_slash_tree() { build_log_tree(slashes).root() } else { hash_slashes(slashes) }
     }
 }

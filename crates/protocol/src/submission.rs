@@ -15,6 +15,10 @@ use crate::{
 
 /// The most proofs under one signature.
 pub const MAX_PROOFS_PER_SUBMISSION: usize = 4096;
+/// The most slots of one `set_slot_customer`. The ledger retains the latest operations.
+pub const MAX_SLOTS_PER_OPERATION: usize = 256;
+/// The longest `reason` of a `refund_slash`.
+pub const MAX_REASON_BYTES: usize = 256;
 
 #[apply(wire_type)]
 pub struct SlotProof {
@@ -24,7 +28,8 @@ pub struct SlotProof {
 
 /// A change to the registry. New identifiers are explicit, and must be the next unused ones.
 /// `deposit` is `add_collateral` with a `reference` that the ledger credits once. `end_grace` ends the
-/// grace after a restart, if there is one.
+/// grace after a restart, if there is one. `set_slot_customer` and `set_quota` apply from the next period.
+/// `refund_slash` credits like a deposit, once per slash.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 #[borsh(use_discriminant = true)]
@@ -41,6 +46,9 @@ pub enum MarketOperation {
     AdoptCompactScheme(CompactAdoption) = 8,
     Deposit { provider: ProviderId, amount: Amount, reference: Digest } = 9,
     EndGrace = 10,
+    SetSlotCustomer { customer: Option<CustomerId>, slots: Vec<SlotId> } = 11,
+    SetQuota { customer: CustomerId, challenge_quota: u32, extent_quota: u32 } = 12,
+    RefundSlash { slash_sequence: u64, provider: ProviderId, amount: Amount, reason: String } = 13,
     RotateKey(Box<KeyRotation>) = 14,
 }
 

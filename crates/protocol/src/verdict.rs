@@ -7,8 +7,9 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    CertifiedCheckpoint, Chain, Checkpoint, DetailChunk, DetailProof, Digest, MissedChallenge,
-    Obligation, ProviderId, Slash, SlotId, VerdictDetails, VerificationError,
+    CertifiedCheckpoint, Chain, Checkpoint, CheckpointLogs, DetailChunk, DetailProof, Digest,
+    Event, MissedChallenge, Obligation, ProviderId, Slash, SlotId, SlotState, VerdictDetails,
+    VerificationError,
 };
 
 /// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
@@ -97,24 +98,50 @@ fn copy_chunk<T: Clone>(sorted: &[T], index: u64, get_offset: impl Fn(&T) -> u64
 
 /// The permanent history of one checkpoint. It is identical at every honest validator, except that
 /// `details.challenged_slots` expires.
-#[apply(wire_type)]
+#[apply(json_type)]
+#[derive(Default)]
 pub struct CheckpointRecord {
     pub checkpoint: Checkpoint,
     pub missing: MissingSet,
     pub details: VerdictDetails,
     /// The slashes since the previous checkpoint. They punish misses of earlier checkpoints.
     pub slashes: Vec<Slash>,
+    /// The events since the previous checkpoint. The encoding has them if the checkpoint has `logs`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub events: Vec<Event>,
+}
+
+impl BorshSerialize for CheckpointRecord {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { checkpoint, missing, details, slashes, events } = self;
+        (checkpoint, missing, details, slashes).serialize(writer)?;
+        checkpoint.get_logs().map_or(Ok(()), |_| events.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for CheckpointRecord {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (checkpoint, missing, details, slashes) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut record = Self { checkpoint, missing, details, slashes, events: Vec::new() };
+        if record.checkpoint.get_logs().is_some() {
+            record.events = Vec::deserialize_reader(reader)?;
+        }
+        Ok(record)
+    }
 }
 
 impl CheckpointRecord {
     /// Checks the other fields against `checkpoint`, which the caller has authenticated.
     pub fn verify_contents(&self) -> Result<(), VerificationError> {
         self.verify_misses_and_slashes()?;
-        let is_consistent = self.details.matches_checkpoint(&self.checkpoint);
+        let is_consistent = self.details.matches_checkpoint(&self.checkpoint)
+            && self.checkpoint.get_logs().map_or(self.events.is_empty(), |logs| {
+                *logs == CheckpointLogs::new(&self.events, logs.event_count, logs.earlier)
+            });
         is_consistent.then_some(()).ok_or(VerificationError::RecordMismatch(self.checkpoint.index))
     }
 
-    /// Like [`Self::verify_contents`], but ignores `details`.
+    /// Like [`Self::verify_contents`], but ignores `details` and `events`.
     pub fn verify_misses_and_slashes(&self) -> Result<(), VerificationError> {
         let Self { checkpoint, missing, slashes, .. } = self;
         let is_consistent = missing.slots.len() == checkpoint.missing_proof_count as usize
@@ -188,7 +215,7 @@ impl VerdictProof {
             .ok_or(VerificationError::NotDecided { index: checkpoint.index, obligation })?;
         let root = compute_root(hash_leaf(&self.chunk), chunk_index, &self.path);
         let has_valid_details = match (checkpoint.get_details_root(), &self.details) {
-            (Some(root), Some(details)) => details.matches_root(root, chunk_index),
+            (Some(root), Some(details)) => details.matches_root(root, chunk_index, obligation),
             (root, details) => root.is_none() && details.is_none(),
         };
         if root != Some(checkpoint.missing_root) || !has_valid_details {
@@ -231,6 +258,11 @@ impl VerdictProof {
             }
             _ => None,
         }
+    }
+
+    /// Returns the state of the slot in the period of a proof, if the proof shows it. It verifies nothing.
+    pub fn find_slot_state(&self) -> Option<SlotState> {
+        Some(self.details.as_ref()?.slot_state.as_ref()?.state)
     }
 
     /// Returns the slot of the challenge, if the proof shows it. It verifies nothing.

@@ -1,14 +1,18 @@
 //! What a checkpoint certifies about the obligations that are not missing.
 
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    Bitmap, Checkpoint, Digest, Obligation, ProviderId, SlotId, VERDICT_CHUNK_SPAN, Verdict,
+    Bitmap, Checkpoint, Digest, Obligation, ProviderId, SlotId, SlotStateProof, VERDICT_CHUNK_SPAN,
+    Verdict,
 };
 
 /// A leaf of the detail tree. It covers the identifiers of the `VerdictChunk` with the same index.
-#[apply(wire_type)]
+#[apply(json_type)]
 #[serde(rename_all = "snake_case")]
 pub enum DetailChunk {
     /// One bit per slot, set if nobody owed its proof. Trailing zero bytes are omitted.
@@ -20,10 +24,50 @@ pub enum DetailChunk {
         unowed_slots: Bitmap,
         /// Who owed each missing proof, in the order of the `VerdictChunk`.
         missing_providers: Vec<ProviderId>,
+        /// The Merkle root of the slots' states in the period, from protocol version 5.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        states_root: Option<Digest>,
     },
 }
 
+/// `slots` has the tag 2 without `states_root`, and 3 with it.
+impl BorshSerialize for DetailChunk {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::UnowedSlots(unowed_slots) => (0_u8, unowed_slots).serialize(writer),
+            Self::ChallengedSlots(digest) => (1_u8, digest).serialize(writer),
+            Self::Slots { unowed_slots, missing_providers, states_root } => {
+                let tag = 2 + u8::from(states_root.is_some());
+                (tag, unowed_slots, missing_providers).serialize(writer)?;
+                states_root.iter().try_for_each(|root| root.serialize(writer))
+            }
+        }
+    }
+}
+
+impl BorshDeserialize for DetailChunk {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            0 => Bitmap::deserialize_reader(reader).map(Self::UnowedSlots),
+            1 => Digest::deserialize_reader(reader).map(Self::ChallengedSlots),
+            tag @ (2 | 3) => Ok(Self::Slots {
+                unowed_slots: Bitmap::deserialize_reader(reader)?,
+                missing_providers: Vec::deserialize_reader(reader)?,
+                states_root: (tag == 3).then(|| Digest::deserialize_reader(reader)).transpose()?,
+            }),
+            _ => Err(io::Error::other("the tag of a detail chunk exceeds 3")),
+        }
+    }
+}
+
 impl DetailChunk {
+    pub fn get_states_root(&self) -> Option<Digest> {
+        match *self {
+            Self::Slots { states_root, .. } => states_root,
+            _ => None,
+        }
+    }
+
     fn from_challenged_slots(slots: &[SlotId]) -> Self {
         Self::ChallengedSlots(Digest::hash_value("proofledger/v2/challenged-slots", slots))
     }
@@ -77,14 +121,24 @@ impl VerdictDetails {
             *chunk = DetailChunk::Slots {
                 unowed_slots: std::mem::take(unowed_slots),
                 missing_providers,
+                states_root: None,
             };
+        }
+    }
+
+    /// Gives each chunk of slots, which has its missing providers, the next of `roots`.
+    pub fn add_states_roots(&mut self, roots: impl IntoIterator<Item = Digest>) {
+        for (chunk, root) in self.chunks.iter_mut().zip(roots) {
+            if let DetailChunk::Slots { states_root, .. } = chunk {
+                *states_root = Some(root);
+            }
         }
     }
 
     /// Returns an upper bound on the encoded length of the details of `checkpoint`.
     pub fn compute_max_bytes(checkpoint: &Checkpoint) -> u64 {
         const LIST_LENGTH_BYTES: u64 = 4;
-        const MAX_CHUNK_BYTES: u64 = 1 + 2 * LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8;
+        const MAX_CHUNK_BYTES: u64 = 1 + 2 * LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8 + 32;
         let challenge_count =
             checkpoint.closed_challenge_end.0 - checkpoint.closed_challenge_start.0;
         let chunk_count =
@@ -111,19 +165,54 @@ impl VerdictDetails {
 }
 
 /// The part of a `VerdictProof` that tells why its obligation is not missing.
-#[apply(wire_type)]
+#[apply(json_type)]
 pub struct DetailProof {
     pub chunk: DetailChunk,
     pub path: Vec<Digest>,
     /// The list behind a `challenged_slots` chunk, or nothing once the validator has discarded it.
     pub challenged_slots: Vec<SlotId>,
+    /// The slot's leaf under the `states_root` of `chunk`. The encoding has the option only if that
+    /// root exists. A validator omits it while its history lacks the events since the period.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slot_state: Option<SlotStateProof>,
+}
+
+impl BorshSerialize for DetailProof {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { chunk, path, challenged_slots, slot_state } = self;
+        (chunk, path, challenged_slots).serialize(writer)?;
+        chunk.get_states_root().map_or(Ok(()), |_| slot_state.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for DetailProof {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (chunk, path, challenged_slots) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut proof = Self { chunk, path, challenged_slots, slot_state: None };
+        if proof.chunk.get_states_root().is_some() {
+            proof.slot_state = Option::deserialize_reader(reader)?;
+        }
+        Ok(proof)
+    }
 }
 
 impl DetailProof {
-    pub(crate) fn matches_root(&self, root: Digest, chunk_index: usize) -> bool {
+    /// Chunk `chunk_index` decides `obligation`.
+    pub(crate) fn matches_root(
+        &self,
+        root: Digest,
+        chunk_index: usize,
+        obligation: Obligation,
+    ) -> bool {
+        let is_valid_state =
+            |proof: &SlotStateProof| match (obligation, self.chunk.get_states_root()) {
+                (Obligation::Proof { slot, .. }, Some(root)) => proof.matches_root(root, slot),
+                _ => false,
+            };
         compute_root(hash_leaf(&self.chunk), chunk_index, &self.path) == Some(root)
             && (self.challenged_slots.is_empty()
                 || DetailChunk::from_challenged_slots(&self.challenged_slots) == self.chunk)
+            && self.slot_state.as_ref().is_none_or(is_valid_state)
     }
 }
 

@@ -1,9 +1,11 @@
-//! The permanent history: checkpoints, certificates, verdicts and slashes.
+//! The permanent history: checkpoints, certificates, verdicts, slashes and events.
 
 mod challenge_list;
 mod checksummed_file;
 mod details;
+mod events;
 mod hash_chain;
+mod logs;
 mod records;
 mod repair;
 mod salvage;
@@ -24,6 +26,7 @@ use proofledger_types::{
 use redb::{Database, ReadableDatabase};
 
 pub use self::challenge_list::ChallengeFilter;
+pub use self::logs::{LogCursor, StoredEntry};
 use self::schema::*;
 use self::view::{Coverage, Sequence, View, flatten_rows, join_chunks};
 pub use self::writer::HistoryWriter;
@@ -210,7 +213,7 @@ impl History {
         cursor: u64,
         limit: usize,
     ) -> Result<Page<Slash>> {
-        self.begin_read()?.list_slashes(provider, cursor, limit)
+        self.begin_read()?.list_slashes(provider, LogCursor::Ascending(cursor), limit)
     }
 
     /// Like [`Self::list_slashes`], but from sequence number `cursor` downward.
@@ -220,7 +223,7 @@ impl History {
         cursor: u64,
         limit: usize,
     ) -> Result<Page<Slash>> {
-        self.begin_read()?.list_slashes_descending(provider, cursor, limit)
+        self.begin_read()?.list_slashes(provider, LogCursor::Descending(cursor), limit)
     }
 
     /// Returns the certified slash of `slot` in `period`, which may still be open.

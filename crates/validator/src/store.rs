@@ -119,11 +119,13 @@ impl ArchiveCommand {
     pub fn count_history_bytes(&self) -> usize {
         let heap_bytes = match self {
             Self::AddRecord(record) => {
-                let CheckpointRecord { missing, details, slashes, .. } = &**record;
+                let CheckpointRecord { missing, details, slashes, events, checkpoint } = &**record;
                 size_of::<CheckpointRecord>()
                     + size_of_val(&missing.slots[..])
                     + size_of_val(&missing.challenges[..])
                     + size_of_val(&slashes[..])
+                    + size_of_val(&events[..])
+                    + checkpoint.get_logs().map_or(0, |logs| logs.event_bytes as usize)
                     + borsh::object_length(details).expect("details have an encoding")
             }
             Self::AddChallengeCustomers { customers, .. } => size_of_val(&customers[..]),

@@ -65,9 +65,11 @@ def verify_details(
     if isinstance(obligation, ProofId):
         chunk = details.chunk.slots
         bitmap = chunk.unowed_slots if chunk else details.chunk.unowed_slots
-        leaf = (b"\2" if chunk else b"\0") + formats.encode_bytes(bytes.fromhex(bitmap))
+        tag = 2 + bool(chunk.states_root) if chunk else 0
+        leaf = bytes([tag]) + formats.encode_bytes(bytes.fromhex(bitmap))
         if chunk:
             leaf += formats.encode_slots(chunk.missing_providers)
+            leaf += bytes.fromhex(chunk.states_root or "")
         is_owed = obligation.slot % formats.CHUNK_SIZE not in formats.decode_bitmap(
             bitmap
         )

@@ -244,6 +244,24 @@ class RecoveryPoint(Struct):
     commit_time_ms: int
 
 
+class RunningDigests(Struct):
+    events: Digest
+    slashes: Digest
+    periods: Digest
+
+
+class CheckpointLogs(Struct):
+    event_start: int
+    event_count: int
+    event_bytes: int
+    events_digest: Digest
+    earlier: RunningDigests
+
+    def encode(self) -> bytes:
+        digests = self.events_digest + "".join(astuple(self.earlier))
+        return pack("<QQQ", *astuple(self)[:3]) + bytes.fromhex(digests)
+
+
 class CheckpointExtension(Struct):
     epoch: int
     protocol_version: int
@@ -256,6 +274,7 @@ class CheckpointExtension(Struct):
     recovery_points: tuple[RecoveryPoint, ...] = ()
     identity: EpochIdentity | None = None
     restart: Restart | None = None
+    logs: CheckpointLogs | None = None
 
     def get_tag(self) -> int | None:
         """Returns the tag of a format in which `snapshot` is an option."""
@@ -266,7 +285,7 @@ class CheckpointExtension(Struct):
     def is_well_formed(self) -> bool:
         """Returns whether the encoding has every field."""
         if self.identity is None:
-            return self.restart is None
+            return self.restart is None and self.logs is None
         return self.identity.epoch == self.epoch and not self.recovery_points
 
     def encode(self) -> bytes:
@@ -275,6 +294,7 @@ class CheckpointExtension(Struct):
         if self.identity:
             tail = encode_option(tail or None) + self.identity.encode()
             tail += encode_option(self.restart.encode() if self.restart else None)
+            tail += encode_option(self.logs.encode() if self.logs else None)
         elif points := self.recovery_points:
             tail = encode_option(tail or None) + pack("<I", len(points))
             tail += b"".join(pack("<QQ", *astuple(point)) for point in points)
@@ -595,6 +615,7 @@ def encode_challenge_chunk(misses: list[MissedChallenge]) -> bytes:
 class SlotDetails(Struct):
     unowed_slots: Hex
     missing_providers: list[int]
+    states_root: Digest | None = None
 
 
 class DetailChunk(Struct):

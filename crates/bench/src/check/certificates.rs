@@ -80,8 +80,8 @@ fn find_record_errors(ledger: &LedgerHistory) -> Vec<String> {
                 slots: checkpoint.closed_period.and_then(|_| periods.next()).unwrap_or_default(),
                 challenges: challenges.by_ref().take(missed_count).collect(),
             },
-            details: Default::default(),
             slashes: slashes.by_ref().take(slash_count).collect(),
+            ..Default::default()
         };
         errors.extend(record.verify_misses_and_slashes().err().map(|error| error.to_string()));
     }

@@ -210,6 +210,23 @@ fn describe_operation(operation: &MarketOperation) -> String {
         }
         MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
         ReleaseSlot { slot } => format!("Released slot {slot}"),
+        SetSlotCustomer { customer, slots } => {
+            let target = match slots[..] {
+                [slot] => format!("slot {slot}"),
+                _ => format!("{} slots", slots.len()),
+            };
+            match customer {
+                Some(customer) => format!("Set the customer of {target} to {customer}"),
+                None => format!("Removed the customer of {target}"),
+            }
+        }
+        SetQuota { customer, challenge_quota, extent_quota } => format!(
+            "Set the quotas of customer {customer} to {challenge_quota} challenges and \
+             {extent_quota} extents"
+        ),
+        RefundSlash { slash_sequence, provider, amount, .. } => {
+            format!("Refunded {amount} for slash {slash_sequence} to provider {provider}")
+        }
         ScheduleUpgrade { protocol_version, .. } => format!("Scheduled version {protocol_version}"),
         RotateKey(rotation) => format!("Rotated the key of {}", rotation.account),
         EndGrace => "Ended the grace".into(),

@@ -97,6 +97,18 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
             check_identifier("provider", provider.0, *provider_count)
         }
         MarketOperation::ReleaseSlot { slot } => check_identifier("slot", slot.0, *slot_count),
+        MarketOperation::SetSlotCustomer { customer, slots } => {
+            slots.iter().try_for_each(|slot| check_identifier("slot", slot.0, *slot_count))?;
+            customer.map_or(Ok(()), |customer| {
+                check_identifier("customer", customer.0, *customer_count)
+            })
+        }
+        MarketOperation::SetQuota { customer, .. } => {
+            check_identifier("customer", customer.0, *customer_count)
+        }
+        MarketOperation::RefundSlash { provider, .. } => {
+            check_identifier("provider", provider.0, *provider_count)
+        }
         MarketOperation::ScheduleUpgrade { .. }
         | MarketOperation::CancelUpgrade
         | MarketOperation::EndGrace

@@ -74,6 +74,8 @@ pub fn build_slot_info(slot: SlotId) -> SlotInfo {
         is_proved: false,
         offer: None,
         proof_scheme: None,
+        customer: None,
+        next_customer: None,
     }
 }
 

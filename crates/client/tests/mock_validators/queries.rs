@@ -62,6 +62,7 @@ async fn one_validator_cannot_withhold_the_slot_of_an_answered_challenge() {
             chunk: details.chunks.remove(0),
             path: Vec::new(),
             challenged_slots: details.challenged_slots,
+            slot_state: None,
         });
         let proof = VerdictProof { obligation, certified, chunk, path: Vec::new(), details };
         encode_response(&VerdictInfo { verdict: Verdict::Answered, proof, slash: None })

@@ -103,9 +103,17 @@ fn details_name_the_provider_of_each_missing_proof() {
     let mut harness = Harness::new(build_parameters(), registry);
     let proved = (0..1030).filter(|slot| ![5, 1024, 1026].contains(slot));
     harness.settle_period(&proved.map(|slot| harness.build_proofs(&[slot])).collect::<Vec<_>>());
-    let expected = [vec![2], vec![1, 0]].map(|providers| DetailChunk::Slots {
+    let states = Vec::from_iter(harness.registry.slots.iter().map(|record| SlotState {
+        provider: Some(record.provider),
+        customer: None,
+        commitment: record.content.commitment,
+        size_bytes: record.content.size_bytes,
+    }));
+    let chunks = [(vec![2], &states[..1024]), (vec![1, 0], &states[1024..])];
+    let expected = chunks.map(|(providers, states)| DetailChunk::Slots {
         unowed_slots: Bitmap::default(),
         missing_providers: providers.into_iter().map(ProviderId).collect(),
+        states_root: Some(build_state_tree(states).root()),
     });
     assert_eq!(harness.find_closing_record(0).details.chunks, expected);
 }

@@ -350,6 +350,14 @@ impl Model {
             closed_challenges.iter().map(|&id| self.challenges[id as usize].miss.slot);
         let mut details = VerdictDetails::new(&unowed_slots, challenged_slots.collect());
         details.add_missing_providers(missing_providers.into_iter());
+        if let Some(ClosedPeriod { period, .. }) = closed_period {
+            let owners = (0..).map(SlotId).zip(&self.periods[period as usize].owners);
+            let leaves = Vec::from_iter(owners.map(|(slot, owner)| {
+                merkle::hash_leaf(&(owner, None::<CustomerId>, SEED.derive_slot_content(slot)))
+            }));
+            let trees = leaves.chunks(1024).map(|leaves| merkle::MerkleTree::new(leaves.to_vec()));
+            details.add_states_roots(trees.map(|tree| tree.root()));
+        }
         self.records.push(ModelRecord {
             details,
             round,

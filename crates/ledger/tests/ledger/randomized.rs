@@ -195,7 +195,7 @@ impl History {
 
 fn summarize_record(
     parameters: &Parameters,
-    CheckpointRecord { checkpoint, missing, details, slashes }: CheckpointRecord,
+    CheckpointRecord { checkpoint, missing, details, slashes, .. }: CheckpointRecord,
 ) -> ModelRecord {
     ModelRecord {
         round: checkpoint.round,

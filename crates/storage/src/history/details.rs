@@ -100,7 +100,7 @@ impl View {
             challenged_slots =
                 self.read_challenged_slots(checkpoint, start..start + VERDICT_CHUNK_SPAN)?;
         }
-        Ok(DetailProof { chunk, path, challenged_slots })
+        Ok(DetailProof { chunk, path, challenged_slots, slot_state: None })
     }
 
     /// Returns the slots at `offsets` among the closed challenges, or nothing if any has expired.

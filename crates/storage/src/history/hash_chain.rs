@@ -2,9 +2,10 @@
 //!
 //! After `recover`, a backup or a survivor can hold certified records that the chain has abandoned.
 
-use proofledger_types::{Certificate, CheckpointIndex};
+use proofledger_types::{Certificate, CheckpointIndex, Slash};
 use redb::{Database, ReadTransaction, ReadableDatabase, TableDefinition, TableHandle};
 
+use super::logs::get_last_sequence;
 use super::schema::*;
 use super::{HistoryWriter, Result};
 use crate::HistoryError;
@@ -20,6 +21,7 @@ impl Header {
             return earlier.compute_digest() == later.previous_digest;
         }
         earlier.slash_count <= slashes.start
+            && earlier.get_event_range().end <= later.get_event_range().start
             && earlier.closed_challenge_end <= later.closed_challenge_start
             && earlier.period <= later.closed_period.map_or(later.period, |closed| closed.period)
     }
@@ -82,22 +84,18 @@ impl HistoryWriter<'_> {
         CHALLENGED_SLOTS.open_mut(transaction)?.remove_rows_from(challenge)?;
         CHALLENGE_CUSTOMERS.open_mut(transaction)?.remove_rows_from(challenge)?;
 
-        let mut rows = SLASHES.open_mut(transaction)?;
+        self.remove_events(checkpoint.get_event_range().start)?;
+
         let mut slashed_slots = SLASHED_SLOTS.open_mut(transaction)?;
         let mut provider_slashes = PROVIDER_SLASHES.open_mut(transaction)?;
-        for row in rows.iter_rows(slashes.start..)? {
-            let (row_key, row) = row?;
+        self.remove_entries(slashes.start, |row: &[Slash]| {
             for slash in row {
-                slashed_slots.remove_row((
-                    slash.period,
-                    slash.slot.0 / SLOTS_PER_BUCKET,
-                    row_key,
-                ))?;
+                let bucket = slash.slot.0 / SLOTS_PER_BUCKET;
+                slashed_slots.remove_row((slash.period, bucket, get_last_sequence(row)))?;
                 provider_slashes.remove_row((slash.provider.0, slash.sequence))?;
             }
-        }
-        rows.remove_rows_from(slashes.start)?;
-        SLASH_PATHS.open_mut(transaction)?.remove_rows_from(slashes.start)
+            Ok(())
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use proofledger_types::{Certificate, Checkpoint, CheckpointIndex, CheckpointReco
 use proofledger_validator::HistoryGap;
 
 use super::schema::*;
-use super::view::{flatten_rows, join_chunks};
+use super::view::join_chunks;
 use super::{History, Result};
 
 impl History {
@@ -49,14 +49,12 @@ impl History {
         for row in VERDICTS.open(&view.transaction)?.iter_rows((index, 0)..=(index, u64::MAX))? {
             chunks.extend(row?.1.chunks);
         }
-        let table = SLASHES.open(&view.transaction)?;
-        let slashes =
-            flatten_rows(table.iter_rows(header.slashes)?, |_| true).collect::<Result<_>>()?;
         Ok(Some(CheckpointRecord {
             details: view.read_details(&header.checkpoint)?,
+            slashes: view.read_entries(header.slashes)?,
+            events: view.read_entries(header.checkpoint.get_event_range())?,
             checkpoint: header.checkpoint,
             missing: join_chunks(chunks),
-            slashes,
         }))
     }
 

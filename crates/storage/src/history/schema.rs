@@ -8,8 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
-    Certificate, Checkpoint, CheckpointIndex, CustomerId, DetailChunk, Digest, Period, Slash,
-    SlotId, VerdictChunk, decode, encode,
+    Certificate, Checkpoint, CheckpointIndex, CustomerId, DetailChunk, Digest, Event, Period,
+    Slash, SlotChange, SlotId, VerdictChunk, decode, encode,
 };
 use redb::{ReadTransaction, ReadableTable, TableDefinition, TableHandle, WriteTransaction};
 
@@ -20,7 +20,7 @@ use crate::HistoryError;
 pub const GROUP_HEIGHT: usize = 4;
 pub const CHUNKS_PER_GROUP: usize = 1 << GROUP_HEIGHT;
 /// A row of this many slashes fits in 8 KiB. redb rounds a row up to a power of two.
-pub const SLASHES_PER_ROW: usize = 152;
+pub const ENTRIES_PER_ROW: usize = 152;
 
 /// Bounds the rows that one lookup in [`SLASHED_SLOTS`] scans.
 pub const SLOTS_PER_BUCKET: u32 = 2048;
@@ -54,9 +54,26 @@ pub const CHALLENGED_SLOTS: Schema<u64, Vec<SlotId>> = Schema::new("challenged_s
 pub const CHALLENGE_CUSTOMERS: Schema<u64, Vec<CustomerId>> = Schema::new("challenge_customers");
 /// The checkpoint and the path of one group of a slash tree, keyed by the group's last slash.
 pub const SLASH_PATHS: Schema<u64, (CheckpointIndex, Vec<Digest>)> = Schema::new("slash_paths");
+/// Like [`SLASHES`].
+pub const EVENTS: Schema<u64, Vec<Event>> = Schema::new("events");
+/// Like [`SLASH_PATHS`].
+pub const EVENT_PATHS: Schema<u64, (CheckpointIndex, Vec<Digest>)> = Schema::new("event_paths");
+/// The identifier of a subject and the sequence number of an event that names it, in ascending order
+/// of sequence. The key is the kind and the bucket of the subjects, and the last sequence number.
+pub const EVENT_SUBJECTS: Schema<(u32, u64, u64), Vec<(u64, u64)>> = Schema::new("event_subjects");
+/// The changes to one chunk of slots with their sequence numbers, keyed by chunk and period.
+pub const SLOT_CHANGES: Schema<(u32, Period), Vec<(u64, SlotChange)>> = Schema::new("slot_changes");
 /// A database of an earlier release can lack these, without being damaged.
-const LATER_TABLE_NAMES: [&str; 4] =
-    [DETAILS.0, CHALLENGED_SLOTS.0, CHALLENGE_CUSTOMERS.0, SLASH_PATHS.0];
+const LATER_TABLE_NAMES: &[&str] = &[
+    DETAILS.0,
+    CHALLENGED_SLOTS.0,
+    CHALLENGE_CUSTOMERS.0,
+    SLASH_PATHS.0,
+    EVENTS.0,
+    EVENT_PATHS.0,
+    EVENT_SUBJECTS.0,
+    SLOT_CHANGES.0,
+];
 
 macro_rules! for_each_table {
     ($method:ident($transaction:expr)) => {
@@ -75,6 +92,10 @@ macro_rules! for_each_table {
         CHALLENGED_SLOTS.$method($transaction)?;
         CHALLENGE_CUSTOMERS.$method($transaction)?;
         SLASH_PATHS.$method($transaction)?;
+        EVENTS.$method($transaction)?;
+        EVENT_PATHS.$method($transaction)?;
+        EVENT_SUBJECTS.$method($transaction)?;
+        SLOT_CHANGES.$method($transaction)?;
     };
 }
 
@@ -190,7 +211,7 @@ pub struct Table<T, K, V> {
     schema: Schema<K, V>,
 }
 
-type ReadOnlyTable<K, V> = Table<redb::ReadOnlyTable<<K as Key>::Stored, &'static [u8]>, K, V>;
+pub type ReadOnlyTable<K, V> = Table<redb::ReadOnlyTable<<K as Key>::Stored, &'static [u8]>, K, V>;
 type WritableTable<'a, K, V> = Table<redb::Table<'a, <K as Key>::Stored, &'static [u8]>, K, V>;
 
 impl<K: Key, V> Schema<K, V> {

@@ -10,6 +10,7 @@ use proofledger_types::{
 use redb::ReadTransaction;
 
 use super::Result;
+use super::logs::{LogCursor, collect_entries};
 use super::schema::*;
 use crate::HistoryError;
 
@@ -20,10 +21,11 @@ pub enum Sequence {
     Periods,
     Challenges,
     Slashes,
+    Events,
 }
 
 impl Sequence {
-    fn get_range(self, Header { checkpoint, slashes }: Header) -> Range<u64> {
+    pub(super) fn get_range(self, Header { checkpoint, slashes }: Header) -> Range<u64> {
         match self {
             Self::Checkpoints => checkpoint.index.0..checkpoint.index.0 + 1,
             Self::Periods => {
@@ -35,6 +37,7 @@ impl Sequence {
                 checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0
             }
             Self::Slashes => slashes,
+            Self::Events => checkpoint.get_event_range(),
         }
     }
 }
@@ -219,63 +222,15 @@ impl View {
     pub fn list_slashes(
         &self,
         provider: Option<ProviderId>,
-        cursor: u64,
+        cursor: LogCursor,
         limit: usize,
     ) -> Result<Page<Slash>> {
-        let coverage = self.get_coverage(Sequence::Slashes, cursor)?;
-        let is_included = |slash: &Slash| slash.sequence >= cursor;
-        let Some(ProviderId(provider)) = provider else {
-            let table = SLASHES.open(&self.transaction)?;
-            let slashes = flatten_rows(table.iter_rows(cursor..)?, is_included);
-            return coverage.collect_page(slashes, limit, |slash| slash.sequence);
-        };
+        let Some(ProviderId(provider)) = provider else { return self.list_entries(cursor, limit) };
+        let (cursor, bounds) = self.locate_cursor(Sequence::Slashes, cursor)?;
         let table = PROVIDER_SLASHES.open(&self.transaction)?;
-        let slashes =
-            flatten_rows(table.iter_rows((provider, cursor)..=(provider, u64::MAX))?, is_included);
-        coverage.collect_page(slashes, limit, |slash| slash.sequence)
+        let slashes = cursor.iter_items(&table, |last| (provider, last), |slash| slash.sequence)?;
+        collect_entries(slashes, bounds, limit)
     }
-
-    pub fn list_slashes_descending(
-        &self,
-        provider: Option<ProviderId>,
-        cursor: u64,
-        limit: usize,
-    ) -> Result<Page<Slash>> {
-        let sequences = self.get_coverage_until(Sequence::Slashes, cursor)?;
-        let last = sequences.end.saturating_sub(1);
-        // The key of a row is its highest sequence, so the first row from `last` on can hold `last`.
-        let Some(ProviderId(provider)) = provider else {
-            let table = SLASHES.open(&self.transaction)?;
-            let rows = table.iter_rows(last..)?.take(1).chain(table.iter_rows(..last)?.rev());
-            return collect_descending_page(rows, sequences, limit);
-        };
-        let table = PROVIDER_SLASHES.open(&self.transaction)?;
-        let last_row = table.iter_rows((provider, last)..=(provider, u64::MAX))?.take(1);
-        let earlier_rows = table.iter_rows((provider, 0)..(provider, last))?.rev();
-        collect_descending_page(last_row.chain(earlier_rows), sequences, limit)
-    }
-}
-
-/// Collects a page of the slashes in `sequences` from descending `rows`. Unless `sequences` starts
-/// at 0, a gap precedes it, and the cursor of the last page yields that gap's error.
-fn collect_descending_page<K>(
-    rows: impl Iterator<Item = Result<(K, Vec<Slash>)>>,
-    sequences: Range<u64>,
-    limit: usize,
-) -> Result<Page<Slash>> {
-    let mut page = Page { items: Vec::new(), next_cursor: sequences.start.checked_sub(1) };
-    for row in rows {
-        for slash in row?.1.into_iter().rev().filter(|slash| slash.sequence < sequences.end) {
-            if slash.sequence < sequences.start {
-                return Ok(page);
-            }
-            if page.items.len() >= limit.min(MAX_PAGE_ITEMS) {
-                return Ok(Page { next_cursor: Some(slash.sequence), ..page });
-            }
-            page.items.push(slash);
-        }
-    }
-    Ok(page)
 }
 
 /// Iterates over the included items of rows whose values are lists.

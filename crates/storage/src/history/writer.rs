@@ -4,6 +4,7 @@ use proofledger_types::api::CertificateTiming;
 use proofledger_types::{Certificate, CheckpointIndex, CheckpointRecord, Slash, VerdictChunk};
 use redb::{Durability, WriteTransaction};
 
+use super::logs::get_last_sequence;
 use super::schema::*;
 use super::{History, Result};
 
@@ -37,8 +38,9 @@ impl HistoryWriter<'_> {
         }
         self.insert_verdicts(record)?;
         self.insert_details(record)?;
-        self.insert_slash_paths(record)?;
-        self.insert_slashes(&record.slashes)?;
+        self.insert_events(record)?;
+        self.insert_entries(checkpoint, &record.slashes)?;
+        self.index_slots(&record.slashes)?;
         self.index_providers(&record.slashes)
     }
 
@@ -118,13 +120,11 @@ impl HistoryWriter<'_> {
         Ok(())
     }
 
-    fn insert_slashes(&self, slashes: &[Slash]) -> Result<()> {
-        let mut rows = SLASHES.open_mut(&self.transaction)?;
+    fn index_slots(&self, slashes: &[Slash]) -> Result<()> {
         let mut slashed_slots = SLASHED_SLOTS.open_mut(&self.transaction)?;
         let get_bucket = |slash: &Slash| (slash.period, slash.slot.0 / SLOTS_PER_BUCKET);
-        for mut row in slashes.chunks(SLASHES_PER_ROW).map(<[_]>::to_vec) {
-            let row_key = row[row.len() - 1].sequence;
-            rows.insert_row(row_key, &row)?;
+        for mut row in slashes.chunks(ENTRIES_PER_ROW).map(<[_]>::to_vec) {
+            let row_key = get_last_sequence(&row);
             row.sort_unstable_by_key(get_bucket);
             for group in row.chunk_by(|left, right| get_bucket(left) == get_bucket(right)) {
                 let (period, bucket) = get_bucket(&group[0]);
@@ -141,7 +141,7 @@ impl HistoryWriter<'_> {
         let mut sorted: Vec<_> = slashes.iter().collect();
         sorted.sort_by_cached_key(|slash| slash.provider);
         let groups = sorted.chunk_by(|left, right| left.provider == right.provider);
-        for row in groups.flat_map(|group| group.chunks(SLASHES_PER_ROW)) {
+        for row in groups.flat_map(|group| group.chunks(ENTRIES_PER_ROW)) {
             let row: Vec<_> = row.iter().map(|&&slash| slash).collect();
             provider_slashes.insert_row(get_key(&row[row.len() - 1]), &row)?;
         }

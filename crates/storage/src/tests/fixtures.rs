@@ -210,7 +210,7 @@ impl Market {
             checkpoint.missed_challenge_count = missing.challenges.len() as u32;
             checkpoint.missing_root = missing.build_tree(&checkpoint).root();
             let mut record =
-                CheckpointRecord { checkpoint, missing, details: Default::default(), slashes };
+                CheckpointRecord { checkpoint, missing, slashes, ..Default::default() };
             if index > 3 {
                 self.add_details(&mut record);
             }
@@ -221,7 +221,7 @@ impl Market {
 
     /// Nobody owes the slot after every second missing one.
     fn add_details(&self, record: &mut CheckpointRecord) {
-        let CheckpointRecord { checkpoint, missing, details, slashes } = record;
+        let CheckpointRecord { checkpoint, missing, details, slashes, .. } = record;
         let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count as usize);
         let mut unowed_slots = Bitmap::new(slot_count);
         for slot in missing.slots.iter().rev().skip(1).step_by(2) {

@@ -72,6 +72,22 @@ pub struct CustomerAccount {
     pub filed_count: u32,
     /// Those that it can still file in `period`: none if it was registered in that period.
     pub remaining_count: u32,
+    /// The extents that it may challenge per period. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub extent_quota: u32,
+    /// Both quotas in the next period. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub next_quota: Option<Quota>,
+}
+
+/// What a customer may file per period.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct Quota {
+    pub challenge_quota: u32,
+    pub extent_quota: u32,
 }
 
 /// `GET /v1/slots/{slot}`; `GET /v1/providers/{provider}/slots` gives a page of the slots that
@@ -99,6 +115,14 @@ pub struct SlotInfo {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub release_period: Option<Period>,
+    /// For whom the slot is stored in `period`. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub customer: Option<CustomerId>,
+    /// The same in the next period. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub next_customer: Option<CustomerId>,
 }
 
 /// `GET /v1/challenges/{challenge}`, until shortly after its deadline.

@@ -10,7 +10,7 @@ use crate::{
     ValidatorId, encode,
 };
 
-pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS};
+pub use crate::{MAX_SUBMIT_BYTES, MAX_SUBMIT_ITEMS, Rejection};
 
 /// `POST /v1/submissions`. The response arrives when every item has a result, so challenges and
 /// market operations, which wait for their commit, delay proofs in the same request.
@@ -21,133 +21,6 @@ pub struct SubmitRequest {
     /// Answer only after the commit, even if a receipt is possible earlier.
     #[serde(default)]
     pub wait_for_commit: bool,
-}
-
-/// Why an item was not accepted.
-#[apply(wire_type)]
-#[derive(Copy, Hash, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
-pub enum Rejection {
-    #[error("the validator's queue is full")]
-    Overloaded,
-    #[error("the validator is catching up or has no connected quorum")]
-    NotReady,
-    #[error("the item has no result yet and may still be counted")]
-    Undecided,
-    #[error("the provider or customer is not registered")]
-    UnknownSigner,
-    #[error("the signature is not valid for this signer and chain")]
-    InvalidSignature,
-    #[error("the submission has no proofs, or more than the limit")]
-    InvalidProofCount,
-    #[error("the slot does not exist or has no provider in this period")]
-    UnknownSlot,
-    #[error("the obligation belongs to another provider")]
-    WrongProvider,
-    #[error("the evidence does not match the slot's commitment and the seed")]
-    InvalidEvidence,
-    #[error("the period has not opened at this validator")]
-    FuturePeriod,
-    #[error("the challenge has not been committed and seeded at this validator")]
-    UnknownChallenge,
-    #[error("the deadline or expiry_round has passed")]
-    TooLate,
-    #[error("expiry_round is more than challenge_lifetime_rounds ahead")]
-    ExpiryTooFar,
-    #[error("the customer's challenge_quota for this period is exhausted")]
-    QuotaExceeded,
-    #[error("this validator has not reached the sequence of the market operation or offer")]
-    FutureSequence,
-    #[error("another market operation has used this sequence number")]
-    SequenceUsed,
-    #[error("the operation names an unknown provider")]
-    UnknownProvider,
-    #[error("the new identifier is not the next unused one")]
-    UnexpectedIdentifier,
-    #[error("public_key is not a valid Ed25519 key")]
-    InvalidPublicKey,
-    #[error("the operation would exceed a ledger limit")]
-    LimitExceeded,
-    #[error("the active protocol version does not have this kind of submission")]
-    InactiveKind,
-    #[error("protocol_version is not the successor of the active version")]
-    UnexpectedVersion,
-    #[error("no upgrade is scheduled")]
-    NoScheduledUpgrade,
-    #[error("public_key is already registered for this role")]
-    DuplicateKey,
-    #[error("the slot has no offer to this provider with this sequence")]
-    UnknownOffer,
-    #[error("the provider's collateral covers no further slot")]
-    InsufficientCollateral,
-    #[error("the provider or the ledger has reached its limit of pending offers")]
-    TooManyOffers,
-    #[error("new slots are compact already, or a sample count is not from 1 to 64")]
-    InvalidAdoption,
-    #[error("an earlier deposit has this reference")]
-    DuplicateDeposit,
-    #[error("an earlier deposit has this reference, but another provider or amount")]
-    ConflictingDeposit,
-    #[error("no challenge is filed during the grace that follows a restart")]
-    InGrace,
-    #[error("the signing key has been replaced by a rotation")]
-    UnauthorizedKey,
-    #[error("a signature of the authority, of the current key or of a new key is missing")]
-    MissingApproval,
-    #[error(
-        "an authority needs 1 to 16 distinct valid keys, and a threshold from 1 to their number"
-    )]
-    InvalidAuthority,
-    #[error("the provider has used its 16 operations of this period")]
-    TooManyOperations,
-    #[error(
-        "round_count is not from 1 to period_rounds, or the last maintenance began less than 24 periods earlier"
-    )]
-    InvalidMaintenance,
-    #[error("the slot's provider is in an announced maintenance")]
-    ProviderInMaintenance,
-    #[error("the operation names an unknown customer")]
-    UnknownCustomer,
-
-    /// Never sent. It must be the last variant.
-    #[error("the validator gave a reason that this release does not know")]
-    #[serde(other)]
-    Unknown,
-}
-
-impl Rejection {
-    /// Returns whether the same submission can succeed later or at another honest validator.
-    pub fn is_retryable(self) -> bool {
-        use Rejection::*;
-        matches!(
-            self,
-            Overloaded
-                | NotReady
-                | Undecided
-                | FuturePeriod
-                | UnknownChallenge
-                | ExpiryTooFar
-                | FutureSequence
-                | InGrace
-                | TooManyOperations
-                | ProviderInMaintenance
-                | Unknown
-        )
-    }
-
-    /// Returns whether a market operation with this rejection has used its sequence number, from
-    /// protocol version 4 on. Otherwise it could become valid later.
-    pub fn uses_sequence(self) -> bool {
-        use Rejection::*;
-        matches!(
-            self,
-            TooManyOffers
-                | LimitExceeded
-                | UnexpectedVersion
-                | DuplicateDeposit
-                | ConflictingDeposit
-        )
-    }
 }
 
 /// The result of one proof, response, challenge, market operation or acceptance.

@@ -123,7 +123,7 @@ pub fn build_record(chain: &Chain) -> CheckpointRecord {
         snapshot: Some(SnapshotSummary { state_digest: Digest([3; 32]), byte_count: 4096 }),
     };
     checkpoint.missing_root = missing.build_tree(&checkpoint).root();
-    CheckpointRecord { checkpoint, missing, details: Default::default(), slashes }
+    CheckpointRecord { checkpoint, missing, slashes, ..Default::default() }
 }
 
 /// Returns [`build_record`] in protocol version 2. Nobody owed slots 9 and 1030.
@@ -138,7 +138,7 @@ pub fn build_detailed_record(chain: &Chain) -> CheckpointRecord {
         Some(CheckpointExtension { protocol_version: 2, details_root, ..Default::default() });
     slashes[0].time_ms = Some(checkpoint.commit_time_ms - 500);
     checkpoint.slashes_digest = checkpoint.hash_slashes(&slashes);
-    CheckpointRecord { checkpoint, missing, details, slashes }
+    CheckpointRecord { checkpoint, missing, details, slashes, events: Vec::new() }
 }
 
 pub fn prove_verdict(
@@ -157,6 +157,7 @@ pub fn prove_verdict(
             chunk: record.details.chunks[index].clone(),
             path: record.details.build_tree().get_path(index),
             challenged_slots: slots.unwrap_or_default().to_vec(),
+            slot_state: None,
         }
     });
     VerdictProof { obligation, certified: certified.clone(), chunk, path, details }

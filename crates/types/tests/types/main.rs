@@ -11,6 +11,7 @@ mod fixtures;
 mod genesis;
 mod histories;
 mod limits;
+mod records;
 mod restarts;
 mod signatures;
 mod trees;

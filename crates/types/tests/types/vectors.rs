@@ -10,7 +10,7 @@ use crate::compact::{IndexedFile, build_compact_parameters};
 use crate::fixtures::*;
 use crate::{histories, restarts};
 
-fn describe_value(value: &(impl BorshSerialize + serde::Serialize)) -> Value {
+pub fn describe_value(value: &(impl BorshSerialize + serde::Serialize)) -> Value {
     json!({ "json": value, "binary": hex::encode(encode(value)) })
 }
 
@@ -373,6 +373,7 @@ fn build_vectors() -> Value {
         "version_3": describe_version_3(&chain),
         "version_5": describe_version_5(),
         "lifecycle": describe_lifecycle(&chain),
+        "records": crate::records::describe_records(),
         "owed_slots": describe_value(&list_owed_slots(ProviderId(2))),
         "status_leaf": merkle::hash_leaf(&status_proof.status),
         "status_proof": describe_value(&status_proof),

@@ -386,6 +386,7 @@ impl Backfill {
                 + u64::from(checkpoint.missed_challenge_count)
                     * size_of::<MissedChallenge>() as u64
                 + VerdictDetails::compute_max_bytes(&checkpoint)
+                + checkpoint.get_logs().map_or(0, |logs| logs.event_bytes)
                 + (checkpoint.slash_count - earlier_slashes) * size_of::<Slash>() as u64;
             headers.push(Header { checkpoint, certificate, max_record_bytes });
         }

@@ -32,7 +32,10 @@ impl ReferenceLedger {
                 let missed =
                     slots.iter().filter(|(id, slot)| !slot.is_proved && !self.is_waived(*id));
                 let missing_providers = missed.filter_map(|(_, slot)| slot.owner).collect();
-                *chunk = DetailChunk::Slots { unowed_slots, missing_providers };
+                let existing = slots.iter().filter(|(id, _)| id.to_usize() < slot_count);
+                let leaves = existing.map(|(_, slot)| merkle::hash_leaf(&slot.get_state()));
+                let states_root = Some(merkle::MerkleTree::new(leaves.collect()).root());
+                *chunk = DetailChunk::Slots { unowed_slots, missing_providers, states_root };
             }
         }
         let index = checkpoint.index;

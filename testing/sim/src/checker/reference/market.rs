@@ -18,6 +18,11 @@ impl Slot {
     pub fn new(content: SlotContent, owner: Option<ProviderId>) -> Self {
         Self { content, owner, next_owner: None, is_proved: false, consecutive_miss_count: 0 }
     }
+
+    pub fn get_state(&self) -> SlotState {
+        let SlotContent { commitment, size_bytes } = self.content;
+        SlotState { provider: self.owner, customer: None, commitment, size_bytes }
+    }
 }
 
 impl ReferenceLedger {
@@ -62,6 +67,9 @@ impl ReferenceLedger {
             MarketOperation::AdoptCompactScheme(_)
             | MarketOperation::Deposit { .. }
             | MarketOperation::RotateKey(_)
+            | MarketOperation::SetSlotCustomer { .. }
+            | MarketOperation::SetQuota { .. }
+            | MarketOperation::RefundSlash { .. }
             | MarketOperation::EndGrace => {
                 unreachable!("no simulated client sends it")
             }
