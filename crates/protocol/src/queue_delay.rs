@@ -14,6 +14,8 @@ impl QueueDelay {
     pub const SATURATED: Self = Self(30);
     /// A validator that reports less than this is idle.
     pub const BUSY: Self = Self(10);
+    /// It stands for any longer delay too.
+    pub const MAX: Self = Self(u8::MAX);
 
     /// Rounds down, and saturates at 2.55 s.
     pub fn from_duration(delay: Duration) -> Self {

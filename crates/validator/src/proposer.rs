@@ -276,6 +276,10 @@ impl<Ticket> Proposer<Ticket> {
         self.mempool.queue_delay()
     }
 
+    pub fn get_promise_delay(&self, now: Duration) -> QueueDelay {
+        self.sender.get_promise_delay(now)
+    }
+
     /// Returns the phase of a validator that has caught up and is connected to a quorum.
     pub fn get_phase(&self, now: Duration) -> NodePhase {
         match self.recovery.disk_state() {

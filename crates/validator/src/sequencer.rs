@@ -76,6 +76,7 @@ pub struct Sequencer<Ticket> {
     phase: NodePhase,
     /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
     stall_delay: QueueDelay,
+    promise_delay: QueueDelay,
     /// The refusals of clients, and the follower's effects that precede them.
     effects: VecDeque<Effect<Ticket>>,
 }
@@ -87,6 +88,7 @@ impl<Ticket> Sequencer<Ticket> {
             proposer,
             phase: NodePhase::Starting,
             stall_delay: QueueDelay::default(),
+            promise_delay: QueueDelay::default(),
             effects: VecDeque::new(),
         }
     }

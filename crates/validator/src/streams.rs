@@ -8,6 +8,7 @@ mod fixtures;
 mod forwarding;
 mod order;
 mod promises;
+mod receipt_timer;
 mod receive_window;
 mod sender;
 mod server;

@@ -113,6 +113,7 @@ async fn the_load_table_and_the_metrics_show_the_queue_delay() {
     let connection = node.connect().await;
     let table: LoadTable = connection.get_value("/v1/load").await;
     assert_eq!(table.queue_delays, [Some(QueueDelay(35))]);
+    assert_eq!(table.receipt_delay, QueueDelay(35));
     let metrics = connection.send_get("/metrics").await.read_text().await;
     assert!(metrics.contains("\nproofledger_queue_delay_seconds 0.35\n"), "{metrics}");
 }

@@ -33,6 +33,7 @@ fn answer_honestly(request: &Request, round: Round, counted: &BTreeSet<Obligatio
             queue_delays: vec![Some(QueueDelay(0)); 4],
             round,
             period_deadline_round: Round(36_000),
+            receipt_delay: QueueDelay(0),
         }),
         _ => answer_query(request, round, counted),
     }

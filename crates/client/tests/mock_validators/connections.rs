@@ -25,6 +25,7 @@ fn answer_idle_provider(request: &Request, round: Round) -> Response {
             queue_delays: Vec::new(),
             round,
             period_deadline_round: Round(36_000),
+            receipt_delay: QueueDelay(0),
         }),
         _ => answer_query(request, round, &BTreeSet::from(list_obligations(0))),
     }

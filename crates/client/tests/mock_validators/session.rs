@@ -408,6 +408,7 @@ async fn idle_session_sends_few_requests_during_a_halt() {
             queue_delays: Vec::new(),
             round: Round(1),
             period_deadline_round: Round(36_000),
+            receipt_delay: QueueDelay(0),
         }),
         _ => answer_query(request, Round(1), &counted),
     })

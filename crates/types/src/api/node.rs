@@ -82,6 +82,10 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub stall_delay: QueueDelay,
+    /// For the load table: how long own fragments have recently waited for a quorum of promises.
+    #[borsh(skip)]
+    #[serde(skip)]
+    pub promise_delay: QueueDelay,
     /// Only in JSON.
     #[borsh(skip)]
     #[serde(default)]
@@ -104,6 +108,15 @@ impl ConsensusStatus {
     /// Returns how long new evidence waits here for either cause.
     pub fn get_evidence_delay(&self) -> QueueDelay {
         self.queue_delay.max(self.stall_delay)
+    }
+
+    /// Returns how long new evidence would wait here for a certified receipt.
+    pub fn get_receipt_delay(&self) -> QueueDelay {
+        let delay = self.stall_delay.max(self.promise_delay);
+        match self.phase {
+            NodePhase::Ready => QueueDelay(self.queue_delay.0.saturating_add(delay.0)),
+            _ => QueueDelay::MAX,
+        }
     }
 }
 

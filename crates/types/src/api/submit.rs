@@ -135,6 +135,8 @@ pub struct LoadTable {
     pub round: Round,
     /// The open period's deadline after its last evaluated commit, which no certificate may show yet.
     pub period_deadline_round: Round,
+    /// How long new evidence would wait at the answering validator for a certified receipt.
+    pub receipt_delay: QueueDelay,
 }
 
 impl LoadTable {
@@ -145,6 +147,12 @@ impl LoadTable {
             true => Some(status.get_evidence_delay()),
             false => peer.queue_delay,
         };
-        Self { queue_delays: peers.iter().map(get_delay).collect(), round, period_deadline_round }
+        let queue_delays = peers.iter().map(get_delay).collect();
+        Self {
+            queue_delays,
+            round,
+            period_deadline_round,
+            receipt_delay: status.get_receipt_delay(),
+        }
     }
 }

@@ -32,6 +32,7 @@ impl<Ticket> Sequencer<Ticket> {
             backfill_checkpoint_count: follower.count_missing_records(),
             queue_delay,
             stall_delay: self.stall_delay,
+            promise_delay: self.promise_delay,
             heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
             period_deadline_round: follower.deadline_clock().period_deadline,
             is_history_confirmed: follower.is_history_confirmed(),
@@ -92,6 +93,8 @@ impl<Ticket> Sequencer<Ticket> {
             self.follower.sync_replayed_history(was_ready);
         }
         self.update_stall_delay(now);
+        let proposer = self.proposer.as_ref();
+        self.promise_delay = proposer.map(|it| it.get_promise_delay(now)).unwrap_or_default();
     }
 
     /// A slow disk or evaluator stops the blocks while the mempools are empty. Clients would take

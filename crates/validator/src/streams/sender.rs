@@ -17,6 +17,7 @@ use tracing::{debug, error};
 pub use self::promises::CertifiedFragment;
 use self::promises::PromiseTally;
 use super::evaluation_window::EvaluationWindow;
+use super::receipt_timer::ReceiptTimer;
 use super::timeline::trace_step;
 use super::window::Window;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
@@ -90,6 +91,7 @@ pub(crate) struct Sender {
     next_sequence: u64,
     peers: BTreeMap<ValidatorIndex, Peer>,
     evaluation_window: EvaluationWindow,
+    receipt_timer: ReceiptTimer,
     /// The validators that have sent an invalid promise.
     offenders: Bitmap,
     tick_interval: Duration,
@@ -107,6 +109,7 @@ impl Sender {
             next_sequence: 0,
             peers: BTreeMap::new(),
             evaluation_window: EvaluationWindow::default(),
+            receipt_timer: ReceiptTimer::default(),
             tick_interval: Duration::ZERO,
             evaluated_round: Round(0),
         };
@@ -125,6 +128,11 @@ impl Sender {
     /// Returns whether the network has failed to order a listed own fragment for a while.
     pub fn is_stalled(&self) -> bool {
         self.fragments.values().any(|own| own.is_stalled(self.evaluated_round))
+    }
+
+    /// Returns how long own fragments have recently waited for a quorum of promises.
+    pub fn get_promise_delay(&self, now: Duration) -> QueueDelay {
+        QueueDelay::from_duration(self.receipt_timer.get_delay(now))
     }
 
     /// Opens fragments for the next batches. Returns the messages to send, distant peers first.
@@ -169,6 +177,7 @@ impl Sender {
             };
             if let Some(tally) = own.promises.take_if(add_promise) {
                 trace_step!("certified", digest, peer = from.0);
+                self.receipt_timer.record_certification(now, self.sequences[&digest]);
                 let certified = Arc::new(tally.into_certified(epoch));
                 for (id, leaf_index) in own.promised_batches.drain(..) {
                     let fragment = certified.clone();
@@ -350,6 +359,9 @@ impl Sender {
         // The same evidence can be forwarded twice in one round, and a digest is ordered only once.
         let sequence = *self.sequences.entry(fragment.digest()).or_insert(self.next_sequence);
         self.next_sequence += 1;
+        if is_promised {
+            self.receipt_timer.record_opening(tick.now, sequence);
+        }
         // Without a queue, a fragment reaches the witnesses before the block that lists it.
         let is_listed_early = expiry_count == 0 && mempool.queue_delay() < QueueDelay::BUSY;
         let flight_bytes = self.count_flight_bytes() + fragment.reference().byte_count as usize;

@@ -131,8 +131,12 @@ impl Censor {
             ApiRequest::Load => {
                 let queue_delays = vec![Some(self.queue_delay); view.committee().size()];
                 // No deadline looks near, so the fallback sends it nothing.
-                let table =
-                    LoadTable { queue_delays, round: Round(0), period_deadline_round: Round::MAX };
+                let table = LoadTable {
+                    queue_delays,
+                    round: Round(0),
+                    period_deadline_round: Round::MAX,
+                    receipt_delay: self.queue_delay,
+                };
                 (ApiResponse::Load(table), status_delay)
             }
             ApiRequest::CertifiedStatus | ApiRequest::LatestCertificate => {

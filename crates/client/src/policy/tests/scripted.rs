@@ -34,6 +34,8 @@ pub struct Script {
     /// The size that each batch claims to have.
     pub batch_bytes: usize,
     pub builds_invalid_evidence: bool,
+    /// What load tables add to the queue for their `receipt_delay`.
+    pub promise_delay: Duration,
     owed_slots: Arc<[OwedSlot]>,
 }
 
@@ -111,6 +113,7 @@ impl Script {
             events: Vec::new(),
             batch_bytes: 4000,
             builds_invalid_evidence: false,
+            promise_delay: Duration::from_millis(150),
             owed_slots,
         };
         script.serve_status(&build_checkpoint(FIRST_ROUND));
@@ -218,6 +221,9 @@ impl Script {
                 queue_delays: queue_delays.clone(),
                 round: self.get_round(),
                 period_deadline_round: get_deadline(source),
+                receipt_delay: QueueDelay::from_duration(
+                    Duration::from_millis(get_delay(source)) + self.promise_delay,
+                ),
             };
             self.update_session(|session, context| {
                 session.handle_load_table(context, source, table.into());

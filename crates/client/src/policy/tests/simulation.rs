@@ -315,6 +315,7 @@ impl Simulation {
             queue_delays: vec![Some(delay); self.validators.len()],
             round: if delay == honest_delay { round } else { Round(0) },
             period_deadline_round,
+            receipt_delay: QueueDelay::from_duration(delay.to_duration() + PROMISE_DELAY),
         };
         self.schedule_update(self.now + 2 * latency, move |session, context| {
             session.handle_load_table(context, validator, table.into())
