@@ -58,3 +58,11 @@ Its clients send once and never to a paused validator, so it shows the validator
 
 Starvation is milder here than with real processes, where the first case took 3.4 s, and 2.5 s without the SDK's copies. A resumed process here works off its input at once.
 The disks were a guess before, and are the worst case: **one validator with 5% of stake and syncs of 200 ms collapsed the network.**
+
+## The replacement
+
+Each has its own entry, with its gain.
+
+1. [The congestion window sees only queues](congestion-signal.md). That removes the allowance and the delayed pongs.
+2. [There is one tick](one-tick.md), which opens as many fragments as the windows hold. That removes the slow and the starved tick.
+3. [A message waits only as long as its receipt allows](deadline-ticks.md). That saves the CPU time for which those two existed, and removes the listing delay.

@@ -26,6 +26,8 @@ pub(crate) struct LogBacklog {
     last_finished_at: Duration,
     /// The time that a sync takes however little it writes.
     sync_latency: Duration,
+    /// The bytes and the duration of the last finished sync.
+    last_sync: (usize, Duration),
     finished_count: u64,
 }
 
@@ -116,19 +118,47 @@ impl LogBacklog {
         }
     }
 
-    pub fn sync_latency(&self) -> Duration {
-        self.sync_latency
+    /// Returns the part of an acknowledgement's wait, for the running sync and for its own, that
+    /// fewer bytes would save.
+    pub fn queue_delay(&self) -> Duration {
+        2 * (self.last_sync.1 - self.sync_latency)
     }
 
-    /// Only a sync of up to `max_small_bytes` raises `sync_latency`. A larger one can show a queue.
+    /// The latency is the whole time of a sync of up to `max_small_bytes`. Of a larger one, which can
+    /// show a queue, it is at least the time that the rate of the previous sync does not explain.
     pub fn finish_sync(&mut self, now: Duration, max_small_bytes: usize) -> SyncGroup {
         self.finished_count += 1;
         let group = self.requested.pop_front().expect("the host reports each sync once");
         let started_at = std::mem::replace(&mut self.last_finished_at, now).max(group.requested_at);
         let duration = now.saturating_sub(started_at);
-        if group.byte_count <= max_small_bytes || duration < self.sync_latency {
-            self.sync_latency = duration;
-        }
+        let (last_bytes, last_duration) =
+            std::mem::replace(&mut self.last_sync, (group.byte_count, duration));
+        let transfer_time = match group.byte_count <= max_small_bytes {
+            true => Duration::ZERO,
+            false => last_duration.mul_f64(group.byte_count as f64 / last_bytes.max(1) as f64),
+        };
+        self.sync_latency =
+            self.sync_latency.clamp(duration.saturating_sub(transfer_time), duration);
         group
+    }
+}
+
+#[test]
+fn queue_delay_shows_a_lack_of_bandwidth_but_no_latency() {
+    // Each case has the kilobytes and milliseconds of its syncs, and the expected delay after the last.
+    for (syncs, expected_ms) in [
+        ([(500, 5), (500, 355), (35_000, 355)], 10),
+        ([(10, 350), (35_000, 350), (35_000, 350)], 0),
+        ([(10, 1), (500, 50), (5000, 500)], 998),
+        ([(10, 350), (500, 5), (5000, 50)], 90),
+    ] {
+        let (mut log, mut now) = (LogBacklog::default(), Duration::ZERO);
+        for (kilobytes, duration_ms) in syncs {
+            log.add_bytes(1000 * kilobytes);
+            log.start_sync(now, Round(0));
+            now += Duration::from_millis(duration_ms);
+            log.finish_sync(now, 100_000);
+        }
+        assert_eq!(log.queue_delay(), Duration::from_millis(expected_ms), "{syncs:?}");
     }
 }

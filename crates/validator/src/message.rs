@@ -1,6 +1,7 @@
 //! The messages between validators.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
@@ -93,8 +94,21 @@ pub struct StreamAcknowledgement {
     pub synced_offset: u64,
     /// The author may send a fragment that ends at or before this offset.
     pub limit_offset: u64,
+    /// The microseconds since the last of those fragments arrived, less its wait for a disk that
+    /// lacks bandwidth. No smaller window would shorten this time.
+    pub hold_us: u32,
     /// The digests of promised fragments, with the witness's signatures.
     pub promises: Vec<(Digest, Signature)>,
+}
+
+impl StreamAcknowledgement {
+    pub fn get_hold_time(&self) -> Duration {
+        Duration::from_micros(self.hold_us.into())
+    }
+
+    pub fn add_hold_time(&mut self, time: Duration) {
+        self.hold_us = (self.get_hold_time() + time).as_micros().try_into().unwrap_or(u32::MAX);
+    }
 }
 
 /// How a message is queued for a peer. Messages keep their order only within one queue.

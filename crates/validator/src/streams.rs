@@ -12,6 +12,7 @@ mod receipt_timer;
 mod receive_window;
 mod sender;
 mod server;
+mod standing_delay;
 mod timeline;
 mod window;
 mod witness;
@@ -33,8 +34,8 @@ pub(crate) use receive_window::get_reopening_rate;
 pub use sender::CertifiedFragment;
 pub(crate) use sender::{Sender, Tick};
 pub(crate) use server::RecentPayloads;
-pub(crate) use window::{compute_pong_delay, get_small_sync_bytes};
-pub(crate) use witness::Witness;
+pub(crate) use window::get_small_sync_bytes;
+pub(crate) use witness::{Arrival, Witness};
 
 /// A witness holds no fragment whose `round` is more than this far above its DAG.
 const MAX_FRAGMENT_ROUNDS_AHEAD: u64 = 1024;

@@ -8,7 +8,7 @@ use proofledger_types::{Bitmap, FragmentRef, QueueDelay, Round, StreamHeader, Va
 
 use super::Proposer;
 use crate::follower::Follower;
-use crate::streams::{Progress, Tick, compute_pong_delay};
+use crate::streams::{Arrival, Progress, Tick};
 use crate::{
     EvaluatorInput, LogCommand, PeerMessage, PromiseCheck, StreamMessage, decode_stream_header,
 };
@@ -99,12 +99,7 @@ impl<Ticket> Proposer<Ticket> {
                 self.send_stream_message(follower, now, peer, message);
             }
         }
-        for author in self.witness.take_due_pongs(now) {
-            self.send_stream_message(follower, now, author, StreamMessage::Pong);
-        }
-        for (author, acknowledgement) in
-            self.witness.take_acknowledgements(follower.log().finished_count())
-        {
+        for (author, acknowledgement) in self.witness.take_acknowledgements(now, follower.log()) {
             self.send_stream_message(
                 follower,
                 now,
@@ -134,18 +129,16 @@ impl<Ticket> Proposer<Ticket> {
         from: ValidatorIndex,
         message: StreamMessage,
     ) {
+        // An overdue tick shows a stop of this process, for which the message may have been unread.
+        let arrived_at = now.min(self.stream_clock.next_tick_at);
         match message {
             StreamMessage::Fragment { offset, fragment } => {
                 let (progress, can_promise) = (get_progress(follower), !self.recovery.is_active());
                 let sync_number = follower.log().count_started_syncs() + 1;
-                if let Some(is_promised) = self.witness.handle_fragment(
-                    progress,
-                    can_promise,
-                    sync_number,
-                    from,
-                    offset,
-                    &fragment,
-                ) {
+                let arrival = Arrival { arrived_at, sender: from, offset, sync_number };
+                if let Some(is_promised) =
+                    self.witness.handle_fragment(progress, can_promise, arrival, &fragment)
+                {
                     if from != self.own_index {
                         self.mempool.hold_back_copies(progress.highest_round, &fragment);
                     }
@@ -154,14 +147,12 @@ impl<Ticket> Proposer<Ticket> {
                     follower.append_to_log(command, byte_count);
                 }
             }
-            StreamMessage::Ping => match compute_pong_delay(follower.log().sync_latency()) {
-                Duration::ZERO => {
-                    self.send_stream_message(follower, now, from, StreamMessage::Pong)
-                }
-                delay => self.witness.schedule_pong(from, now + delay),
-            },
+            StreamMessage::Ping => {
+                self.send_stream_message(follower, now, from, StreamMessage::Pong)
+            }
             StreamMessage::Pong => self.sender.handle_pong(now, from),
-            StreamMessage::Acknowledgement(acknowledgement) => {
+            StreamMessage::Acknowledgement(mut acknowledgement) => {
+                acknowledgement.add_hold_time(now - arrived_at);
                 let mempool = &mut self.mempool;
                 self.sender.handle_acknowledgement(now, from, acknowledgement, mempool);
             }

@@ -135,6 +135,18 @@ impl Sender {
         QueueDelay::from_duration(self.receipt_timer.get_delay(now))
     }
 
+    /// Returns the queue that the paths to the best third of the witnesses have in common, which is
+    /// that of the own uplink. It is zero while no own fragment measures it.
+    #[expect(dead_code, reason = "catch-up will yield to it")]
+    pub fn get_uplink_queue_delay(&self, now: Duration) -> Duration {
+        let peers = self.peers.iter().filter(|&(&index, _)| index != self.own_index);
+        let mut delays: Vec<_> = peers
+            .filter_map(|(&index, peer)| Some((peer.window.get_queue_delay(now)?, index)))
+            .collect();
+        let committee = self.epoch.committee();
+        committee.find_threshold(&mut delays, Committee::exceeds_one_third).unwrap_or_default()
+    }
+
     /// Opens fragments for the next batches. Returns the messages to send, distant peers first.
     pub fn handle_tick<Ticket>(
         &mut self,
@@ -154,19 +166,16 @@ impl Sender {
         acknowledgement: StreamAcknowledgement,
         mempool: &mut Mempool<Ticket>,
     ) {
-        let StreamAcknowledgement { synced_offset, limit_offset, promises } = acknowledgement;
         let (epoch, committee) = (&self.epoch, self.epoch.committee());
         let Some(Peer { window, .. }) = self.peers.get_mut(&from) else { return };
-        for sequence in
-            window.acknowledge_offsets(now, self.tick_interval, synced_offset, limit_offset)
-        {
+        for sequence in window.acknowledge_offsets(now, &acknowledgement) {
             if let Some(own) = self.fragments.get_mut(&sequence)
                 && completes_quorum(&mut own.synced, committee, from)
             {
                 own.listable_at = own.listable_at.min(now);
             }
         }
-        for (digest, signature) in promises {
+        for (digest, signature) in acknowledgement.promises {
             trace_step!("promised", digest, peer = from.0);
             let sequence = self.sequences.get(&digest);
             let Some(own) = sequence.and_then(|sequence| self.fragments.get_mut(sequence)) else {

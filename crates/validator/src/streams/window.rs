@@ -2,11 +2,16 @@
 //!
 //! The witness's receive window bounds its memory. The congestion window keeps the queue on the
 //! path near [`TARGET_QUEUE_DELAY`], so that blocks on the same link are not held up for longer.
+//! It follows only the delay that fewer bytes would shorten: the witness reports the time that it
+//! held a fragment, and [`StandingDelay`] removes the pauses that neither process has noticed.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofledger_types::Epoch;
+
+use super::standing_delay::StandingDelay;
+use crate::StreamAcknowledgement;
 
 const INITIAL_WINDOW_BYTES: u64 = 64 << 10;
 /// A long path starts with a window for this many bytes per second. Otherwise the start of a
@@ -30,14 +35,6 @@ pub(crate) fn get_small_sync_bytes(epoch: &Epoch) -> usize {
     epoch.committee().size() * 8 * WINDOW_INCREMENT_BYTES as usize
 }
 
-/// Returns for how long a witness whose syncs take `sync_latency` delays a pong.
-///
-/// An acknowledgement waits for the running sync and for its own. No smaller window shortens that, so
-/// it must be part of the round trip. Otherwise the window of a slow disk shrinks to its increment.
-pub(crate) fn compute_pong_delay(sync_latency: Duration) -> Duration {
-    (2 * sync_latency).saturating_sub(TARGET_QUEUE_DELAY / 2).min(PING_TIMEOUT / 2)
-}
-
 /// A fragment that the witness has not acknowledged.
 struct Transmission {
     /// The author's number for the fragment.
@@ -55,6 +52,7 @@ pub(super) struct Window {
     limit_offset: u64,
     congestion_window_bytes: u64,
     transmissions: VecDeque<Transmission>,
+    queue_delay: StandingDelay,
     round_trips: VecDeque<Duration>,
     ping_sent_at: Option<Duration>,
     next_ping_at: Duration,
@@ -68,6 +66,7 @@ impl Window {
             limit_offset: 0,
             congestion_window_bytes: INITIAL_WINDOW_BYTES,
             transmissions: VecDeque::new(),
+            queue_delay: StandingDelay::default(),
             round_trips: VecDeque::new(),
             ping_sent_at: None,
             next_ping_at: Duration::ZERO,
@@ -96,50 +95,57 @@ impl Window {
         })
     }
 
+    /// Returns the queue on the path, unless no fragment has measured it recently.
+    pub fn get_queue_delay(&self, now: Duration) -> Option<Duration> {
+        self.queue_delay.get_recent_delay(now)
+    }
+
     /// Applies an acknowledgement, and returns the sequence numbers of the fragments that it covers.
-    /// A witness acknowledges within `tick_interval`.
     pub fn acknowledge_offsets(
         &mut self,
         now: Duration,
-        tick_interval: Duration,
-        synced_offset: u64,
-        limit_offset: u64,
+        acknowledgement: &StreamAcknowledgement,
     ) -> Vec<u64> {
-        self.limit_offset = self.limit_offset.max(limit_offset);
-        let mut sequences = Vec::new();
-        while let Some(sent) =
-            self.transmissions.pop_front_if(|sent| sent.end_offset <= synced_offset)
-        {
-            self.synced_offset = sent.end_offset;
-            sequences.push(sent.sequence);
+        self.limit_offset = self.limit_offset.max(acknowledgement.limit_offset);
+        let is_covered = |sent: &Transmission| sent.end_offset <= acknowledgement.synced_offset;
+        let covered_count = self.transmissions.partition_point(is_covered);
+        let covered = Vec::from_iter(self.transmissions.drain(..covered_count));
+        if let Some(newest) = covered.last() {
+            self.synced_offset = newest.end_offset;
             if let Some(round_trip) = self.get_round_trip() {
-                self.resize_window(
-                    round_trip + tick_interval,
-                    now - sent.sent_at,
-                    sent.flight_bytes,
-                );
+                let base_delay = round_trip + acknowledgement.get_hold_time();
+                let queue_delay = now.saturating_sub(newest.sent_at + base_delay);
+                self.queue_delay.add_sample(now, queue_delay);
+                self.resize_window(base_delay, queue_delay, newest.flight_bytes);
             }
         }
-        sequences
+        covered.iter().map(|sent| sent.sequence).collect()
     }
 
     /// Scales the window from the bytes that were in flight, so a window that is not used up does
-    /// not grow, and many acknowledgements in one round trip do not compound.
-    fn resize_window(&mut self, base_delay: Duration, delay: Duration, flight_bytes: u64) {
-        let gain = match delay < base_delay + TARGET_QUEUE_DELAY / 4 {
-            true => MAX_GAIN,
-            false => (base_delay + TARGET_QUEUE_DELAY).div_duration_f64(delay).min(MAX_GAIN),
+    /// not grow, and many acknowledgements in one round trip do not compound. A new queue stops the
+    /// growth at once, but only a standing one shrinks the window.
+    fn resize_window(&mut self, base_delay: Duration, queue_delay: Duration, flight_bytes: u64) {
+        let scale_flight = |queue_delay: Duration| {
+            let gain = match queue_delay < TARGET_QUEUE_DELAY / 4 {
+                true => MAX_GAIN,
+                false => (base_delay + TARGET_QUEUE_DELAY)
+                    .div_duration_f64(base_delay + queue_delay)
+                    .min(MAX_GAIN),
+            };
+            WINDOW_INCREMENT_BYTES + (gain * flight_bytes as f64) as u64
         };
-        let target_bytes = WINDOW_INCREMENT_BYTES + (gain * flight_bytes as f64) as u64;
-        let window_bytes = self.congestion_window_bytes;
-        let min_bytes = match gain < 1.0 {
-            false => window_bytes,
-            // An author that uses little of its window has not caused the delay. Without this floor,
-            // one slow sync while it is idle would put it into slow start.
-            true if 2 * flight_bytes < window_bytes => window_bytes.min(self.get_initial_bytes()),
-            true => 0,
+        let (window_bytes, standing_delay) =
+            (self.congestion_window_bytes, self.queue_delay.get_delay());
+        self.congestion_window_bytes = match standing_delay > TARGET_QUEUE_DELAY {
+            false => scale_flight(queue_delay).max(window_bytes),
+            // An author that uses little of its window has not caused the queue. Without this floor,
+            // the traffic of others would put it into slow start.
+            true if 2 * flight_bytes < window_bytes => {
+                scale_flight(standing_delay).max(window_bytes.min(self.get_initial_bytes()))
+            }
+            true => scale_flight(standing_delay),
         };
-        self.congestion_window_bytes = target_bytes.max(min_bytes);
     }
 
     fn get_initial_bytes(&self) -> u64 {

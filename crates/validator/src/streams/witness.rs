@@ -13,12 +13,25 @@ use super::promises::Promises;
 use super::receive_window::{ReceiveWindow, get_reopening_rate};
 use super::timeline::trace_step;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
+use crate::log_backlog::LogBacklog;
 use crate::{LoggedFragment, Store, StoreResult, StreamAcknowledgement};
+
+/// How a fragment has reached the witness.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub arrived_at: Duration,
+    pub sender: ValidatorIndex,
+    pub offset: u64,
+    /// The number of the log sync that will cover it.
+    pub sync_number: u64,
+}
 
 /// What an author is told once a sync has completed.
 #[derive(Clone, Default)]
 struct Unacknowledged {
     end_offset: u64,
+    /// When the last fragment arrived.
+    arrived_at: Duration,
     promises: Vec<(Digest, Signature)>,
 }
 
@@ -31,8 +44,6 @@ struct Connection {
     synced_offset: u64,
     /// The last `limit_offset` that was sent.
     granted_offset: u64,
-    /// When to answer the last ping.
-    pong_due_at: Option<Duration>,
 }
 
 #[derive(Clone)]
@@ -108,36 +119,18 @@ impl Witness {
         }
     }
 
-    pub fn schedule_pong(&mut self, author: ValidatorIndex, due_at: Duration) {
-        if let Some(connection) = &mut self.authors[author.to_usize()].connection {
-            connection.pong_due_at = Some(due_at);
-        }
-    }
-
-    /// Returns the authors whose pongs are due.
-    pub fn take_due_pongs(&mut self, now: Duration) -> Vec<ValidatorIndex> {
-        let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
-        let due = authors.filter_map(|(index, author)| {
-            author.connection.as_mut()?.pong_due_at.take_if(|due_at| *due_at <= now).map(|_| index)
-        });
-        due.collect()
-    }
-
     pub fn close_connection(&mut self, author: ValidatorIndex) {
         self.authors[author.to_usize()].connection = None;
     }
 
-    /// Handles a fragment that `sender` has sent at `offset`. If the fragment must be logged,
-    /// returns whether it is promised. A refused fragment is acknowledged too, so that the
-    /// author's offsets advance; only a vote or a promise states that it is held. The
-    /// acknowledgement waits for the log sync with `sync_number`.
+    /// If `fragment` must be logged, returns whether it is promised. A refused fragment is
+    /// acknowledged too, so that the author's offsets advance; only a vote or a promise states that
+    /// it is held.
     pub fn handle_fragment(
         &mut self,
         progress: Progress,
         can_promise: bool,
-        sync_number: u64,
-        sender: ValidatorIndex,
-        offset: u64,
+        Arrival { arrived_at, sender, offset, sync_number }: Arrival,
         fragment: &Arc<Fragment>,
     ) -> Option<bool> {
         let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
@@ -166,7 +159,7 @@ impl Witness {
             connection.unsynced.push_back((sync_number, Unacknowledged::default()));
         }
         let (_, unsynced) = connection.unsynced.back_mut()?;
-        unsynced.end_offset = connection.received_offset;
+        (unsynced.end_offset, unsynced.arrived_at) = (connection.received_offset, arrived_at);
         // Repeated fragments take no window, so their promises need a limit of their own.
         if unsynced.promises.len() < self.epoch.limits().held_fragments {
             unsynced.promises.extend(promise.map(|signature| (fragment.digest(), signature)));
@@ -215,20 +208,23 @@ impl Witness {
         newest_parts.any(|&(number, _)| number > started_count)
     }
 
-    /// Returns an acknowledgement for each author that has a fragment in the syncs through
-    /// `sync_number`, or whose window has grown.
+    /// Returns an acknowledgement for each author that has a fragment in the finished syncs of
+    /// `log`, or whose window has grown.
     pub fn take_acknowledgements(
         &mut self,
-        sync_number: u64,
+        now: Duration,
+        log: &LogBacklog,
     ) -> Vec<(ValidatorIndex, StreamAcknowledgement)> {
+        let sync_number = log.finished_count();
         let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
         let acknowledgements = authors.filter_map(|(index, Author { window, connection, .. })| {
             let connection = connection.as_mut()?;
-            let (mut promises, mut has_synced) = (Vec::new(), false);
+            let (mut promises, mut hold_time) = (Vec::new(), None);
             while let Some((_, part)) =
                 connection.unsynced.pop_front_if(|(number, _)| *number <= sync_number)
             {
-                (connection.synced_offset, has_synced) = (part.end_offset, true);
+                connection.synced_offset = part.end_offset;
+                hold_time = Some((now - part.arrived_at).saturating_sub(log.queue_delay()));
                 part.promises.iter().for_each(|(digest, _)| trace_step!("acknowledged", *digest));
                 promises.extend(part.promises);
             }
@@ -237,10 +233,13 @@ impl Witness {
             // An author that still has most of its window learns the limit with its next fragment.
             let is_limit_due =
                 limit_offset.saturating_sub(connection.granted_offset) > free_bytes / 4;
-            (has_synced || is_limit_due).then(|| {
+            (hold_time.is_some() || is_limit_due).then(|| {
                 connection.granted_offset = limit_offset;
                 let synced_offset = connection.synced_offset;
-                (index, StreamAcknowledgement { synced_offset, limit_offset, promises })
+                let mut acknowledgement =
+                    StreamAcknowledgement { synced_offset, limit_offset, hold_us: 0, promises };
+                acknowledgement.add_hold_time(hold_time.unwrap_or_default());
+                (index, acknowledgement)
             })
         });
         acknowledgements.collect()

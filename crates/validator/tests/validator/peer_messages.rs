@@ -112,17 +112,18 @@ fn generate_fragment(epoch: FragmentEpoch) -> impl Strategy<Value = Arc<Fragment
 }
 
 fn generate_stream_message(epoch: FragmentEpoch) -> impl Strategy<Value = StreamMessage> {
-    let offsets = (generate_integer(), generate_integer());
+    let offsets = (generate_integer(), generate_integer(), generate_integer());
     prop_oneof![
         Just(StreamMessage::Ping),
         Just(StreamMessage::Pong),
         (generate_integer(), generate_fragment(epoch))
             .prop_map(|(offset, fragment)| StreamMessage::Fragment { offset, fragment }),
-        offsets.prop_map(|(synced_offset, limit_offset)| {
+        offsets.prop_map(|(synced_offset, limit_offset, hold_us)| {
             let promises = Vec::new();
             StreamMessage::Acknowledgement(StreamAcknowledgement {
                 synced_offset,
                 limit_offset,
+                hold_us: hold_us as u32,
                 promises,
             })
         }),

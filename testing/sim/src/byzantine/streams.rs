@@ -19,6 +19,7 @@ pub fn acknowledge_fragment(
     StreamAcknowledgement {
         synced_offset: offset.saturating_add(fragment.count_bytes() as u64),
         limit_offset: u64::MAX,
+        hold_us: 0,
         promises: vec![(digest, epoch.identity().sign_promise(key, &digest))],
     }
 }
@@ -53,7 +54,8 @@ pub fn build_hostile_messages(
     let commit = choose_item(&[CommitIndex(0), CommitIndex(round.0 / 2), CommitIndex::MAX], random);
     let request = FragmentRequest { id, commit, fragments: vec![reference; 3] };
     let response = FragmentResponse { request_id: id, fragments: vec![fragment.clone()] };
-    let acknowledgement = StreamAcknowledgement { synced_offset, limit_offset, promises };
+    let acknowledgement =
+        StreamAcknowledgement { synced_offset, limit_offset, hold_us: id as u32, promises };
     vec![
         PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }),
         PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement)),

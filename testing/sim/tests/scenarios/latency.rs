@@ -127,7 +127,7 @@ fn starved_third_at_twice_the_peak_adds_only_its_stops() {
 #[test]
 fn uneven_disks_in_a_bare_quorum_add_only_their_syncs() {
     let disks = Fault::new(FaultKind::UnevenDisk(Duration::from_millis(300)), [6, 7, 9], Round(1));
-    expect_failure("the receipt p99 is", || check_faults(1.0, &[disks, build_pause()], 650));
+    check_faults(1.0, &[disks, build_pause()], 650);
 }
 
 #[test]

@@ -90,7 +90,7 @@ impl Network {
         let synced_offset = self.count_received_bytes(witness.into());
         self.send_acknowledgement(
             witness,
-            StreamAcknowledgement { synced_offset, limit_offset: 0, promises },
+            StreamAcknowledgement { synced_offset, promises, ..Default::default() },
         );
     }
 
