@@ -268,7 +268,7 @@ impl Follower {
         let envelope = self.core.consensus.propose(now, key, unix_time_ms, payload.into());
         let block = self.append_block(envelope);
         self.log.add_proposal();
-        self.start_sync(now);
+        self.start_due_sync(now);
         block
     }
 

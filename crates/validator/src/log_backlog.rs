@@ -58,12 +58,14 @@ impl LogBacklog {
         self.requested.iter().chain([&self.open]).map(|group| group.byte_count).sum()
     }
 
-    /// Returns when to request a sync if no own block does. One that is running finishes first.
+    /// Returns when to request a sync. One that is running finishes first, so that the next covers
+    /// all that has arrived meanwhile.
     pub fn get_sync_time(&self, limits: &Limits) -> Option<Duration> {
         let earliest = self.last_sync_at + Self::MIN_SYNC_INTERVAL;
         let latest = self.last_sync_at + Self::IDLE_SYNC_INTERVAL;
         match self.open.byte_count {
             _ if self.is_syncing() => None,
+            _ if self.open.has_proposal => Some(Duration::ZERO),
             0 => None,
             byte_count if byte_count >= limits.dirty_log_bytes => Some(earliest),
             _ => Some(latest),

@@ -25,7 +25,6 @@ impl<Ticket> Proposer<Ticket> {
         self.mempool.record_block(phase.admits_evidence());
         self.recovery.record_proposal(block.reference());
         self.handle_block(&block);
-        self.join_tick_to_proposal(follower, now);
         self.start_signature_check(follower, round);
     }
 

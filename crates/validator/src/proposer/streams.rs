@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockRef};
-use proofledger_types::{Bitmap, FragmentRef, QueueDelay, Round, StreamHeader, ValidatorIndex};
+use proofledger_types::{Bitmap, FragmentRef, Round, StreamHeader, ValidatorIndex};
 
 use super::Proposer;
 use crate::follower::Follower;
@@ -15,13 +15,6 @@ use crate::{
 
 /// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
 const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
-/// The interval of an overloaded validator, which saves CPU time with larger fragments.
-const SLOW_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// A mean evaluation delay above this shows a lack of CPU.
-const OVERLOAD_DELAY: Duration = Duration::from_millis(150);
-/// A starved sequencer ticks with each own block, and after this interval without one. Its rounds
-/// are shorter than this, so that each has one tick.
-const STARVED_STREAM_TICK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
 #[derive(Default)]
@@ -42,22 +35,16 @@ fn get_progress(follower: &Follower) -> Progress {
 }
 
 impl<Ticket> Proposer<Ticket> {
-    fn get_stream_tick_interval(&self, follower: &Follower) -> Duration {
-        if follower.is_starved() {
-            return STARVED_STREAM_TICK_INTERVAL;
-        }
-        let is_saturated = self.mempool.queue_delay() >= QueueDelay::SATURATED;
-        match is_saturated || follower.evaluation().mean_delay() > OVERLOAD_DELAY {
-            true => SLOW_STREAM_TICK_INTERVAL,
-            false => STREAM_TICK_INTERVAL.min(self.epoch.parameters().min_round_interval() / 2),
-        }
+    fn get_stream_tick_interval(&self) -> Duration {
+        STREAM_TICK_INTERVAL.min(self.epoch.parameters().min_round_interval() / 2)
     }
 
     pub(super) fn advance_streams(&mut self, follower: &mut Follower, now: Duration) {
         if now < self.stream_clock.next_tick_at {
             return;
         }
-        self.start_tick(follower, now);
+        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
+        self.witness.reopen_windows(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
         if self.witness.needs_sync(follower.log().count_started_syncs())
             && !follower.log().is_syncing()
@@ -66,19 +53,6 @@ impl<Ticket> Proposer<Ticket> {
             follower.start_sync(now);
         } else {
             self.send_stream_messages(follower, now, true);
-        }
-    }
-
-    fn start_tick(&mut self, follower: &Follower, now: Duration) {
-        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval(follower);
-        self.witness.reopen_windows(now);
-    }
-
-    /// Lets a starved sequencer's tick share the sync and the writes of the own block.
-    pub(super) fn join_tick_to_proposal(&mut self, follower: &Follower, now: Duration) {
-        if follower.is_starved() {
-            self.start_tick(follower, now);
-            self.stream_clock.is_send_due = true;
         }
     }
 
@@ -91,7 +65,7 @@ impl<Ticket> Proposer<Ticket> {
             self.stream_clock.is_send_due = false;
             let tick = Tick {
                 now,
-                interval: self.get_stream_tick_interval(follower),
+                interval: self.get_stream_tick_interval(),
                 round_duration: self.pacing.round_duration(),
                 progress: get_progress(follower),
             };

@@ -27,6 +27,9 @@ use crate::{BatchOutcome, StreamAcknowledgement, StreamMessage};
 /// No fragment is opened while this many are unlisted. With the lists of two blocks, receipts
 /// continue through a leader timeout.
 const MAX_UNLISTED_FRAGMENTS: usize = 2 * MAX_LISTED_FRAGMENTS;
+/// Each unlisted fragment beyond half a list puts this much time before the next opening. So fragments
+/// grow while own blocks are rare, and that limit is 5 s away.
+const OPENING_DELAY_PER_UNLISTED: Duration = Duration::from_millis(4);
 /// Without a queue, a fragment can be listed one tick after it was sent, or after this time.
 const MAX_LISTING_DELAY: Duration = Duration::from_millis(100);
 /// The ordering is stalled while an own fragment has been listed and unordered for this many rounds.
@@ -95,6 +98,7 @@ pub(crate) struct Sender {
     /// The validators that have sent an invalid promise.
     offenders: Bitmap,
     tick_interval: Duration,
+    opened_at: Duration,
     evaluated_round: Round,
 }
 
@@ -111,6 +115,7 @@ impl Sender {
             evaluation_window: EvaluationWindow::default(),
             receipt_timer: ReceiptTimer::default(),
             tick_interval: Duration::ZERO,
+            opened_at: Duration::ZERO,
             evaluated_round: Round(0),
         };
         sender.set_connected(own_index, true);
@@ -147,7 +152,7 @@ impl Sender {
         committee.find_threshold(&mut delays, Committee::exceeds_one_third).unwrap_or_default()
     }
 
-    /// Opens fragments for the next batches. Returns the messages to send, distant peers first.
+    /// Opens as many fragments as the windows hold. Returns the messages to send, distant peers first.
     pub fn handle_tick<Ticket>(
         &mut self,
         tick: Tick,
@@ -155,8 +160,15 @@ impl Sender {
     ) -> Vec<(ValidatorIndex, StreamMessage)> {
         self.tick_interval = tick.interval;
         self.expire_fragments(tick.progress.own_round, mempool);
-        self.open_fragments(tick, mempool);
-        self.take_messages(tick.now)
+        let excess_count = self.count_unlisted().saturating_sub(MAX_LISTED_FRAGMENTS / 2) as u32;
+        let mut messages = self.take_messages(tick.now);
+        if tick.now >= self.opened_at + OPENING_DELAY_PER_UNLISTED * excess_count {
+            while self.open_fragments(tick, mempool) {
+                messages.extend(self.take_messages(tick.now));
+            }
+        }
+        messages.extend(self.take_messages(tick.now));
+        messages
     }
 
     pub fn handle_acknowledgement<Ticket>(
@@ -277,6 +289,10 @@ impl Sender {
         }
     }
 
+    fn count_unlisted(&self) -> usize {
+        self.fragments.values().filter(|own| own.listed_round.is_none()).count()
+    }
+
     fn count_flight_bytes(&self) -> usize {
         self.fragments.values().map(|own| own.fragment.reference().byte_count as usize).sum()
     }
@@ -284,8 +300,7 @@ impl Sender {
     /// Returns the bytes that fit in the evaluation window, and in the windows of a quorum that has
     /// been sent everything.
     fn count_free_bytes(&self) -> usize {
-        let unlisted = self.fragments.values().filter(|own| own.listed_round.is_none());
-        if unlisted.count() >= MAX_UNLISTED_FRAGMENTS || self.is_stalled() {
+        if self.count_unlisted() >= MAX_UNLISTED_FRAGMENTS || self.is_stalled() {
             return 0;
         }
         let last_sequence = self.fragments.keys().next_back();
@@ -301,9 +316,11 @@ impl Sender {
 
     /// Retries travel apart from first attempts, which can be promised. Delayed evidence travels
     /// apart too, so that one client's claim does not make the evidence of others move a deadline.
-    fn open_fragments<Ticket>(&mut self, tick: Tick, mempool: &mut Mempool<Ticket>) {
+    /// Returns whether it has opened any, and the windows held more than a fragment can.
+    fn open_fragments<Ticket>(&mut self, tick: Tick, mempool: &mut Mempool<Ticket>) -> bool {
         let limits = self.epoch.limits();
-        let byte_count = self.count_free_bytes().min(limits.get_max_fragment_bytes());
+        let (free_bytes, max_bytes) = (self.count_free_bytes(), limits.get_max_fragment_bytes());
+        let byte_count = free_bytes.min(max_bytes);
         let empty = FragmentBody { epoch: FragmentEpoch::new(&self.epoch), ..Default::default() };
         let capacity = Capacity {
             byte_count: byte_count.saturating_sub(empty.count_bytes()),
@@ -314,9 +331,11 @@ impl Sender {
             let entry = mempool.get_entry(id).expect("the batch has just been taken");
             groups.entry((entry.expiry_count, entry.is_delayed(tick.now))).or_default().push(id);
         }
+        let has_opened = !groups.is_empty();
         for ((expiry_count, is_delayed), batch_ids) in groups {
             self.open_fragment(tick, expiry_count, is_delayed, batch_ids, mempool);
         }
+        has_opened && free_bytes > max_bytes
     }
 
     fn open_fragment<Ticket>(
@@ -367,7 +386,7 @@ impl Sender {
         );
         // The same evidence can be forwarded twice in one round, and a digest is ordered only once.
         let sequence = *self.sequences.entry(fragment.digest()).or_insert(self.next_sequence);
-        self.next_sequence += 1;
+        (self.next_sequence, self.opened_at) = (self.next_sequence + 1, tick.now);
         if is_promised {
             self.receipt_timer.record_opening(tick.now, sequence);
         }

@@ -1,4 +1,4 @@
-//! A sequencer that waits for a core sends fewer messages.
+//! A sequencer that waits for a core.
 
 use std::time::Duration;
 
@@ -12,9 +12,9 @@ use crate::cluster::{Cluster, Network};
 use crate::submissions::FIRST;
 
 /// Queues a challenge in each of 40 steps, which all start `lateness` late. Returns in how many
-/// steps the first validator sent a fragment without a block, and with one.
-fn count_fragment_steps(cluster: &mut Cluster, lateness: Duration) -> [usize; 2] {
-    let mut counts = [0; 2];
+/// steps the first validator sent a fragment.
+fn count_fragment_steps(cluster: &mut Cluster, lateness: Duration) -> usize {
+    let mut step_count = 0;
     for _ in 0..40 {
         let (nonce, expiry_round) = (cluster.now.as_millis() as u64, cluster.get_round() + 60);
         let (customer, slot) = (CustomerId(0), SlotId(0));
@@ -23,21 +23,16 @@ fn count_fragment_steps(cluster: &mut Cluster, lateness: Duration) -> [usize; 2]
             .unwrap();
         cluster.now += lateness;
         cluster.run_step();
-        let packets = cluster.packets.iter().filter(|packet| packet.from == ValidatorId(FIRST.0));
-        let mut messages = packets.map(|packet| &packet.message);
-        let is_block = |message| matches!(message, &PeerMessage::Consensus(Message::Block(_)));
-        let has_block = messages.clone().any(is_block);
-        if messages
-            .any(|message| matches!(message, PeerMessage::Stream(StreamMessage::Fragment { .. })))
-        {
-            counts[usize::from(has_block)] += 1;
-        }
+        step_count += usize::from(cluster.packets.iter().any(|packet| {
+            matches!(packet.message, PeerMessage::Stream(StreamMessage::Fragment { .. }))
+                && packet.from == ValidatorId(0)
+        }));
     }
-    counts
+    step_count
 }
 
 #[test]
-fn starved_sequencer_sends_fragments_only_with_its_blocks_until_it_recovers() {
+fn starved_sequencer_sends_fragments_without_waiting_for_its_blocks() {
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
     for (lateness, is_starved) in [(Duration::from_millis(20), true), (Duration::ZERO, false)] {
@@ -46,11 +41,8 @@ fn starved_sequencer_sends_fragments_only_with_its_blocks_until_it_recovers() {
             cluster.now += lateness;
             cluster.run_step();
         }
-        let counts @ [separate_count, joined_count] = count_fragment_steps(&mut cluster, lateness);
-        assert!(
-            joined_count > 0 && (separate_count == 0) == is_starved,
-            "{lateness:?}: {counts:?}"
-        );
+        assert_eq!(cluster.validators[0].sequencer.is_starved(), is_starved);
+        assert_eq!(count_fragment_steps(&mut cluster, lateness), 40, "{lateness:?}");
     }
 }
 

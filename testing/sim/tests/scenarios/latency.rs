@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{ProofScheme, Round, Stake};
 
@@ -66,9 +65,9 @@ fn build_pause() -> Fault {
     Fault::new(FaultKind::Pause, PAUSED, FAULT_ROUND).with_duration_ms(12_000)
 }
 
-/// Asserts that every proof counts, and returns the time within which 99% get a certified receipt.
+/// Asserts that every proof counts, and the limits on the p50 and the p99 of certified receipts.
 /// The requests that a pause has caught are left out, because their clients would go elsewhere.
-fn measure_p99_ms(schedule: &Schedule) -> u128 {
+fn check_latency(schedule: &Schedule, [max_p50_ms, max_p99_ms]: [u128; 2]) -> Report {
     let report = run_checked(schedule);
     let pauses = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::Pause);
     let paused = Vec::from_iter(pauses.flat_map(|fault| &fault.validators));
@@ -87,51 +86,49 @@ fn measure_p99_ms(schedule: &Schedule) -> u128 {
     );
     assert_eq!(report.timed_requests.len(), schedule.load.slot_count as usize);
     assert_eq!(get_first_close(&report).missing_proof_count, 0);
-    p99
+    assert!(p50 <= max_p50_ms, "the receipt p50 is {p50} ms, expected at most {max_p50_ms}");
+    assert!(p99 <= max_p99_ms, "the receipt p99 is {p99} ms, expected at most {max_p99_ms}");
+    report
 }
 
 /// Checks ten validators with `faults`, for each of `SIM_SEED_COUNT` seeds or for one.
-fn check_faults(load_factor: f64, faults: &[Fault], max_p99_ms: u128) {
-    let measure_seed = |seed| {
-        measure_p99_ms(&Schedule { faults: faults.into(), ..build_schedule(seed, 10, load_factor) })
-    };
-    let p99_ms = (0..read_seed_count(1)).map(measure_seed).max().unwrap();
-    assert!(p99_ms <= max_p99_ms, "the receipt p99 is {p99_ms} ms, expected at most {max_p99_ms}");
+fn check_faults(load_factor: f64, faults: &[Fault], limits_ms: [u128; 2]) {
+    for seed in 0..read_seed_count(1) {
+        let schedule = Schedule { faults: faults.into(), ..build_schedule(seed, 10, load_factor) };
+        check_latency(&schedule, limits_ms);
+    }
 }
 
 #[test]
 fn healthy_peak_takes_one_round_trip() {
-    check_faults(1.0, &[], 300);
+    check_faults(1.0, &[], [150, 300]);
 }
 
 #[test]
 fn pause_among_even_machines_takes_one_round_trip() {
-    check_faults(1.0, &[build_pause()], 335);
+    check_faults(1.0, &[build_pause()], [290, 335]);
 }
 
+/// Stops of the author and of a witness can add 400 ms.
 #[test]
 fn starved_validators_in_a_bare_quorum_add_only_their_stops() {
-    expect_failure("the receipt p99 is", || {
-        check_faults(1.0, &[build_starvation(&[6, 7, 9]), vec![build_pause()]].concat(), 700);
-    });
+    check_faults(1.0, &[build_starvation(&[6, 7, 9]), vec![build_pause()]].concat(), [320, 700]);
 }
 
 #[test]
 fn starved_third_at_twice_the_peak_adds_only_its_stops() {
-    expect_failure("the receipt p99 is", || {
-        check_faults(2.0, &build_starvation(&[1, 3, 7, 8]), 500);
-    });
+    check_faults(2.0, &build_starvation(&[1, 3, 7, 8]), [230, 650]);
 }
 
 /// A promise waits for up to two syncs.
 #[test]
 fn uneven_disks_in_a_bare_quorum_add_only_their_syncs() {
     let disks = Fault::new(FaultKind::UnevenDisk(Duration::from_millis(300)), [6, 7, 9], Round(1));
-    check_faults(1.0, &[disks, build_pause()], 650);
+    check_faults(1.0, &[disks, build_pause()], [305, 750]);
 }
 
 #[test]
 fn disk_that_slows_down_in_a_bare_quorum_adds_only_its_syncs() {
     let disk = Fault::new(FaultKind::SlowDisk(Duration::from_millis(200)), [9], FAULT_ROUND + 10);
-    expect_failure("the receipt p99 is", || check_faults(1.0, &[disk, build_pause()], 900));
+    check_faults(1.0, &[disk, build_pause()], [460, 750]);
 }

@@ -286,7 +286,7 @@ fn fragment_is_as_large_as_the_window_of_a_quorum_and_a_slow_witness_delays_nobo
     // The next fragment does not fit in the rest of the window, so no quorum is sent everything.
     assert_eq!([(); 2].map(|()| network.run_tick().len()), [1, 0]);
     network.connect_witness(2, u64::MAX);
-    assert_eq!([(); 2].map(|()| network.run_tick().len()), [0, 1]);
+    assert_eq!([(); 2].map(|()| network.run_tick().len()), [1, 0]);
     assert_eq!(network.received.each_ref().map(Vec::len), [3, 3, 3, 0]);
 }
 
@@ -348,13 +348,35 @@ fn idle_author_lists_a_tick_after_sending_and_a_busy_one_after_a_quorum_has_sync
 }
 
 #[test]
-fn author_without_blocks_stops_at_two_lists_of_fragments() {
+fn author_without_blocks_opens_larger_fragments_and_stops_at_two_lists() {
     let mut network = Network::start();
-    (0..64).for_each(|index| _ = network.send_proof(index));
-    network.author.submit_proofs(0, [64]);
-    assert!(network.run_tick().is_empty());
+    let count_opened = |index| {
+        network.author.submit_proofs(0, [index]);
+        network.run_tick().len()
+    };
+    let counts = Vec::from_iter((0..400).map(count_opened));
+    assert_eq!(counts.iter().sum::<usize>(), 2 * MAX_LISTED_FRAGMENTS);
+    assert_eq!(counts[..20], [1; 20]);
+    assert!(counts[..250].windows(11).all(|ticks| ticks.contains(&1)), "{counts:?}");
     assert_eq!(network.take_list(1).len(), MAX_LISTED_FRAGMENTS);
-    assert_eq!(network.run_tick().len(), 1);
+    assert!(!network.run_tick().is_empty());
+}
+
+#[test]
+fn tick_opens_as_many_fragments_as_the_windows_hold() {
+    let mut network = Network::start();
+    let max_bytes = network.author.epoch.limits().get_max_fragment_bytes();
+    let mut tick_bytes = Vec::new();
+    for (provider, first) in (0..3).flat_map(|id| (0..8).map(move |index| (id, 3000 * index))) {
+        network.author.submit_proofs(provider, first..first + 3000);
+    }
+    for _ in 0..6 {
+        tick_bytes.push(network.run_tick().iter().map(|each| each.count_bytes()).sum::<usize>());
+        let now = network.author.now;
+        (0..4).for_each(|witness| network.sender.handle_pong(now, ValidatorIndex(witness)));
+        network.promise_all(0..4);
+    }
+    assert!(tick_bytes.iter().any(|&byte_count| byte_count > max_bytes), "{tick_bytes:?}");
 }
 
 #[test]
