@@ -1,10 +1,11 @@
 //! The market's authority and its operations.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use proofledger_types::api::{AuthorityStatus, Rejection};
 use proofledger_types::{
     Authority, AuthorityAction, AuthorityOperation, KeyIndex, KeyOwner, MAX_WITHDRAWN_TOTALS,
-    PublicKey,
+    PublicKey, SignedOperation,
 };
 
 use crate::checks::require;
@@ -62,6 +63,13 @@ impl Ledger {
         if rejection.is_none() {
             self.apply_action(&operation.operation);
         }
+        let signers =
+            operation.signatures.iter().map(|approval| approval.public_key).sorted().dedup();
+        let signed = SignedOperation::Authority {
+            signers: signers.collect(),
+            operation: operation.operation.clone(),
+        };
+        self.emit_operation(operation.sequence, signed, rejection);
     }
 
     /// Anyone can remove signatures from a copy, so no rejection here may use the sequence number.

@@ -50,6 +50,19 @@ impl Ledger {
         }
     }
 
+    pub(crate) fn emit_operation(
+        &mut self,
+        sequence: u64,
+        signed: SignedOperation,
+        rejection: Option<Rejection>,
+    ) {
+        self.emit_event(EventBody::Operation(Box::new(OperationEvent {
+            sequence,
+            signed,
+            rejection,
+        })));
+    }
+
     fn append_event(&mut self, time_ms: Option<u64>, body: EventBody) {
         let (period, log) = (self.state.open_period.period, &mut self.state.version5.events);
         log.unreported.push(Event { sequence: log.event_count, period, time_ms, body });

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use proofledger_types::api::Rejection;
 use proofledger_types::{
     Account, KeyOwner, MAX_PROVIDER_OPERATIONS_PER_PERIOD, MAX_RELEASED_SLOTS, Maintenance, Period,
-    ProviderAction, ProviderId, ProviderLifecycle, ProviderOperation, Round, SlotId,
+    ProviderAction, ProviderId, ProviderLifecycle, ProviderOperation, Round, SignedOperation,
+    SlotId,
 };
 
 use crate::checks::require;
@@ -116,18 +118,46 @@ impl Ledger {
         let rejection = self.check_provider_action(provider, action).err();
         let period = self.state.open_period.period;
         self.state.version5.provider_operations.record_result(operation, period, rejection);
+        let effective = self.reduce_to_effect(provider, action, rejection.is_none());
         if rejection.is_none() {
-            self.apply_provider_action(provider, action);
+            self.apply_provider_action(provider, &effective);
             self.accounts.edit_account(provider);
+        }
+        let key_index = self.get_current_key_index(KeyOwner::Account(Account::Provider(provider)));
+        let signed = SignedOperation::Provider { provider, key_index, operation: effective };
+        self.emit_operation(operation.sequence, signed, rejection);
+    }
+
+    /// Returns `action` with only the listed slots that it changes, in ascending order. The event log
+    /// is kept for ever, so a provider must not be able to fill it with slots that are not its own.
+    fn reduce_to_effect(
+        &self,
+        provider: ProviderId,
+        action: &ProviderAction,
+        is_valid: bool,
+    ) -> ProviderAction {
+        let list_slots = |has_notice: bool| {
+            let is_changed = |&slot: &SlotId| {
+                is_valid
+                    && self.state.version5.releases.get_period(provider, slot).is_some()
+                        == has_notice
+            };
+            Some(action.get_slots()?.iter().copied().filter(is_changed).sorted().dedup().collect())
+        };
+        match action {
+            ProviderAction::ScheduleRelease { .. } => {
+                ProviderAction::ScheduleRelease { slots: list_slots(false) }
+            }
+            ProviderAction::CancelRelease { .. } => {
+                ProviderAction::CancelRelease { slots: list_slots(true) }
+            }
+            other => other.clone(),
         }
     }
 
     fn check_provider_terms(&self, operation: &ProviderOperation) -> Result<(), Rejection> {
-        use ProviderAction::{CancelRelease, ScheduleRelease};
         self.accounts.get_account(operation.provider).ok_or(Rejection::UnknownSigner)?;
-        if let ScheduleRelease { slots: Some(slots) } | CancelRelease { slots: Some(slots) } =
-            &operation.operation
-        {
+        if let Some(slots) = operation.operation.get_slots() {
             require((1..=MAX_RELEASED_SLOTS).contains(&slots.len()), Rejection::InvalidProofCount)?;
         }
         let (version5, period) = (&self.state.version5, self.state.open_period.period);

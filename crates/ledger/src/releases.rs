@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Period, ProviderId, ReleaseSummary, SlotId};
+use itertools::Itertools;
+use proofledger_types::api::SlotInfo;
+use proofledger_types::{Period, ProviderId, ReleaseSummary, SlotChangeReason, SlotId};
 
 use crate::Ledger;
 
@@ -69,6 +71,18 @@ impl Ledger {
         self.state.version5.releases.get_period(self.accounts.get_owner(slot)?, slot)
     }
 
+    /// Iterates in ascending order, starting at `from`, over the slots with a notice: all, or those of `provider`.
+    pub fn iter_releases(
+        &self,
+        provider: Option<ProviderId>,
+        from: SlotId,
+    ) -> impl Iterator<Item = SlotInfo> {
+        let providers = provider.map_or(ProviderId(0)..=ProviderId(u32::MAX), |id| id..=id);
+        let lists = self.state.version5.releases.0.range(providers);
+        let slots = lists.map(|(_, own)| own.periods.range(from..).map(|(&slot, _)| slot)).kmerge();
+        slots.filter_map(|slot| self.get_slot(slot))
+    }
+
     /// Gives notice for `slots`, which `provider` owes, or for all that it owes. An earlier notice stays.
     pub(crate) fn schedule_releases(&mut self, provider: ProviderId, slots: Option<&[SlotId]>) {
         let period = self.get_period_after(self.epoch.parameters().get_exit_notice_periods());
@@ -89,7 +103,7 @@ impl Ledger {
     pub(crate) fn schedule_due_releases(&mut self) {
         for (_, slot) in self.list_due_releases() {
             self.state.market.schedule_release(slot);
-            self.set_release_reason([slot], proofledger_types::SlotChangeReason::NoticeEnded);
+            self.set_release_reason([slot], SlotChangeReason::NoticeEnded);
         }
     }
 

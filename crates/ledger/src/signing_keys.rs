@@ -71,6 +71,14 @@ impl Ledger {
         self.accounts.keys.rotation_count()
     }
 
+    /// Iterates over the accounts that have rotated their key, with the index of the current one.
+    pub fn iter_rotated_accounts(&self) -> impl Iterator<Item = (Account, KeyIndex)> {
+        self.state.version5.keys.0.iter().filter_map(|(&owner, keys)| match owner {
+            KeyOwner::Account(account) => Some((account, keys.len() as KeyIndex)),
+            KeyOwner::Market => None,
+        })
+    }
+
     pub(crate) fn is_current_key(&self, owner: KeyOwner, key_index: KeyIndex) -> bool {
         self.get_current_key_index(owner) == key_index
     }

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Amount, PendingWithdrawal, Period, ProviderId, SlotId, WithdrawnTotal};
+use proofledger_types::{
+    Amount, EventBody, PendingWithdrawal, Period, ProviderId, SlotId, WithdrawnTotal,
+};
 
 use crate::Ledger;
 
@@ -119,7 +121,10 @@ impl Ledger {
         let account = self.accounts.edit_account(provider);
         let taken_amount = amount.min(account.collateral);
         account.collateral -= taken_amount;
-        self.state.slasher.add_debt(provider, amount - taken_amount);
-        *self.state.version5.withdrawals.totals.entry(provider).or_default() += amount;
+        let added_debt = amount - taken_amount;
+        self.state.slasher.add_debt(provider, added_debt);
+        let withdrawn_total = self.state.version5.withdrawals.get_total(provider) + amount;
+        self.state.version5.withdrawals.totals.insert(provider, withdrawn_total);
+        self.emit_event(EventBody::Withdrawal { provider, amount, withdrawn_total, added_debt });
     }
 }

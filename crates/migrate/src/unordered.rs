@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_ledger::Ledger;
-use proofledger_types::{Digest, OrderedSubmission, SubmissionBody};
+use proofledger_types::{Digest, MarketOperation, OrderedSubmission, SubmissionBody};
 
 use crate::RestartError;
 use crate::error::Result;
 
-/// Returns the digest by which `--select-operation` names the market operation in `body`.
+/// Returns the digest by which `--select-operation` names the operation in `body`.
 pub fn hash_operation(body: &SubmissionBody) -> Digest {
-    Digest::hash_value("proofledger/v5/unordered-operation", body)
+    match body {
+        SubmissionBody::Authority(operation) => operation.compute_digest(),
+        _ => Digest::hash_value("proofledger/v5/unordered-operation", body),
+    }
 }
 
 pub(crate) fn get_sequence(body: &SubmissionBody) -> Option<u64> {
@@ -39,57 +42,120 @@ pub(crate) struct AppliedSubmissions {
     pub relevant: Vec<OrderedSubmission>,
     /// A description of each operation that was selected.
     pub selected_operations: Vec<String>,
-    /// The number of proofs, responses and acceptances in the other submissions that counted.
+    /// The number of proofs, responses, acceptances and providers' operations in the other submissions that counted.
     pub item_count: usize,
 }
 
-/// Applies the market operations by sequence, and then the acceptances and the evidence in order.
+/// The operations of the market or of its authority, by sequence number and digest.
+type Operations<'a> = BTreeMap<u64, BTreeMap<Digest, Vec<&'a OrderedSubmission>>>;
+
+/// Applies the market operations by sequence, then the providers' operations by sequence, and then the
+/// acceptances and the evidence in order.
+///
+/// A key rotation or an authority operation waits until nothing else applies, and then all that
+/// repeats. So a rotation cannot invalidate what the replaced key had signed before it.
 ///
 /// # Errors
-/// If two operations could use one sequence number, and `selected` names neither. A commit that the
-/// exports cannot decide may have confirmed either, and only the market knows which.
+/// If two operations of the market or its authority could use one sequence number, and `selected` names
+/// neither. A commit that the exports cannot decide may have confirmed either, and only the market knows which.
 pub(crate) fn apply_submissions(
     ledger: &mut Ledger,
     submissions: &[OrderedSubmission],
     selected: &[Digest],
 ) -> Result<AppliedSubmissions> {
-    let mut operations = BTreeMap::<u64, BTreeMap<Digest, &OrderedSubmission>>::new();
+    let (mut market, mut authority, mut others) =
+        (Operations::new(), Operations::new(), Vec::new());
     for submission in submissions {
-        let sequence = get_sequence(&submission.body);
-        if let Some(sequence) = sequence.filter(|&next| next >= ledger.get_status().market_sequence)
-            && ledger.is_authentic(submission)
+        let (operations, sequence) = match submission.body {
+            SubmissionBody::Market { sequence, .. } => (&mut market, sequence),
+            SubmissionBody::Authority(ref operation) => (&mut authority, operation.sequence),
+            _ => {
+                others.push(submission);
+                continue;
+            }
+        };
+        let rivals = operations.entry(sequence).or_default();
+        rivals.entry(hash_operation(&submission.body)).or_default().push(submission);
+    }
+    others.sort_by_key(|submission| match &submission.body {
+        SubmissionBody::Provider(operation) => (false, operation.sequence),
+        _ => (true, 0),
+    });
+    let mut replay = Replay {
+        ledger,
+        unused_selections: selected.iter().copied().collect(),
+        applied: Default::default(),
+    };
+    loop {
+        let get_sequence = |replay: &Replay| replay.ledger.get_status().market_sequence;
+        while replay.apply_next(&market, get_sequence(&replay), false)? {}
+        for &submission in &others {
+            if replay.ledger.apply_unordered(submission) {
+                replay.applied.item_count += submission.body.count_items();
+                replay.applied.relevant.push(submission.clone());
+            }
+        }
+        let authority_sequence = replay.ledger.get_authority_status().next_sequence;
+        if !(replay.apply_next(&market, get_sequence(&replay), true)?
+            || replay.apply_next(&authority, authority_sequence, true)?)
         {
-            let digest = hash_operation(&submission.body);
-            operations.entry(sequence).or_default().insert(digest, submission);
+            break;
         }
     }
-    let mut applied = AppliedSubmissions::default();
-    let mut unused_selections = BTreeSet::from_iter(selected.iter().copied());
-    for (sequence, rivals) in operations {
-        let mut applicable = rivals.clone();
-        applicable.retain(|_, submission| ledger.is_applicable(submission));
-        let selection = applicable.iter().find(|(digest, _)| unused_selections.remove(*digest));
-        let submission = match selection.or(applicable.first_key_value()) {
-            None => break,
-            Some((_, submission)) if selection.is_some() || applicable.len() == 1 => submission,
+    match replay.unused_selections.pop_first() {
+        Some(digest) => Err(RestartError::UnknownOperation(digest)),
+        None => Ok(replay.applied),
+    }
+}
+
+struct Replay<'a> {
+    ledger: &'a mut Ledger,
+    unused_selections: BTreeSet<Digest>,
+    applied: AppliedSubmissions,
+}
+
+impl Replay<'_> {
+    /// Applies the one of `operations` that can use `sequence`, and returns whether there was one.
+    fn apply_next(
+        &mut self,
+        operations: &Operations,
+        sequence: u64,
+        may_rotate: bool,
+    ) -> Result<bool> {
+        let Some(rivals) = operations.get(&sequence) else { return Ok(false) };
+        // Copies of one operation can differ in their signatures.
+        let select_copies = |is_selected: &dyn Fn(&OrderedSubmission) -> bool| {
+            let copies = rivals.iter().filter_map(|(&digest, copies)| {
+                Some((digest, copies.iter().copied().find(|copy| is_selected(copy))?))
+            });
+            BTreeMap::from_iter(copies)
+        };
+        let mut relevant = select_copies(&|copy| self.ledger.is_authentic(copy));
+        let applicable = select_copies(&|copy| self.ledger.is_applicable(copy));
+        let selection =
+            applicable.iter().find(|(digest, _)| self.unused_selections.contains(*digest));
+        let (digest, &submission) = match selection.or(applicable.first_key_value()) {
+            None => return Ok(false),
+            Some(entry) if selection.is_some() || applicable.len() == 1 => entry,
             Some(_) => return Err(report_conflict(sequence, &applicable)),
         };
-        ledger.apply_unordered(submission);
-        applied
-            .selected_operations
-            .extend(selection.map(|_| describe_submission(&submission.body)));
-        applied.relevant.extend(rivals.into_values().cloned());
-    }
-    if let Some(digest) = unused_selections.pop_first() {
-        return Err(RestartError::UnknownOperation(digest));
-    }
-    for submission in submissions {
-        if get_sequence(&submission.body).is_none() && ledger.apply_unordered(submission) {
-            applied.item_count += submission.body.count_items();
-            applied.relevant.push(submission.clone());
+        let body = &submission.body;
+        if !may_rotate
+            && matches!(
+                body,
+                SubmissionBody::Market { operation: MarketOperation::RotateKey(_), .. }
+            )
+        {
+            return Ok(false);
         }
+        self.ledger.apply_unordered(submission);
+        if self.unused_selections.remove(digest) {
+            self.applied.selected_operations.push(describe_submission(body));
+        }
+        relevant.extend(applicable);
+        self.applied.relevant.extend(relevant.into_values().cloned());
+        Ok(true)
     }
-    Ok(applied)
 }
 
 fn report_conflict(sequence: u64, rivals: &BTreeMap<Digest, &OrderedSubmission>) -> RestartError {

@@ -4,7 +4,7 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Bitmap, Chain, ChainIdentity, Digest, Domain, Epoch, FragmentHeader, MAX_VALIDATORS,
+    Bitmap, Chain, ChainIdentity, Digest, Domain, Epoch, FragmentHeader, KeyIndex, MAX_VALIDATORS,
     OrderedSubmission, Signature, SignedMessage, SigningKey, Submission, ValidatorIndex,
     VerificationError,
 };
@@ -105,11 +105,25 @@ impl CertifiedSubmission {
                     signers: signers.clone(),
                     signatures: signatures.clone(),
                 };
-                let submission = submissions[index].clone().into();
-                entry.insert(Self { submission, certified_receipt }).verify_path()?;
+                let submission = OrderedSubmission::new(submissions[index].clone(), 0);
+                entry.insert(Self { submission, certified_receipt }).find_key_index()?;
             }
         }
         Ok(split)
+    }
+
+    /// Sets the `key_index` with which the path is valid. The validator chose it, not the client.
+    fn find_key_index(&mut self) -> Result<(), VerificationError> {
+        loop {
+            let (result, submission) = (self.verify_path(), &mut self.submission);
+            if result.is_ok()
+                || submission.signature.is_none()
+                || submission.key_index == KeyIndex::MAX
+            {
+                return result;
+            }
+            submission.key_index += 1;
+        }
     }
 
     fn verify_path(&self) -> Result<(), VerificationError> {

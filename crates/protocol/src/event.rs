@@ -3,8 +3,8 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Account, Amount, Checkpoint, CustomerId, Digest, LogEntry, MarketOperation, Period, ProviderId,
-    Rejection, SlotId,
+    Account, Amount, AuthorityAction, Checkpoint, CustomerId, Digest, LogEntry, MarketOperation,
+    Period, ProviderAction, ProviderId, PublicKey, Rejection, SlotId,
 };
 
 /// One entry of the event log, which exists from protocol version 5.
@@ -24,7 +24,13 @@ pub struct Event {
 pub enum EventBody {
     Operation(Box<OperationEvent>),
     SlotChanged(SlotChange),
-    Withdrawal { provider: ProviderId, amount: Amount, withdrawn_total: Amount },
+    /// The total has risen by `amount`. The collateral has paid all of that but `added_debt`.
+    Withdrawal {
+        provider: ProviderId,
+        amount: Amount,
+        withdrawn_total: Amount,
+        added_debt: Amount,
+    },
 }
 
 /// An operation that has used its sequence number.
@@ -41,7 +47,21 @@ pub struct OperationEvent {
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case")]
 pub enum SignedOperation {
-    Market { key_index: u8, operation: MarketOperation },
+    Market {
+        key_index: u8,
+        operation: MarketOperation,
+    },
+    /// `signers` has the key of each signature, in ascending order and without repetitions.
+    Authority {
+        signers: Vec<PublicKey>,
+        operation: AuthorityAction,
+    },
+    /// A list of slots has only those whose notice the operation has added or removed.
+    Provider {
+        provider: ProviderId,
+        key_index: u8,
+        operation: ProviderAction,
+    },
 }
 
 /// A slot whose provider or customer differs from the period before the event's.
@@ -93,6 +113,16 @@ impl Event {
         let mut subjects = match &self.body {
             EventBody::Operation(event) => match &event.signed {
                 SignedOperation::Market { operation, .. } => operation.list_subjects(),
+                SignedOperation::Authority { operation, .. } => match operation {
+                    AuthorityAction::SetWithdrawnTotal { totals } => {
+                        totals.iter().map(|total| Provider(total.provider)).collect()
+                    }
+                    _ => Vec::new(),
+                },
+                SignedOperation::Provider { provider, operation, .. } => {
+                    let slots = operation.get_slots().unwrap_or_default().iter().copied();
+                    slots.map(Slot).chain([Provider(*provider)]).collect()
+                }
             },
             EventBody::SlotChanged(change) => {
                 let providers = [change.provider, change.previous_provider].into_iter().flatten();

@@ -21,6 +21,16 @@ pub enum ProviderAction {
     ScheduleMaintenance { round_count: u64 },
 }
 
+impl ProviderAction {
+    /// Returns the slots that it lists, if it has a list.
+    pub fn get_slots(&self) -> Option<&[SlotId]> {
+        match self {
+            Self::ScheduleRelease { slots } | Self::CancelRelease { slots } => slots.as_deref(),
+            _ => None,
+        }
+    }
+}
+
 /// An operation that `provider` signs. `sequence` is the count of its earlier operations.
 #[apply(wire_type)]
 #[serde(deny_unknown_fields)]

@@ -1,6 +1,6 @@
 //! Provider operations: releases, withdrawals and maintenance.
 
-use proofledger_ledger::ItemCheck;
+use proofledger_ledger::{ItemCheck, RestartTerms};
 use proofledger_types::ProviderAction::*;
 use proofledger_types::api::{ProviderAccount, Rejection};
 use proofledger_types::*;
@@ -264,7 +264,8 @@ fn recovery_waives_a_slot_whose_notice_is_about_to_end() {
     let mut harness = Harness::start_exit(1050);
     harness.apply_actions([ScheduleRelease { slots: list_slots(&[2]) }]);
     harness.prove_periods(1);
-    harness.restart(RestartKind::Recovery, 0);
+    let terms = RestartTerms { grace_rounds: 0, may_have_lost_period: true };
+    harness.restart_with_terms(RestartKind::Recovery, terms);
     harness.certify_each_round(harness.get_status().commit_round + 2);
     harness.prove_and_settle(&[1]);
     assert_eq!(harness.list_slashes(), [(0, 1, 0)]);
@@ -314,4 +315,68 @@ fn maintenance_is_limited_to_one_period_in_24() {
     harness.commit_bodies(harness.get_status().commit_round + 2398, &[]);
     assert_eq!(harness.commit_action(ScheduleMaintenance { round_count: 1 }), invalid);
     harness.apply_actions([ScheduleMaintenance { round_count: 1 }]);
+}
+
+#[test]
+fn events_record_each_operation_release_and_withdrawal() {
+    let mut harness = Harness::start_exit(1050);
+    harness.commit_action(ScheduleRelease { slots: list_slots(&[2, 1]) });
+    harness.apply_actions([ScheduleRelease { slots: list_slots(&[2, 0, 2]) }]);
+    harness.apply_actions([CancelRelease { slots: list_slots(&[0, 1, 7]) }, EVERYTHING]);
+    harness.prove_periods(3);
+    harness.set_withdrawn_total(1100);
+    harness.prove_periods(1);
+
+    let provider = ProviderId(0);
+    let log_operation = |sequence, signed, rejection| {
+        EventBody::Operation(Box::new(OperationEvent { sequence, signed, rejection }))
+    };
+    let log_action = |sequence, operation, rejection| {
+        log_operation(
+            sequence,
+            SignedOperation::Provider { provider, key_index: 0, operation },
+            rejection,
+        )
+    };
+    let log_release = |slot, reason| {
+        let (slot, previous_provider) = (SlotId(slot), Some(provider));
+        let (customer, previous_customer) = (None, None);
+        EventBody::SlotChanged(SlotChange {
+            slot,
+            provider: None,
+            customer,
+            previous_provider,
+            previous_customer,
+            reason,
+        })
+    };
+    let log_withdrawal = |amounts: [u64; 3]| {
+        let [amount, withdrawn_total, added_debt] = amounts.map(Amount);
+        EventBody::Withdrawal { provider, amount, withdrawn_total, added_debt }
+    };
+    let totals = vec![WithdrawnTotal { provider, withdrawn_total: Amount(1100) }];
+    let (signers, operation) = (
+        vec![harness.chain.genesis().market_public_key],
+        AuthorityAction::SetWithdrawnTotal { totals },
+    );
+    let expected = [
+        (
+            0,
+            log_action(
+                0,
+                ScheduleRelease { slots: list_slots(&[]) },
+                Some(Rejection::WrongProvider),
+            ),
+        ),
+        (0, log_action(1, ScheduleRelease { slots: list_slots(&[0, 2]) }, None)),
+        (0, log_action(2, CancelRelease { slots: list_slots(&[0]) }, None)),
+        (0, log_action(3, EVERYTHING, None)),
+        (2, log_release(2, SlotChangeReason::NoticeEnded)),
+        (3, log_withdrawal([950, 950, 0])),
+        (3, log_operation(0, SignedOperation::Authority { signers, operation }, None)),
+        (4, log_withdrawal([150, 1100, 50])),
+        (4, log_release(0, SlotChangeReason::InsufficientCollateral)),
+    ];
+    let events = harness.records.iter().flat_map(|record| &record.events);
+    assert_eq!(Vec::from_iter(events.map(|event| (event.period, event.body.clone()))), expected);
 }

@@ -17,7 +17,7 @@ impl Harness {
         self.restart_with_terms(kind, RestartTerms { grace_rounds, may_have_lost_period: false });
     }
 
-    fn restart_with_terms(&mut self, kind: RestartKind, terms: RestartTerms) {
+    pub fn restart_with_terms(&mut self, kind: RestartKind, terms: RestartTerms) {
         let generation = self.chain.latest_epoch().epoch_identity().generation + 1;
         let incarnation =
             Incarnation { generation, incarnation_id: Digest([generation as u8; 32]) };

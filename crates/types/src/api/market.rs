@@ -4,9 +4,9 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use crate::{
-    Amount, CertifiedCheckpoint, CustomerId, Digest, KeyIndex, Offer, OpenChallenge, Period,
-    ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round, SlotContent, SlotId, StatusProof,
-    VerificationError, hash_offers,
+    Amount, CertifiedCheckpoint, CustomerId, Digest, KeyIndex, ListedKey, Offer, OpenChallenge,
+    Period, ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round, SlotContent, SlotId,
+    StatusProof, VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
@@ -51,6 +51,14 @@ pub struct ProviderAccount {
     #[borsh(skip)]
     #[serde(default)]
     pub remaining_operation_count: u32,
+}
+
+impl ProviderAccount {
+    pub fn get_current_key(&self) -> ListedKey {
+        let registered =
+            ListedKey { public_key: self.public_key, key_index: 0, activated_round: Round(0) };
+        self.lifecycle.rotated_key.unwrap_or(registered)
+    }
 }
 
 /// `GET /v1/customers/{customer}`.

@@ -38,7 +38,12 @@ fn build_events() -> Vec<Event> {
             previous_customer: None,
             reason: SlotChangeReason::Evicted,
         }),
-        EventBody::Withdrawal { provider, amount, withdrawn_total: Amount(350) },
+        EventBody::Withdrawal {
+            provider,
+            amount,
+            withdrawn_total: Amount(350),
+            added_debt: Amount(0),
+        },
     ];
     let build_event =
         |(sequence, body)| Event { sequence, period: 2, time_ms: Some(5000 + sequence), body };
