@@ -4,6 +4,7 @@ mod deposits;
 mod explorer;
 mod heartbeats;
 mod history;
+mod lifecycle;
 mod market;
 mod node;
 mod offers;
@@ -120,6 +121,7 @@ fn build_router(state: SharedState) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
         .merge(market::build_routes())
         .merge(deposits::build_routes())
+        .merge(lifecycle::build_routes())
         .merge(offers::build_routes())
         .merge(history::build_routes())
         .merge(streams::build_routes())

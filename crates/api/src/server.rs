@@ -31,7 +31,9 @@ use crate::connection::{
     ConnectionContext, Socket, TrackedStream, accept_request, limit_unaccepted_buffers,
 };
 use crate::emulated_outage::set_packet_dropping;
-use crate::isolation::{Connection, CpuScheduler, ResourceTable, queue_handshake};
+use crate::isolation::{
+    Connection, CpuScheduler, ResourceTable, queue_handshake, revoke_replaced_keys,
+};
 use crate::tls::{ServerCertificate, serve_reloads};
 use crate::{Api, ApiConfig};
 
@@ -146,6 +148,8 @@ impl Server {
     ) -> io::Result<()> {
         let metrics = self.api.state.metrics.connections.clone();
         let table = ResourceTable::new(fit_to_file_limit(self.config.clone()), metrics);
+        let revocation = revoke_replaced_keys(table.clone(), self.api.state.context.ledger.clone());
+        tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(revocation));
         let (outage, listener_copy) = (self.api.emulated_outage.clone(), listener.try_clone()?);
         tokio::spawn(self.shutdown.clone().run_until_cancelled_owned(async move {
             outage.follow_changes(|is_active| set_packet_dropping(&listener_copy, is_active)).await

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::Rejection;
-use proofledger_types::{CustomerId, Obligation, SlotId, files};
+use proofledger_types::{CustomerId, Obligation, Round, SlotId, files};
 
 use crate::error::ErrorCode;
 use crate::explain::report_verdict;
@@ -51,6 +51,9 @@ impl ChallengeArguments {
             check_grace(&self.options.network).await?;
         }
         let key = files::read_key_file(&self.key)?.to_signing_key();
+        if fetch_maintenance_end(&client, slot).await.is_ok_and(|end| end.is_some()) {
+            check_maintenance(&self.options.network, slot).await?;
+        }
         let result = client.file_challenge(customer, &key, slot).await;
         if matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded))) {
             check_quota_start(&client, customer).await?;
@@ -86,6 +89,29 @@ async fn check_grace(network: &NetworkOptions) -> Result<()> {
     Err(ErrorCode::Rejected { reason: Rejection::InGrace }.attach_to(anyhow!(
         "no challenge was filed: the network is in the grace after a restart, until round {round} or \
          `proofledger market end-grace`"
+    )))
+}
+
+/// Returns the end of the maintenance of the provider of `slot`, unless that is near.
+async fn fetch_maintenance_end(client: &Client, slot: SlotId) -> Result<Option<Round>> {
+    let Some(provider) = client.get_slot(slot).await?.provider else { return Ok(None) };
+    let Some(interval) = client.get_provider(provider).await?.lifecycle.maintenance else {
+        return Ok(None);
+    };
+    let round = client.get_status().await?.ledger.commit_round;
+    let lifetime_rounds = client.chain().latest_epoch().parameters().challenge_lifetime_rounds;
+    Ok((interval.contains(round) && interval.contains(round + lifetime_rounds / 2))
+        .then_some(interval.end_round))
+}
+
+/// Fails if more than 1/3 of stake reports such a maintenance.
+async fn check_maintenance(network: &NetworkOptions, slot: SlotId) -> Result<()> {
+    let fetch_round = async |client: Client| fetch_maintenance_end(&client, slot).await;
+    let Ok(Some(round)) = network.connect().await?.fetch_agreed(fetch_round).await else {
+        return Ok(());
+    };
+    Err(ErrorCode::Rejected { reason: Rejection::ProviderInMaintenance }.attach_to(anyhow!(
+        "no challenge was filed: the provider of slot {slot} is in an announced maintenance until round {round}"
     )))
 }
 

@@ -1,6 +1,7 @@
 //! Connects to the validators, and finds out which of them are current.
 
 mod agreement;
+mod certificates;
 mod survey;
 mod transfers;
 
@@ -19,6 +20,7 @@ use proofledger_types::{
 };
 use rand::seq::SliceRandom;
 
+pub use self::certificates::check_checkpoint_index;
 use self::survey::{ReadBarrier, Survey, fetch_status, select_error};
 pub use self::survey::{SurveyTimeouts, compute_poll_delay};
 use crate::network::NetworkOptions;
@@ -136,6 +138,19 @@ impl Connection {
             statuses: statuses.into(),
             has_warned: false.into(),
         })
+    }
+
+    /// For a command that signs, and must not do so for an old state.
+    pub async fn open_current(client: &Client, first_choice: Option<ValidatorId>) -> Result<Self> {
+        let connection = Self::open(client, first_choice, SurveyTimeouts::SIGNATURE).await?;
+        ensure_coded!(
+            connection.stale_reason.is_none(),
+            Unavailable,
+            "validators with more than 2/3 of stake must be current, but {}; `proofledger \
+             validators` shows which ones answer",
+            connection.stale_reason.unwrap_or_default()
+        );
+        Ok(connection)
     }
 
     /// Makes later agreed answers include the market operations below `sequence`.

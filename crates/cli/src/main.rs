@@ -14,10 +14,12 @@ mod devnet;
 mod explain;
 mod genesis;
 mod init;
+mod key_rotation;
 mod keygen;
 mod listing;
 mod market;
 mod network;
+mod operation;
 mod parameters;
 mod provider;
 mod query;
@@ -27,6 +29,7 @@ mod slashes;
 mod table;
 mod unmask;
 mod verify;
+mod withdrawals;
 
 use std::process::ExitCode;
 
@@ -59,6 +62,7 @@ enum Command {
     Devnet(devnet::DevnetArguments),
     Keygen(keygen::KeygenArguments),
     PublicKey(keygen::PublicKeyArguments),
+    KeyRotation(key_rotation::KeyRotationArguments),
     Genesis(genesis::GenesisArguments),
     Commitment(commitment::CommitmentArguments),
     Unmask(unmask::UnmaskArguments),
@@ -71,6 +75,9 @@ enum Command {
     #[command(subcommand)]
     Provider(provider::ProviderCommand),
     Market(market::MarketArguments),
+    #[command(subcommand)]
+    Operation(operation::OperationCommand),
+    Withdrawals(withdrawals::WithdrawalsArguments),
     Challenge(challenge::ChallengeArguments),
     Explain(explain::ExplainArguments),
     Verify(verify::VerifyArguments),
@@ -88,6 +95,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Devnet(arguments) => run_async(arguments.run()),
         Command::Keygen(arguments) => arguments.run(),
         Command::PublicKey(arguments) => arguments.run(),
+        Command::KeyRotation(arguments) => run_async(arguments.run()),
         Command::Genesis(arguments) => arguments.run(),
         Command::Commitment(arguments) => arguments.run(),
         Command::Unmask(arguments) => arguments.run(),
@@ -97,6 +105,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Recover(arguments) => arguments.run(),
         Command::Provider(command) => command.run(),
         Command::Market(arguments) => run_async(arguments.run()),
+        Command::Operation(command) => run_async(command.run()),
+        Command::Withdrawals(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),
         Command::Explain(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => return arguments.run(),

@@ -2,6 +2,7 @@
 
 mod apply;
 mod assigned;
+mod authority;
 mod batch;
 mod existing_slots;
 mod grace;
@@ -12,6 +13,7 @@ mod preconditions;
 mod reference;
 mod request;
 mod results;
+mod rotation;
 mod scheme;
 mod send_window;
 mod session;
@@ -107,6 +109,10 @@ enum MarketCommand {
     AdoptCompact(scheme::AdoptCompact),
     /// Let deadlines pass again after `migrate` or `recover`, once the providers are ready
     EndGrace,
+    /// Give a provider or customer the new key that its `key-rotation` file requests, at once
+    RotateKey { file: PathBuf },
+    #[command(flatten)]
+    Authority(authority::AuthorityCommand),
 }
 
 impl MarketArguments {
@@ -125,6 +131,8 @@ impl MarketArguments {
             MarketCommand::ScheduleUpgrade(options) => self.change_schedule(Some(options)).await,
             MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
             MarketCommand::EndGrace => self.end_grace().await,
+            MarketCommand::RotateKey { file } => self.rotate_key(file).await,
+            MarketCommand::Authority(command) => self.run_authority_command(command).await,
             MarketCommand::CancelUpgrade => self.change_schedule(None).await,
         }
     }

@@ -24,8 +24,14 @@ fn apply_assignment(parameters: &Parameters, assignment: &str) -> Result<Paramet
 
 /// Returns the long help of `--set`.
 pub fn format_help(defaults: &Parameters) -> String {
-    let (schema, defaults) =
-        (json!(Parameters::schema()), json!(defaults.clone().with_scheme(ProofScheme::Compact)));
+    let defaults = Parameters {
+        max_pause_rounds: Some(defaults.get_max_pause_rounds()),
+        heartbeat_sample_size: Some(defaults.get_heartbeat_sample_size()),
+        exit_notice_periods: Some(defaults.get_exit_notice_periods()),
+        unbonding_periods: Some(defaults.get_unbonding_periods()),
+        ..defaults.clone().with_scheme(ProofScheme::Compact)
+    };
+    let (schema, defaults) = (json!(Parameters::schema()), json!(defaults));
     let mut help = "Set a genesis parameter; may be repeated. The defaults are:\n".to_owned();
     // The proof scheme has its own option.
     let fields = defaults.as_object().into_iter().flatten();

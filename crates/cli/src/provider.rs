@@ -2,7 +2,9 @@
 
 mod drain;
 mod index;
+mod maintenance;
 mod offers;
+mod operations;
 mod run;
 mod scrub;
 mod status;
@@ -37,6 +39,10 @@ pub enum ProviderCommand {
     Index(index::IndexArguments),
     Scrub(scrub::ScrubArguments),
     Drain(drain::DrainArguments),
+    Release(operations::ReleaseArguments),
+    Withdraw(operations::WithdrawArguments),
+    Exit(operations::ExitArguments),
+    Maintenance(maintenance::MaintenanceArguments),
     /// Start the disk workers of another `provider` command
     #[command(hide = true)]
     Workers,
@@ -76,6 +82,10 @@ impl ProviderCommand {
             Self::Index(arguments) => run_disk_command(arguments.run()),
             Self::Scrub(arguments) => run_disk_command(arguments.run()),
             Self::Drain(arguments) => run_disk_command(arguments.run()),
+            Self::Release(arguments) => run_async(arguments.run()),
+            Self::Withdraw(arguments) => run_async(arguments.run()),
+            Self::Exit(arguments) => run_async(arguments.run()),
+            Self::Maintenance(arguments) => run_async(arguments.run()),
             Self::Workers => Ok(proofledger_provider::serve_workers()?),
             Self::Slots { provider, due, unkeyed, list, network } => run_async(async {
                 let contents = unkeyed.as_deref().map(read_unkeyed_contents).transpose()?;

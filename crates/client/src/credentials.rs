@@ -84,7 +84,7 @@ impl Credentials {
         matches!(self.state.lock().keys.first(), Some((Account::Provider(_), _)))
     }
 
-    /// Records that the client acts for `account`.
+    /// Records that the client acts for `account`, whose current key is `key`.
     pub fn add_account(&self, account: Account, key: &SigningKey) {
         let mut state = self.state.lock();
         match (state.keys.first(), account) {
@@ -92,7 +92,17 @@ impl Credentials {
             (Some((Account::Customer(_), _)), Account::Provider(_)) => *state = State::default(),
             _ => {}
         }
-        state.keys.entry(account).or_insert_with(|| key.clone());
+        if state.keys.get(&account).is_none_or(|known| known.public_key() != key.public_key())
+            && let (index, Some(_)) = state.keys.insert_full(account, key.clone())
+        {
+            // Validators revoke the credentials of a replaced key.
+            for validator in state.validators.values_mut() {
+                match index {
+                    0 => validator.first_header = None,
+                    _ => validator.further_index = index - 1,
+                }
+            }
+        }
     }
 
     /// Records that `validator` has refused a request because of the client's share.

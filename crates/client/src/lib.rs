@@ -27,6 +27,7 @@ mod health;
 mod local_delay;
 mod market_queries;
 mod network_time;
+mod operations;
 mod pager;
 mod pings;
 // Public for the simulator. It is not part of the stable interface.

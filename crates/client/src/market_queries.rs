@@ -3,7 +3,7 @@
 use proofledger_types::api::{
     CertifiedOffers, DepositQuery, DepositState, KeyRegistration, ProviderAccount,
 };
-use proofledger_types::{Offer, ProviderId, PublicKey, Roster};
+use proofledger_types::{ListedKey, Offer, ProviderId, PublicKey, Roster};
 
 use crate::policy::CheckpointPosition;
 use crate::{Client, ClientError, Pager};
@@ -67,11 +67,16 @@ impl Client {
         .await
     }
 
-    /// Returns the key of `provider`, which more than 1/3 of stake confirms.
+    /// Returns the current key of `provider`, which more than 1/3 of stake confirms.
     pub async fn get_provider_key(&self, provider: ProviderId) -> Result<PublicKey, ClientError> {
+        Ok(self.get_current_key(provider).await?.public_key)
+    }
+
+    /// Is [`Self::get_provider_key`] with the key's position in the provider's list.
+    pub async fn get_current_key(&self, provider: ProviderId) -> Result<ListedKey, ClientError> {
         let path = &format!("/v1/providers/{provider}");
         self.fetch_agreed(Roster::exceeds_one_third, |endpoint| async move {
-            Ok(endpoint.fetch_json::<ProviderAccount>(path).await?.public_key)
+            Ok(endpoint.fetch_json::<ProviderAccount>(path).await?.get_current_key())
         })
         .await
     }

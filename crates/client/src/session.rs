@@ -4,6 +4,7 @@ mod challenge_feed;
 mod driver;
 mod fetch;
 mod heartbeats;
+mod keys;
 mod load_queue;
 mod offers;
 mod scheduled;
@@ -118,7 +119,10 @@ impl<F: Fn(ProviderId, SessionEvent) + Send + Sync> SessionObserver for F {
 #[derive(Clone)]
 pub struct SessionConfig {
     pub provider: ProviderId,
+    /// The provider's current key.
     pub key: SigningKey,
+    /// The key of a coming rotation. The session switches to it when the ledger does.
+    pub next_key: Option<SigningKey>,
     pub evidence: Arc<dyn EvidenceSource>,
     pub observer: Arc<dyn SessionObserver>,
     /// The validator that is used while it works. `None` is the client's first choice, or else a
@@ -143,6 +147,7 @@ impl SessionConfig {
         Self {
             provider,
             key,
+            next_key: None,
             evidence,
             observer,
             first_choice: None,

@@ -48,7 +48,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::future::{join_all, maybe_done, try_join};
 use proofledger_client::{Client, ProviderSession, SessionConfig};
-use proofledger_types::{OwedSlot, ProviderId, PublicKey, Round, SigningKey};
+use proofledger_types::{ListedKey, OwedSlot, ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
 
@@ -90,6 +90,8 @@ pub const TASK_LIMIT_HINT: &str = "check the task limit (TasksMax, pids.max or R
 pub struct AgentConfig {
     pub provider: ProviderId,
     pub key: SigningKey,
+    /// See [`SessionConfig::next_key`].
+    pub next_key: Option<SigningKey>,
     /// Searched recursively for the files of the slots.
     pub slot_directories: Vec<PathBuf>,
     /// Holds receipts, cached trees and the catalog of files.
@@ -114,7 +116,7 @@ pub async fn run_agent(
     config: AgentConfig,
     shutdown: impl Future<Output = ()>,
 ) -> Result<()> {
-    let AgentConfig { provider, key, slot_directories, state_directory, .. } = config;
+    let AgentConfig { provider, key, next_key, slot_directories, state_directory, .. } = config;
     let (parameters, metrics) = (client.chain().latest_epoch().parameters(), Metrics::default());
     let roots: Vec<_> = slot_directories.iter().map(absolute).collect::<Result<_, _>>()?;
     let scheduler = Scheduler::start(config.build_launcher_command, &roots)?;
@@ -177,8 +179,10 @@ pub async fn run_agent(
         slot_directories: &roots,
     };
     let (public_key, periods) = (key.public_key(), observer.watch_periods());
+    let next_public_key = next_key.as_ref().map(SigningKey::public_key);
     let (gate, acceptances) = AcceptanceGate::new(config.slot_limits, prover.clone());
     let session = client.start_session(SessionConfig {
+        next_key,
         spread_proofs: config.spread_proofs,
         ..SessionConfig::new(provider, key, gate.clone(), observer.clone())
     });
@@ -201,11 +205,11 @@ pub async fn run_agent(
         result = hold_lock => result,
         () = observer.wait_for_key_rejection() => Err(anyhow!(
             "the validators reject the signatures of key {public_key}; \
-             check that the key file belongs to provider {provider}"
+             check that the key file belongs to provider {provider}, and has not been rotated"
         )),
-        registered_key = wait_for_other_key(client, provider, public_key) => Err(anyhow!(
+        registered_key = wait_for_other_key(client, provider, public_key, next_public_key) => Err(anyhow!(
             "provider {provider} has key {registered_key}, not {public_key}; \
-             check that the key file belongs to provider {provider}"
+             check that the key file belongs to provider {provider}, and has not been rotated"
         )),
         never = cleanup.run_each_period(periods, (client, provider, &session), &prover, &metrics) => {
             match never {}
@@ -254,23 +258,29 @@ async fn check_slot_directories(scheduler: &Arc<Scheduler>, directories: &[PathB
     results.into_iter().reduce(Result::or).unwrap_or(Ok(()))
 }
 
-/// Completes if more than 1/3 of stake reports another key for `provider`. A provider that owes no
-/// slot sends no proof, whose rejection would show that.
+/// Completes if more than 1/3 of stake reports a key for `provider` that is neither `own_key` nor,
+/// after a rotation, `next_key`. A provider that owes no slot sends no proof, whose rejection would show that.
 async fn wait_for_other_key(
     client: &Client,
     provider: ProviderId,
     own_key: PublicKey,
+    next_key: Option<PublicKey>,
 ) -> PublicKey {
     let mut backoff = create_report_backoff(KEY_RETRY_DELAY);
+    let is_own = |key: ListedKey| {
+        key.public_key == own_key || Some(key.public_key) == next_key && key.key_index > 0
+    };
     loop {
         // Only a difference needs the confirmation, which takes a connection per three validators.
         let result = match client.with_limited_failover().get_provider(provider).await {
-            Ok(account) if account.public_key != own_key => client.get_provider_key(provider).await,
-            result => result.map(|account| account.public_key),
+            Ok(account) if !is_own(account.get_current_key()) => {
+                client.get_current_key(provider).await
+            }
+            result => result.map(|account| account.get_current_key()),
         };
         match result {
-            Ok(key) if key == own_key => return std::future::pending().await,
-            Ok(key) => return key,
+            Ok(key) if is_own(key) => return std::future::pending().await,
+            Ok(key) => return key.public_key,
             Err(_) => tokio::time::sleep(backoff.take_delay()).await,
         }
     }

@@ -167,7 +167,10 @@ impl SessionObserver for Observer {
                     error!("{obligation} is certified as missing; see `proofledger explain`");
                 }
             }
-            SessionEvent::Rejected { reason: Rejection::InvalidSignature, .. } => {
+            SessionEvent::Rejected {
+                reason: Rejection::InvalidSignature | Rejection::UnauthorizedKey,
+                ..
+            } => {
                 self.key_rejected.notify_one();
             }
             SessionEvent::Rejected { obligation, reason } => {

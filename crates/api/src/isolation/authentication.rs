@@ -48,7 +48,7 @@ impl Authenticator {
         self.is_exclusive =
             headers.get(CREDENTIAL_SCOPE_HEADER).is_some_and(|scope| scope == CONNECTION_SCOPE);
         for (index, header) in headers.get_all(CREDENTIAL_HEADER).iter().enumerate() {
-            if self.accepted_header == header.as_bytes() {
+            if self.accepted_header == header.as_bytes() && connection.is_authenticated() {
                 continue;
             }
             if self.check_count == MAX_CREDENTIALS_PER_REQUEST {

@@ -15,6 +15,7 @@ use super::usage::ConnectionId;
 pub enum CredentialScope {
     Address(ClientId),
     Connection(ConnectionId),
+    Nobody,
 }
 
 impl CredentialScope {
@@ -46,6 +47,12 @@ impl CredentialLog {
             self.latest.insert(credential.account, (credential.unix_time_seconds, scope));
         }
         is_latest
+    }
+
+    /// The holder of a replaced key may have dated its credentials ahead of the owner's.
+    pub fn remove_account(&mut self, account: Account) {
+        self.latest.remove(&account);
+        self.latest_handshake_times.remove(&account);
     }
 
     /// Records a valid handshake `credential`. Returns whether it is later than all earlier ones.

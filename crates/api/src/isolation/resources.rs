@@ -203,6 +203,14 @@ impl ResourceTable {
         })
     }
 
+    /// Takes the share of `account` from every connection, until one shows a valid credential.
+    pub(super) fn revoke_account(&self, account: Account) {
+        let mut index = self.index.lock();
+        for client in index.revoke_account(account) {
+            self.enforce_all_limits(&mut index, &client);
+        }
+    }
+
     /// Returns whether `amount` more of `resource` exceeds the limit of `client` plus `headroom`.
     /// All kinds of memory share one limit, and a gateway has the limits of all its accounts.
     fn exceeds_client_limit(

@@ -241,6 +241,24 @@ impl UsageIndex {
         outside.into_iter().map(move_to_address).collect()
     }
 
+    /// Forgets the credentials of `account`, and takes its share from its holder and its connections.
+    /// Returns the clients whose usage has grown or whose limits have fallen.
+    pub fn revoke_account(&mut self, account: Account) -> Vec<Arc<Client>> {
+        self.credentials.remove_account(account);
+        let mut clients = self.restrict_account(account, CredentialScope::Nobody);
+        clients.extend(self.remove_holder(account));
+        clients
+    }
+
+    fn remove_holder(&mut self, account: Account) -> Option<Arc<Client>> {
+        let (holder, weight) = self.holders.remove(&account)?;
+        let holder = self.clients[&holder].clone();
+        holder.accounts.lock().remove(&account);
+        holder.weight.fetch_sub(weight.into(), Relaxed);
+        self.update_shares(&holder);
+        Some(holder)
+    }
+
     fn release_resources(&mut self, id: ConnectionId) {
         Resource::ALL.into_iter().for_each(|resource| self.update_usage(id, resource, |_| 0));
         self.update_rankings();
@@ -321,17 +339,12 @@ impl UsageIndex {
         }) {
             return None;
         }
-        let previous = self.holders.insert(account, (client.id, weight));
-        let previous = previous.map(|(holder, weight)| (self.clients[&holder].clone(), weight));
-        if let Some((holder, old_weight)) = &previous {
-            holder.accounts.lock().remove(&account);
-            holder.weight.fetch_sub((*old_weight).into(), Relaxed);
-            self.update_shares(holder);
-        }
+        let previous = self.remove_holder(account);
+        self.holders.insert(account, (client.id, weight));
         client.accounts.lock().insert(account);
         client.weight.fetch_add(weight.into(), Relaxed);
         self.update_shares(client);
-        previous.map(|(holder, _)| holder).filter(|holder| holder.id != client.id)
+        previous.filter(|holder| holder.id != client.id)
     }
 
     fn update_shares(&mut self, client: &Client) {

@@ -1,12 +1,14 @@
 //! Which heartbeats reach the sequencer.
 #![cfg(target_os = "linux")]
 
+use std::time::{Duration, SystemTime};
+
 use proofledger_types::api::*;
-use proofledger_types::{ProviderId, encode};
+use proofledger_types::*;
 
 use crate::connection::{Connection, Reply, build_request};
 use crate::isolation::{connect_stranger, sign_credential};
-use crate::node::TestNode;
+use crate::node::{SEED, TestNode};
 
 async fn post_heartbeat(connection: &Connection, credentials: &[String], body: &str) -> Reply {
     let request = build_request("POST", HEARTBEAT_PATH).header("content-type", "application/json");
@@ -63,4 +65,40 @@ async fn malformed_or_oversized_heartbeat_is_refused_with_its_cause() {
             .await;
     }
     assert_eq!(node.take_heartbeats(), []);
+}
+
+#[tokio::test]
+async fn replaced_key_cannot_use_the_api_share() {
+    let mut node = TestNode::start("").await;
+    let (account, chain) = (Account::Provider(ProviderId(0)), node.chain.clone());
+    let [old_key, new_key] = [0, 1]
+        .map(|index| SEED.derive_key_seed(KeyOwner::Account(account), index).to_signing_key());
+    let sign =
+        |key, time| [Credential::sign(&chain, ValidatorId(0), account, key, time).to_header()];
+    // The thief dates its credential ahead, so that the owner's would not be the latest.
+    let stolen = sign(&old_key, SystemTime::now() + CREDENTIAL_LIFETIME / 2);
+    let is_authenticated = async |connection: &Connection, credentials: &[String]| {
+        let reply = post_heartbeat(connection, credentials, r#"{"providers": [0]}"#).await;
+        list_unauthenticated(reply).await.is_empty()
+    };
+    let thief = Connection::open(connect_stranger(&node, 2).await).await;
+    assert!(is_authenticated(&thief, &stolen).await);
+
+    let rotation = KeyRotation::sign(chain.identity(), account, 1, &old_key, &new_key);
+    let body = SubmissionBody::Market {
+        sequence: 0,
+        operation: MarketOperation::RotateKey(rotation.into()),
+    };
+    node.commit_submissions(&[body.sign(&chain, &SEED.derive_market_seed().to_signing_key())]);
+    let wait_for_revocation = async {
+        while is_authenticated(&thief, &stolen).await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(20), wait_for_revocation).await.unwrap();
+    assert!(is_authenticated(&node.connect().await, &sign(&new_key, SystemTime::now())).await);
+    assert!(
+        !is_authenticated(&thief, &sign(&old_key, SystemTime::now() + CREDENTIAL_LIFETIME / 2))
+            .await
+    );
 }

@@ -18,6 +18,11 @@ const FORMAT_VERSION: u32 = 1;
 const MAX_RUN_COUNT: usize = 4096;
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
+/// Returns the directory of the journal for the key file at `key_path`.
+pub fn get_default_directory(key_path: &Path) -> PathBuf {
+    key_path.canonicalize().unwrap_or_else(|_| key_path.into()).with_added_extension("journal")
+}
+
 /// What a second application of an operation does.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

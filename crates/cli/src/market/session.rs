@@ -1,26 +1,25 @@
 //! Applies a request exactly once, however often its command is interrupted and repeated.
 
 use std::cell::Cell;
-use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, Digest, MarketOperation, Period, ProofScheme, ProtocolVersion,
-    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, ValidatorId, files,
+    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, files,
 };
 
 use super::MarketArguments;
 use super::batch::format_position;
 use super::existing_slots::match_existing_slots;
-use super::journal::{Journal, PlannedOperation, Run};
+use super::journal::{Journal, PlannedOperation, Run, get_default_directory};
 use super::payments::{fetch_states, get_deposit};
 use super::plan::plan_operations;
 use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
-use crate::connection::{Connection, SurveyTimeouts};
+use crate::connection::Connection;
 use crate::output::is_pipe_closed;
 
 /// This many operations fit one request, which a validator orders as a whole.
@@ -55,23 +54,15 @@ impl MarketArguments {
         let client = self.network.create_client()?;
         let seed = files::read_key_file(&self.key).context("cannot read the market key (--key)")?;
         let key = seed.to_signing_key();
-        let (expected, actual) = (client.chain().genesis().market_public_key, key.public_key());
-        let path = self.key.display();
-        ensure_coded!(
-            actual == expected,
-            InvalidInput,
-            "{path} has public key {actual}, but the market's is {expected}"
-        );
-        let directory = self.journal_directory.clone().unwrap_or_else(|| {
-            let key_path: PathBuf = self.key.canonicalize().unwrap_or_else(|_| self.key.clone());
-            key_path.with_added_extension("journal")
-        });
+        let directory =
+            self.journal_directory.clone().unwrap_or_else(|| get_default_directory(&self.key));
         let journal = Journal::open(&directory, client.chain().id())?;
-        let connection = Session::connect(&client, self.network.validator).await;
+        let connection = Connection::open_current(&client, self.network.validator).await;
         let connection = connection.context(match journal.state.batch.is_empty() {
             true => "nothing was applied",
             false => "nothing was sent, and the result of the previous command is still unknown",
         })?;
+        self.check_market_key(&connection, &key).await?;
         Ok(Session {
             connection,
             key,
@@ -81,21 +72,25 @@ impl MarketArguments {
             idempotency_key: self.idempotency_key.clone(),
         })
     }
+
+    async fn check_market_key(&self, connection: &Connection, key: &SigningKey) -> Result<()> {
+        let fetch = async |client: Client| Ok(client.get_authority().await?.market_keys);
+        let keys = connection.fetch_agreed(fetch).await.context("cannot read the market's key")?;
+        let (expected, actual) =
+            (keys.last().context("the market has no key")?.public_key, key.public_key());
+        let is_replaced = keys.iter().any(|listed| listed.public_key == actual);
+        ensure_coded!(
+            actual == expected,
+            InvalidInput,
+            "{} has public key {actual}, {}but the market's is {expected}",
+            self.key.display(),
+            if is_replaced { "which a rotation has replaced, " } else { "" }
+        );
+        Ok(())
+    }
 }
 
 impl Session {
-    pub async fn connect(client: &Client, first_choice: Option<ValidatorId>) -> Result<Connection> {
-        let connection = Connection::open(client, first_choice, SurveyTimeouts::SIGNATURE).await?;
-        ensure_coded!(
-            connection.stale_reason.is_none(),
-            Unavailable,
-            "validators with more than 2/3 of stake must be current, but {}; `proofledger \
-             validators` shows which ones answer",
-            connection.stale_reason.unwrap_or_default()
-        );
-        Ok(connection)
-    }
-
     pub async fn fetch_state(&self) -> Result<MarketState> {
         let fetch = async |client: Client| {
             let NodeStatus { ledger, protocol, .. } = client.get_status().await?;

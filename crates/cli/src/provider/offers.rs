@@ -2,16 +2,14 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use proofledger_client::{Client, OfferState};
 use proofledger_provider::{Funds, OfferReasons, format_slots};
 use proofledger_types::api::CertifiedOffers;
-use proofledger_types::{
-    Checkpoint, CheckpointIndex, Offer, OfferOrigin, ProviderStatus, SlotContent,
-};
+use proofledger_types::{CheckpointIndex, Offer, OfferOrigin, ProviderStatus, SlotContent};
 use serde::Serialize;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, check_checkpoint_index};
 
 const MAX_LISTED_OFFERS: usize = 20;
 
@@ -21,16 +19,6 @@ pub struct ExplainedOffer {
     offer: Offer,
     /// Why the slot is not owed yet.
     reason: String,
-}
-
-/// An old certificate is authentic too, so a validator can replay one.
-pub fn check_checkpoint_index(checkpoint: &Checkpoint, min_index: CheckpointIndex) -> Result<()> {
-    let index = checkpoint.index;
-    ensure!(
-        index >= min_index,
-        "the answer is of checkpoint {index}, but {min_index} is certified"
-    );
-    Ok(())
 }
 
 /// Returns the certified offers, with the reasons that the daemon has stored in `state_directory`.
@@ -50,8 +38,8 @@ pub async fn fetch_offers(
     };
     let CertifiedOffers { proof, offers, .. } = connection.fetch_verified(fetch).await?;
     let client = &connection.client;
-    let covered_count =
-        client.chain().latest_epoch().config().count_covered_slots(funds.compute_cover());
+    let cover = funds.compute_cover().saturating_sub(proof.status.lifecycle.get_requested_amount());
+    let covered_count = client.chain().latest_epoch().config().count_covered_slots(cover);
     let accepted_count = offers.iter().filter(|offer| offer.is_accepted).count() as u64;
     let is_covered = covered_count > u64::from(proof.status.owed_count) + accepted_count;
     let stored = state_directory.map(|path| OfferReasons::read_file(path, client.chain().id()));

@@ -33,6 +33,9 @@ pub struct RunArguments {
     /// The provider's key file
     #[arg(long, value_name = "FILE")]
     key: PathBuf,
+    /// The key file of a coming rotation. The daemon switches to it when the ledger does
+    #[arg(long, value_name = "FILE")]
+    next_key: Option<PathBuf>,
     /// Holds the files or symbolic links, under any names and in any subdirectories; may be repeated
     #[arg(long = "slot-directory", value_name = "DIRECTORY", required = true)]
     slot_directories: Vec<PathBuf>,
@@ -81,9 +84,11 @@ impl RunArguments {
     }
 
     async fn run_daemon(self, hangups: Signal) -> Result<()> {
+        let next_seed = self.next_key.as_deref().map(files::read_key_file).transpose()?;
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),
+            next_key: next_seed.map(|seed| seed.to_signing_key()),
             slot_directories: self.slot_directories,
             state_directory: self.state_directory,
             slot_limits: SlotLimits {

@@ -1,6 +1,5 @@
 //! `proofledger provider status`.
 
-use std::cell::Cell;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,23 +10,20 @@ use proofledger_provider::{
     Funds, ProviderNeeds, SlashHistory, describe_collateral_risk, describe_unsupported_version,
     format_slots, is_challenge_at_risk,
 };
-use proofledger_types::api::{CertifiedStatus, LedgerStatus, ProviderAccount};
+use proofledger_types::api::{CertifiedStatus, ProviderAccount};
 use proofledger_types::{
-    Checkpoint, CheckpointIndex, OpenChallenge, Parameters, ProviderId, ProviderStatus, Round,
-    Slash,
+    Checkpoint, OpenChallenge, Parameters, ProviderId, ProviderStatus, Round, Slash,
 };
 use serde_json::{Value, json};
-use tokio::time::Instant;
 
-use super::offers::{ExplainedOffer, check_checkpoint_index, fetch_offers, list_offer_fields};
-use crate::connection::{Connection, compute_poll_delay};
+use super::maintenance::describe_maintenance;
+use super::offers::{ExplainedOffer, fetch_offers, list_offer_fields};
+use super::operations::list_exit_fields;
+use crate::connection::{Connection, check_checkpoint_index};
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
-
-/// After this long plus four checkpoint intervals without a current certificate, the status is stale.
-const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
@@ -67,7 +63,7 @@ struct StatusReport<'a> {
 impl StatusArguments {
     pub async fn run(self) -> Result<()> {
         let mut connection = self.options.network.connect().await?;
-        let (provider, min_index) = (self.provider, wait_for_certificate(&mut connection).await?);
+        let (provider, min_index) = (self.provider, connection.wait_for_certificate().await?);
         let fetch_account = async |client: Client| {
             let CertifiedStatus { certified, mut statuses } =
                 client.get_certified_status(&[provider]).await?;
@@ -131,36 +127,6 @@ impl StatusArguments {
     }
 }
 
-/// Returns the index of a certified checkpoint that includes all that is committed now. Without one, it
-/// marks `connection` as stale and returns 0.
-async fn wait_for_certificate(connection: &mut Connection) -> Result<CheckpointIndex> {
-    if connection.stale_reason.is_some() {
-        return Ok(CheckpointIndex(0));
-    }
-    let LedgerStatus { period, commit_round, .. } = connection.fetch_status().await?.ledger;
-    let parameters = connection.client.chain().latest_epoch().parameters();
-    let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
-    let (started_at, min_index) = (Instant::now(), Cell::new(CheckpointIndex(u64::MAX)));
-    let wait_for_validator = async |client: Client| loop {
-        let result = client.get_latest_certificate().await.map(|certified| certified.checkpoint);
-        match result {
-            Ok(head) if head.period >= period && head.commit_round >= commit_round => {
-                min_index.set(min_index.get().min(head.index));
-                return Ok(true);
-            }
-            Err(error) if !error.is_not_found() => return Err(error.into()),
-            _ if started_at.elapsed() > CERTIFICATE_TIMEOUT + 4 * interval => return Ok(false),
-            _ => tokio::time::sleep(compute_poll_delay(&client, started_at)).await,
-        }
-    };
-    if connection.fetch_confirmed(wait_for_validator).await? {
-        return Ok(min_index.get());
-    }
-    connection.stale_reason =
-        Some(format!("round {commit_round} of period {period} has no certificate yet"));
-    Ok(CheckpointIndex(0))
-}
-
 async fn fetch_history(
     client: &Client,
     Account { checkpoint, status }: &Account,
@@ -214,6 +180,7 @@ impl StatusReport<'_> {
             "collateral": status.collateral,
             "pending_deposit": self.balances.pending_deposit,
             "debt": self.balances.debt,
+            "lifecycle": status.lifecycle,
             "is_collateral_low": self.collateral_risk.is_some(),
             "offers": self.offers,
             "unsupported_version": checkpoint.find_unsupported_version().map(|found| found.get_version()),
@@ -271,6 +238,14 @@ impl StatusReport<'_> {
             fields.push(("debt", text));
         }
         fields.extend(self.collateral_risk.clone().map(|risk| ("", risk)));
+        fields.extend(list_exit_fields(self.parameters, checkpoint.period, &status.lifecycle));
+        fields.extend(
+            describe_maintenance(&status.lifecycle, *round).map(|text| ("maintenance", text)),
+        );
+        let rotated_key = status.lifecycle.rotated_key;
+        fields.extend(rotated_key.map(|key| {
+            ("key", format!("{}, since round {}", key.public_key, key.activated_round))
+        }));
         let unsupported = checkpoint.find_unsupported_version();
         fields.extend(unsupported.map(|found| ("UPGRADE", describe_unsupported_version(found))));
         fields.push(("slashes", self.describe_slashes()));

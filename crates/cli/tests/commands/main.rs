@@ -4,6 +4,7 @@ mod challenges;
 mod customer;
 mod founding;
 mod harness;
+mod lifecycle;
 mod local_network;
 mod lying_validator;
 mod market;

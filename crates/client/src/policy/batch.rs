@@ -34,12 +34,14 @@ pub struct Batch {
     /// One per item of `submission`.
     pub jobs: SmallVec<[Job; 1]>,
     pub byte_count: usize,
+    /// The host has signed it again for one attempt, because the validator refused the first key.
+    pub is_resigned: bool,
 }
 
 impl Batch {
     pub fn new(submission: Submission, jobs: SmallVec<[Job; 1]>) -> Arc<Self> {
         let byte_count = borsh::object_length(&submission).expect("lengths fit in 32 bits");
-        Arc::new(Self { submission, jobs, byte_count })
+        Arc::new(Self { submission, jobs, byte_count, is_resigned: false })
     }
 }
 

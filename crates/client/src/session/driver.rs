@@ -10,6 +10,7 @@ use proofledger_types::{
 };
 use smallvec::SmallVec;
 
+use super::keys::SessionKeys;
 use super::load_queue::LoadQuery;
 use super::offers::AcceptorHandle;
 use super::status_queue::StatusQuery;
@@ -27,6 +28,7 @@ const MAX_PROOF_LIST_BYTES: usize = MAX_BATCH_BYTES - 128;
 pub(crate) struct Driver {
     pub(super) client: Client,
     pub(super) config: SessionConfig,
+    pub(super) keys: Arc<SessionKeys>,
     /// The state machine, and the tick of its earliest timer entry.
     state: Mutex<(Session, Tick)>,
     /// The session is included in `Shared::round_bound_request_count`.
@@ -58,6 +60,7 @@ impl Driver {
         }
         Arc::new(Self {
             client,
+            keys: Arc::new(SessionKeys::new(&config)),
             config,
             state: Mutex::new((session, Tick::MAX)),
             needs_round_bound: AtomicBool::new(false),
@@ -138,6 +141,7 @@ impl Driver {
         let item_count = attempt.batch.jobs.len();
         let answer =
             answer.unwrap_or_else(|error| Answer::from_rejection(to_rejection(&error), item_count));
+        let Some(answer) = self.review_answer(attempt, answer) else { return };
         self.update_session(|session, context| session.handle_answer(context, attempt, answer));
     }
 
@@ -302,7 +306,7 @@ impl Driver {
                 evidence: proofs.remove(0).evidence,
             },
         };
-        let submission = body.sign(&shared.chain, &self.config.key);
+        let submission = body.sign(&shared.chain, self.keys.get_signing_key());
         if let Err(error) = measure_submission(&submission) {
             return self.handle_evidence_error(first, EvidenceError::Failed(error.to_string()));
         }

@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
+use super::keys::SessionKeys;
 use super::{Driver, EvidenceError, EvidenceRequest, SessionConfig, catch_panic};
 use crate::Client;
 use crate::client::Shared;
@@ -71,6 +72,7 @@ impl Driver {
             let acceptor = Acceptor {
                 client: self.client.clone(),
                 config: self.config.clone(),
+                keys: self.keys.clone(),
                 tracker: tracker.clone(),
                 max_item_count: self.get_max_proof_count(),
                 status,
@@ -98,6 +100,7 @@ impl Driver {
 struct Acceptor {
     client: Client,
     config: SessionConfig,
+    keys: Arc<SessionKeys>,
     tracker: Arc<Mutex<OfferTracker>>,
     /// The most acceptances under one signature.
     max_item_count: usize,
@@ -267,7 +270,7 @@ impl Acceptor {
         let (provider, period) = (self.config.provider, self.status.period);
         let sign = |acceptances| {
             SubmissionBody::Acceptances { provider, period, acceptances }
-                .sign(self.client.chain(), &self.config.key)
+                .sign(self.client.chain(), self.keys.get_signing_key())
         };
         groups.into_iter().map(sign).collect()
     }

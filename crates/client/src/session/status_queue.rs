@@ -110,6 +110,9 @@ impl Shared {
                 let index = index.ok().filter(|_| self.get_outdated_version().is_none());
                 (&certified.checkpoint, index.map(|index| &statuses[index].status))
             });
+            if let Some((checkpoint, Some(status))) = status {
+                driver.review_key(checkpoint, status);
+            }
             driver.update_session(|session, context| {
                 session.handle_status(context, validator, status)
             });

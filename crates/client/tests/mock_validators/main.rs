@@ -6,6 +6,7 @@ mod connections;
 mod corruption;
 mod customer;
 mod heartbeats;
+mod keys;
 mod network;
 mod queries;
 mod restarts;

@@ -164,8 +164,9 @@ async fn sessions_confirm_past_a_censor_and_share_their_requests() {
 }
 
 /// Returns an answer in which validators 0 to 2 promise one fragment with all submissions.
-fn certify_submissions(request: &Request) -> CertifiedResponse {
-    let ordered = request.submissions.iter().cloned().map(OrderedSubmission::from);
+pub fn certify_submissions(request: &Request, key_index: KeyIndex) -> CertifiedResponse {
+    let ordered =
+        request.submissions.iter().map(|signed| OrderedSubmission::new(signed.clone(), key_index));
     let body = FragmentBody {
         author: ValidatorIndex(request.validator.0),
         round: Round(100),
@@ -228,7 +229,7 @@ async fn forged_certified_receipt_is_replaced_by_another_validators() {
             } else if request.submissions.is_empty() {
                 return answer_query(request, Round(1), &counted);
             }
-            let mut answer = certify_submissions(request);
+            let mut answer = certify_submissions(request, 0);
             if request.validator == FIRST {
                 forge(&mut answer.certified_receipts[0]);
             }

@@ -154,7 +154,12 @@ impl Script {
         let mut proved = job;
         proved.statement.seed.0[0] ^= u8::from(self.builds_invalid_evidence);
         let submission = build_batch(proved).submission.clone();
-        let batch = Batch { submission, jobs: [job].into(), byte_count: self.batch_bytes };
+        let batch = Batch {
+            submission,
+            jobs: [job].into(),
+            byte_count: self.batch_bytes,
+            is_resigned: false,
+        };
         self.update_session(|session, context| session.handle_built(context, batch.into()));
     }
 

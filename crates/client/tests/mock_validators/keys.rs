@@ -1,0 +1,128 @@
+//! A session across the rotation of its key. The provider owes one proof, whose signature is ordered.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use proofledger_client::*;
+use proofledger_types::api::*;
+use proofledger_types::*;
+
+use crate::network::*;
+use crate::session::*;
+
+fn derive_key(key_index: KeyIndex) -> SigningKey {
+    SEED.derive_key_seed(KeyOwner::Account(Account::Provider(ProviderId(0))), key_index)
+        .to_signing_key()
+}
+
+fn is_signed_by(request: &Request, key_index: KeyIndex) -> bool {
+    let Submission { body, signature } = request.submissions[0].clone();
+    body.sign(&request.chain, &derive_key(key_index)).signature == signature
+}
+
+#[derive(Default)]
+struct ReceiptLog {
+    has_receipt: AtomicBool,
+    certified: Mutex<Vec<CertifiedSubmission>>,
+}
+
+impl ReceiptLog {
+    /// The runtime has one thread, so the session has then handled the whole answer.
+    fn has_receipt(&self) -> bool {
+        self.has_receipt.load(Relaxed)
+    }
+}
+
+impl SessionObserver for ReceiptLog {
+    fn handle_event(&self, _: ProviderId, event: SessionEvent) {
+        self.has_receipt.fetch_or(matches!(event, SessionEvent::Receipted { .. }), Relaxed);
+    }
+
+    fn handle_certified_receipt(&self, _: ProviderId, certified: &CertifiedSubmission) {
+        self.certified.lock().push(certified.clone());
+    }
+}
+
+/// Runs a session with the keys at `key_indexes` until `is_done`. If `activated_round` is given, its
+/// status shows key 1. Fragments have round 100.
+async fn run_session(
+    key_indexes: &[KeyIndex],
+    activated_round: Option<u64>,
+    answer: impl Fn(&Request) -> Response + Send + Sync + 'static,
+    is_done: impl Fn(&ReceiptLog) -> bool,
+) -> (Vec<Request>, Vec<CertifiedSubmission>) {
+    let counted = BTreeSet::from([list_obligations(0)[1]]);
+    let mut statuses =
+        Vec::from_iter((0..PROVIDER_COUNT).map(|index| build_status(index, &counted)));
+    statuses[0].lifecycle.rotated_key = activated_round.map(|round| ListedKey {
+        public_key: derive_key(1).public_key(),
+        key_index: 1,
+        activated_round: Round(round),
+    });
+    let (network, client) = Network::start(move |request| match request.uri.path() {
+        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/submissions" => answer(request),
+        _ => answer_with_statuses(request, Round(1), &statuses),
+    })
+    .await;
+    let (log, key) = (Arc::<ReceiptLog>::default(), derive_key(key_indexes[0]));
+    let _session = client.start_session(SessionConfig {
+        next_key: key_indexes.get(1).copied().map(derive_key),
+        ..SessionConfig::new(ProviderId(0), key, Arc::new(TokenEvidence), log.clone())
+    });
+    wait_until(async || is_done(&log)).await;
+    let receipts = log.certified.lock().clone();
+    (network.list_requests("/v1/submissions"), receipts)
+}
+
+#[tokio::test]
+async fn refusal_is_repeated_with_the_other_key_at_the_same_validator() {
+    for (activated_round, refused_index, reason) in
+        [(None, 0, Rejection::UnauthorizedKey), (Some(1), 1, Rejection::InvalidSignature)]
+    {
+        let answer = move |request: &Request| match is_signed_by(request, refused_index) {
+            true => request.reject_items(reason),
+            false => encode_response(&request.receipt_items()),
+        };
+        let (requests, _) =
+            run_session(&[0, 1], activated_round, answer, ReceiptLog::has_receipt).await;
+        let is_retry = |it: &Request| it.validator == FIRST && !is_signed_by(it, refused_index);
+        assert!(requests.iter().any(is_retry));
+        assert!(is_signed_by(&requests[0], refused_index), "the status selects the first key");
+    }
+}
+
+#[tokio::test]
+async fn validators_that_lack_a_certified_key_do_not_end_the_obligation() {
+    let refused = Mutex::new(BTreeSet::new());
+    let answer = move |request: &Request| match refused.lock().insert(request.validator) {
+        true => request.reject_items(Rejection::InvalidSignature),
+        false => encode_response(&certify_submissions(request, 1)),
+    };
+    let (_, receipts) = run_session(&[1], Some(99), answer, ReceiptLog::has_receipt).await;
+    assert_eq!(receipts[0].submission.key_index, 1);
+}
+
+/// The ledger or a witness would drop each of these fragments, so its promises guarantee nothing.
+#[tokio::test]
+async fn receipt_covers_only_the_certified_key_from_after_its_activation() {
+    // Each validator certifies the key at `signing_index`, under `stated_index`.
+    for (activated_round, signing_index, stated_index) in [
+        (Some(100), 1, 1),
+        (Some(99), 1, 0),
+        (Some(99), 1, 2),
+        (Some(99), 0, 1),
+        (None, 1, 0),
+        (None, 0, 1),
+    ] {
+        let answer = move |request: &Request| match is_signed_by(request, signing_index) {
+            true => encode_response(&certify_submissions(request, stated_index)),
+            false => request.reject_items(Rejection::InvalidSignature),
+        };
+        let (_, receipts) =
+            run_session(&[0, 1], activated_round, answer, ReceiptLog::has_receipt).await;
+        assert_eq!(receipts, [], "{activated_round:?}, key {signing_index} as {stated_index}");
+    }
+}
