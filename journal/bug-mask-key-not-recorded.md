@@ -27,7 +27,7 @@ opening one kind of commitment as the other takes a preimage. The tree, the salt
 verifying one sample takes 22, 17 and 4.0 µs in batches of 1, 10 and 1,000, where unkeyed ones took 5.2, 1.6 and 1.0 µs. Building it takes 129 µs instead of 38.
 A Byzantine author can force single verifications with invalid key proofs, which unlike client signatures do not void its fragment. Its receive window bounds that to about 7,000 a second,
 or 0.15 cores by those figures. Voiding the fragment would need admission to refuse a whole submission for one invalid proof, so it was not built.
-`known_issue_invalid_key_proofs_cause_a_single_check_of_every_signature` counts the checks: 200 key proofs take one if all are valid, and 201 if one or all are invalid. A batch spans 64 submissions of any authors,
+Version 5 [does so after all](key-proof-attestations.md). An expected failure counted the checks: 200 key proofs take one if all are valid, and 201 if one or all are invalid. A batch spans 64 submissions of any authors,
 so one invalid proof also raises the cost of its honest neighbors. A bisection would spare those, but doubles the checks when all are invalid, which the same author can choose. A file's default commitment has changed,
 and needs version 4. The simulator now has keyed commitments and forged key proofs too. The load generator had neither when the published figures were measured, so they do not include this cost.
 

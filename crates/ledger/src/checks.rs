@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
     ChallengeId, ChallengeRequest, Epoch, Evidence, KeyIndex, MarketOperation, Obligation, Period,
-    ProviderId, PublicKey, Round, SlotId, Statement, SubmissionBody, verify_evidence_batch,
+    ProviderId, PublicKey, Round, SlotId, Statement, SubmissionBody, open_claims,
 };
 
 use crate::Ledger;
@@ -25,6 +25,10 @@ pub enum ItemCheck {
 }
 
 impl ItemCheck {
+    pub fn from_rejection(reason: Rejection) -> Self {
+        reject(reason)
+    }
+
     pub fn is_admissible(self) -> bool {
         matches!(self, Self::Admissible { .. })
     }
@@ -54,9 +58,17 @@ pub struct PendingChecks<'a> {
 
 impl PendingChecks<'_> {
     /// Returns the check of each item, in order. A statement never changes, so this needs no lock.
-    pub fn verify_evidence(mut self) -> Vec<ItemCheck> {
+    pub fn verify_evidence(self) -> Vec<ItemCheck> {
+        self.find_forged_evidence().0
+    }
+
+    /// Also returns the ascending indexes of the items that are valid but for the signature of their
+    /// key proof.
+    pub fn find_forged_evidence(mut self) -> (Vec<ItemCheck>, Vec<usize>) {
         let claims = self.claims.iter().map(|&(_, statement, evidence)| (statement, evidence));
-        let results = verify_evidence_batch(self.epoch.config(), claims);
+        let mut opened = open_claims(self.epoch.config(), claims);
+        let forged = opened.verify_key_signatures().into_iter().map(|index| self.claims[index].0);
+        let (forged, results) = (forged.collect(), opened.results);
         for (&(index, _, evidence), _) in
             self.claims.iter().zip(results).filter(|(_, is_valid)| !is_valid)
         {
@@ -65,7 +77,7 @@ impl PendingChecks<'_> {
                 _ => Rejection::InvalidEvidence,
             });
         }
-        self.checks
+        (self.checks, forged)
     }
 }
 

@@ -241,18 +241,19 @@ impl Executor {
         parts.into_iter().flatten().collect()
     }
 
-    /// Returns the indexes of the blocks that hold an invalid client signature.
+    /// Returns the indexes of the blocks that hold an invalid client signature or forged evidence.
     fn find_invalid_signatures(&self, commit: &OrderedCommit, payloads: &Payloads) -> Vec<u32> {
         let mut blocks: Vec<_> = zip(commit.iter_authors(), payloads)
             .map(|(author, payload)| BlockSignatures {
                 signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
+                key_signatures: payload.as_ref().map_or(&[], |payload| &payload.key_signatures),
                 is_isolated: self.log.is_offender(author),
             })
             .collect();
         let fragments = zip(&mut blocks[commit.blocks.len()..], commit.verified_fragments);
         fragments
             .filter(|&(_, &is_verified)| is_verified)
-            .for_each(|(block, _)| block.signatures = &[]);
+            .for_each(|(block, _)| *block = BlockSignatures::default());
         let results = verify_blocks(&self.epoch, &blocks);
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
     }

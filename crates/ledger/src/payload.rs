@@ -5,17 +5,18 @@
 
 use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
+use proofledger_types::compact::KeySignature;
 use proofledger_types::{
     Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
     KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProviderId,
     ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody, Vote,
-    verify_evidence_batch,
+    open_claims,
 };
 
 use crate::accounts::Placement;
 use crate::payload_header::Announcement;
 use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
-use crate::{Ledger, SharedLedger, split_payload};
+use crate::{Ledger, SharedLedger, forbids_forged_evidence, split_payload};
 
 /// The encoded size of a submission with one `token` proof.
 const TYPICAL_SUBMISSION_BYTES: usize = 114;
@@ -72,6 +73,8 @@ pub struct ParsedPayload<'a> {
     pub is_delayed: bool,
     pub items: Vec<Item>,
     pub signatures: Vec<SignedMessage<'a>>,
+    /// Those that `items` assume to be valid.
+    pub key_signatures: Vec<KeySignature>,
 }
 
 /// A submission with the encoding of its body, which its signature covers.
@@ -94,7 +97,7 @@ impl PayloadSource<'_> {
 }
 
 /// Parses `sources` against the state before their commit. The result is `None` for one that no
-/// honest validator can have built. `signatures` stays empty if `is_replay`.
+/// honest validator can have built. Both lists of signatures stay empty if `is_replay`.
 pub fn parse_payloads<'a>(
     epoch: &Epoch,
     ledger: &SharedLedger,
@@ -174,6 +177,8 @@ impl<'a> Parser<'a, '_> {
     fn check_group(&mut self) {
         let (mut candidates, mut claims) =
             (Vec::with_capacity(self.group.len()), Vec::with_capacity(self.group.len()));
+        // For each claim, the payload that gets its key signature.
+        let mut deferring_indexes = Vec::with_capacity(self.group.len());
         let ledger = self.ledger.read();
         self.group.iter().for_each(|(_, (submission, _))| ledger.prefetch_checks(&submission.body));
         for &(index, ref submission @ (ref ordered @ OrderedSubmission { ref body, .. }, _)) in
@@ -188,16 +193,29 @@ impl<'a> Parser<'a, '_> {
                 continue;
             };
             payload.signatures.extend(signed);
+            let is_deferred = self.epoch.config().forbids_forged_evidence
+                && forbids_forged_evidence(self.epoch, body);
             for item_index in 0..body.count_items() {
                 let Some((item, statement)) = build_item(&ledger, ordered, item_index) else {
                     continue;
                 };
-                claims.extend(statement.zip(body.get_evidence(item_index)));
+                if let Some(claim) = statement.zip(body.get_evidence(item_index)) {
+                    claims.push(claim);
+                    deferring_indexes.push(is_deferred.then_some(index));
+                }
                 candidates.push((index, item, statement.is_some()));
             }
         }
         drop(ledger);
-        let mut results = verify_evidence_batch(self.epoch.config(), claims).into_iter();
+        let mut opened = open_claims(self.epoch.config(), claims);
+        opened.key_signatures.retain(|&(claim_index, signature)| {
+            let Some(index) = deferring_indexes[claim_index] else { return true };
+            if let (Some(payload), false) = (&mut self.payloads[index], self.is_replay) {
+                payload.key_signatures.push(signature);
+            }
+            false
+        });
+        let mut results = opened.into_results().into_iter();
         for (index, item, has_evidence) in candidates {
             if (!has_evidence || results.next() == Some(true))
                 && let Some(payload) = &mut self.payloads[index]

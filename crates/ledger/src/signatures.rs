@@ -1,75 +1,100 @@
-//! Verification of the client signatures of many blocks or fragments at once.
+//! Verification of the client signatures and key proofs of many blocks or fragments at once.
 
 use std::iter::zip;
 use std::sync::Arc;
 
-use proofledger_types::{Domain, Epoch, Fragment, SignedMessage};
+use itertools::Itertools;
+use proofledger_types::compact::KeySignature;
+use proofledger_types::{Domain, Epoch, Fragment, SignedMessage, open_claims};
 
-use crate::SharedLedger;
 use crate::parallel::map_items;
 use crate::payload::{find_signed_message, iter_fragment_submissions};
+use crate::prefetch::PREFETCH_GROUP_SIZE;
+use crate::{SharedLedger, forbids_forged_evidence};
 
 /// Signatures of one key share work within a batch. Larger batches would limit parallelism.
 const MAX_BATCH_SIZE: usize = 4096;
 
-/// The client signatures of one block.
+/// The signatures of one block.
+#[derive(Default)]
 pub struct BlockSignatures<'a> {
     pub signatures: &'a [SignedMessage<'a>],
+    pub key_signatures: &'a [KeySignature],
     /// The author has had a block ignored, so its signatures stay out of the shared batches.
     pub is_isolated: bool,
 }
 
 /// Returns, for each of `blocks`, whether all its signatures are valid.
 pub fn verify_blocks(epoch: &Epoch, blocks: &[BlockSignatures]) -> Vec<bool> {
-    let shared_blocks = blocks.iter().filter(|block| !block.is_isolated);
+    verify_with(blocks, |blocks| {
+        verify_client_signatures(epoch, blocks.iter().flat_map(|block| block.signatures).collect())
+            && verify_in_batches(
+                &Vec::from_iter(blocks.iter().flat_map(|block| block.key_signatures)),
+                |batch| KeySignature::verify_batch(batch.iter().copied()),
+            )
+    })
+}
+
+/// Calls `are_valid` once for the blocks that are not isolated, and at most once more for each block.
+fn verify_with(
+    blocks: &[BlockSignatures],
+    mut are_valid: impl FnMut(&[&BlockSignatures]) -> bool,
+) -> Vec<bool> {
     let are_shared_valid =
-        verify_batches(epoch, shared_blocks.flat_map(|block| block.signatures).collect());
-    let verify_block = |block: &BlockSignatures| {
-        are_shared_valid && !block.is_isolated
-            || verify_batches(epoch, block.signatures.iter().collect())
-    };
-    blocks.iter().map(verify_block).collect()
+        are_valid(&Vec::from_iter(blocks.iter().filter(|block| !block.is_isolated)));
+    let results =
+        blocks.iter().map(|block| are_shared_valid && !block.is_isolated || are_valid(&[block]));
+    results.collect()
 }
 
 /// Returns, for each of `lists`, whether all signatures in its fragments are valid, or `None` if a
-/// submission is malformed or `ledger` lacks its signer. A key never changes, so a result holds in
-/// every state that knows the signers.
+/// submission is malformed or `ledger` lacks its signer or a statement. Neither a key nor a statement
+/// ever changes, so a valid list is so in every state.
 pub fn verify_fragment_signatures(
     ledger: &SharedLedger,
     lists: &[Vec<Arc<Fragment>>],
 ) -> Vec<Option<bool>> {
-    let lists = Vec::from_iter(lists.iter().map(|list| collect_signatures(ledger, list)));
-    let blocks = lists.iter().map(|signatures| BlockSignatures {
-        signatures: signatures.as_deref().unwrap_or_default(),
-        is_isolated: false,
-    });
     let epoch = ledger.read().epoch.clone();
+    let lists = Vec::from_iter(lists.iter().map(|list| collect_signatures(&epoch, ledger, list)));
+    let blocks = lists.iter().map(|list| {
+        list.as_ref().map_or_else(BlockSignatures::default, |(signatures, key_signatures)| {
+            BlockSignatures { signatures, key_signatures, is_isolated: false }
+        })
+    });
     let results = verify_blocks(&epoch, &Vec::from_iter(blocks));
-    zip(&lists, results)
-        .map(|(signatures, is_valid)| signatures.as_ref().map(|_| is_valid))
-        .collect()
+    zip(&lists, results).map(|(list, is_valid)| list.as_ref().map(|_| is_valid)).collect()
 }
 
 fn collect_signatures<'a>(
+    epoch: &Epoch,
     ledger: &SharedLedger,
     fragments: &'a [Arc<Fragment>],
-) -> Option<Vec<SignedMessage<'a>>> {
-    let mut signatures = Vec::new();
-    for submission in fragments.iter().flat_map(|fragment| iter_fragment_submissions(fragment)) {
-        let submission = submission?;
-        if submission.0.signature.is_some() {
-            signatures.extend(find_signed_message(&ledger.read(), &submission).ok()?);
+) -> Option<(Vec<SignedMessage<'a>>, Vec<KeySignature>)> {
+    // The ledger of a manifest can be in a version whose rules open no keyed commitment.
+    epoch.config().forbids_forged_evidence.then_some(())?;
+    let (mut signatures, mut key_signatures) = (Vec::new(), Vec::new());
+    let submissions = fragments.iter().flat_map(|fragment| iter_fragment_submissions(fragment));
+    for group in &submissions.chunks(PREFETCH_GROUP_SIZE) {
+        let (group, mut claims) = (group.collect::<Option<Vec<_>>>()?, Vec::new());
+        let ledger = ledger.read();
+        group.iter().for_each(|(submission, _)| ledger.prefetch_checks(&submission.body));
+        for encoded @ (submission, _) in &group {
+            if submission.signature.is_some() {
+                signatures.extend(find_signed_message(&ledger, encoded).ok()?);
+            }
+            if forbids_forged_evidence(epoch, &submission.body) {
+                ledger.append_claims(&submission.body, &mut claims)?;
+            }
         }
+        drop(ledger);
+        let opened = open_claims(epoch.config(), claims);
+        key_signatures.extend(opened.key_signatures.into_iter().map(|(_, signature)| signature));
     }
-    Some(signatures)
+    Some((signatures, key_signatures))
 }
 
-fn verify_batches(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {
-    if signatures.is_empty() {
-        return true;
-    }
-    let batch_count = signatures.len().div_ceil(MAX_BATCH_SIZE);
-    if batch_count > 1 {
+fn verify_client_signatures(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {
+    if signatures.len() > MAX_BATCH_SIZE {
         // This puts the signatures of one key in the same batch.
         let mut buckets = vec![Vec::new(); 256];
         for signed in signatures {
@@ -77,10 +102,40 @@ fn verify_batches(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {
         }
         signatures = buckets.concat();
     }
-    let batches: Vec<_> = signatures.chunks(signatures.len().div_ceil(batch_count)).collect();
-    let verify_batch = |batch: &&[&SignedMessage]| {
+    verify_in_batches(&signatures, |batch| {
         let batch: Vec<_> = batch.iter().map(|&&signed| signed).collect();
         epoch.identity().verify_signatures(Domain::Submission, &batch)
-    };
-    !map_items(&batches, batch_count > 1, verify_batch).contains(&false)
+    })
+}
+
+fn verify_in_batches<T: Sync>(
+    signatures: &[T],
+    verify_batch: impl Fn(&[T]) -> bool + Sync,
+) -> bool {
+    if signatures.is_empty() {
+        return true;
+    }
+    let batch_count = signatures.len().div_ceil(MAX_BATCH_SIZE);
+    let batches: Vec<_> = signatures.chunks(signatures.len().div_ceil(batch_count)).collect();
+    !map_items(&batches, batch_count > 1, |batch| verify_batch(batch)).contains(&false)
+}
+
+/// A failed batch never splits below one block, however many of its signatures are invalid.
+#[test]
+fn invalid_block_of_an_offender_takes_one_verification_and_spares_the_others() {
+    for (is_isolated, expected_sizes) in
+        [(true, vec![9, 1]), (false, [&[10][..], &[1; 10]].concat())]
+    {
+        let blocks = Vec::from_iter((0..10).map(|index| BlockSignatures {
+            is_isolated: is_isolated && index == 3,
+            ..BlockSignatures::default()
+        }));
+        let mut sizes = Vec::new();
+        let results = verify_with(&blocks, |batch| {
+            sizes.push(batch.len());
+            !batch.iter().any(|&block| std::ptr::eq(block, &blocks[3]))
+        });
+        assert_eq!(results, Vec::from_iter((0..10).map(|index| index != 3)));
+        assert_eq!(sizes, expected_sizes);
+    }
 }

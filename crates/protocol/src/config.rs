@@ -93,6 +93,8 @@ pub struct ProtocolConfig {
     pub has_compact_scheme: bool,
     /// `compact` evidence can have a key proof, without which a keyed commitment cannot be opened.
     pub has_keyed_commitments: bool,
+    /// Evidence that is valid but for the signature of its key proof voids its fragment.
+    pub forbids_forged_evidence: bool,
     /// One signature can cover many challenges.
     pub has_challenge_batches: bool,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
@@ -215,6 +217,7 @@ impl ProtocolConfig {
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
             has_keyed_commitments: version >= crate::compact::KEYED_COMMITMENT_VERSION,
+            forbids_forged_evidence: version >= 5,
             has_challenge_batches: version >= 3,
             offender_rounds: 256,
 

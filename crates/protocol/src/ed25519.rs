@@ -140,16 +140,8 @@ pub(crate) fn prefix_namespace(namespace: &[u8], message: &[u8]) -> Vec<u8> {
     [&[namespace.len() as u8], namespace, message].concat()
 }
 
-#[cfg(test)]
-thread_local! {
-    /// The calls of [`verify_batch`] on this thread.
-    pub(crate) static CHECK_COUNT: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-}
-
 /// Returns whether every signature of `batch` is valid in `namespace`.
 pub(crate) fn verify_batch(namespace: &[u8], batch: &[SignedMessage]) -> bool {
-    #[cfg(test)]
-    CHECK_COUNT.set(CHECK_COUNT.get() + 1);
     if lacks_ifma() {
         return verify_with_reference(namespace, batch);
     }

@@ -72,6 +72,14 @@ pub fn verify_evidence_batch<'a>(
     config: &ProtocolConfig,
     claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
 ) -> Vec<bool> {
+    open_claims(config, claims).into_results()
+}
+
+/// Is [`verify_evidence_batch`], but leaves the signatures of key proofs to the caller.
+pub fn open_claims<'a>(
+    config: &ProtocolConfig,
+    claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
+) -> compact::OpenedClaims {
     verify_claims(&config.parameters, config.has_keyed_commitments, claims)
 }
 
@@ -79,13 +87,20 @@ fn verify_claims<'a>(
     parameters: &Parameters,
     allows_key_proof: bool,
     claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
-) -> Vec<bool> {
+) -> compact::OpenedClaims {
     let mut verifier = OpeningVerifier::default();
     for (statement, evidence) in claims {
         match (statement.scheme, evidence) {
             (ProofScheme::Compact, Evidence::Compact(openings)) => {
-                let leaf_indexes = statement.iter_sample_leaves(parameters);
-                verifier.push_openings(&statement, leaf_indexes, &openings.0, allows_key_proof);
+                let token = statement.compute_token();
+                let leaf_indexes = statement.draw_leaves(parameters, token);
+                verifier.push_openings(
+                    &statement,
+                    token,
+                    leaf_indexes,
+                    &openings.0,
+                    allows_key_proof,
+                );
             }
             (ProofScheme::Token, Evidence::Token(token)) => {
                 verifier.push_result(*token == statement.compute_token());
@@ -195,7 +210,7 @@ impl Statement {
     /// statements, use [`verify_evidence_batch`].
     #[must_use]
     pub fn verify_evidence(&self, parameters: &Parameters, evidence: &Evidence) -> bool {
-        verify_claims(parameters, true, [(*self, evidence)]) == [true]
+        verify_claims(parameters, true, [(*self, evidence)]).into_results() == [true]
     }
 
     /// Returns the offsets of the chunks that `merkle` evidence opens.
@@ -204,7 +219,7 @@ impl Statement {
         parameters: &Parameters,
     ) -> impl Iterator<Item = u64> + use<> {
         let chunk_count = self.content.size_bytes.div_ceil(CHUNK_BYTES).max(1);
-        self.iter_samples(parameters.merkle_sample_count, chunk_count)
+        Self::iter_samples(self.compute_token(), parameters.merkle_sample_count, chunk_count)
             .map(|chunk_index| chunk_index * CHUNK_BYTES)
     }
 
@@ -214,21 +229,29 @@ impl Statement {
         &self,
         parameters: &Parameters,
     ) -> impl ExactSizeIterator<Item = u64> + use<> {
+        self.draw_leaves(parameters, self.compute_token())
+    }
+
+    fn draw_leaves(
+        &self,
+        parameters: &Parameters,
+        token: Digest,
+    ) -> impl ExactSizeIterator<Item = u64> + use<> {
         let sample_count = match self.obligation {
             Obligation::Proof { .. } => parameters.proof_sample_count,
             Obligation::Response { .. } => parameters.response_sample_count,
         };
         let leaf_count = compact::count_nodes(self.content.size_bytes, 0);
-        self.iter_samples(sample_count.unwrap_or(0), leaf_count)
+        Self::iter_samples(token, sample_count.unwrap_or(0), leaf_count)
     }
 
     /// Draws `sample_count` indexes below `unit_count`, with replacement.
     fn iter_samples(
-        &self,
+        token: Digest,
         sample_count: u32,
         unit_count: u64,
     ) -> impl ExactSizeIterator<Item = u64> + use<> {
-        let mut stream = blake3::Hasher::new_keyed(&self.compute_token().0).finalize_xof();
+        let mut stream = blake3::Hasher::new_keyed(&token.0).finalize_xof();
         let mut words = [[0; 8]; 8];
         (0..sample_count as usize).map(move |sample_index| {
             // One compression yields 8 words.

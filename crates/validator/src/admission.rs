@@ -2,13 +2,16 @@
 
 mod challenge_allowance;
 mod challenge_reserve;
+mod forged_evidence;
 mod forwarding;
 mod response;
 
 use std::iter::zip;
 use std::sync::{Arc, Mutex};
 
-use proofledger_ledger::{ItemCheck, Ledger, SharedLedger, may_take_effect};
+use proofledger_ledger::{
+    ItemCheck, Ledger, SharedLedger, forbids_forged_evidence, may_take_effect,
+};
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{
     Domain, Epoch, KeyIndex, OpenChallenge, OrderedSubmission, PublicKey, Round, Signature,
@@ -45,6 +48,8 @@ struct Inspection<'a> {
     signer_key: Result<Option<PublicKey>, Rejection>,
     /// One per item.
     checks: Vec<ItemCheck>,
+    /// Only the admissible items may be ordered, because another is or may be forged.
+    omits_items: bool,
     /// The challenge that a response answers.
     terms: Option<OpenChallenge>,
     priority: Priority,
@@ -138,15 +143,19 @@ impl Admission {
                 SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
                 _ => batches.len(),
             });
-            let Inspection { period_deadline, key_index, .. } = inspection;
+            let Inspection { period_deadline, key_index, omits_items, .. } = inspection;
             let Inspection { body, signature, signer_key, mut checks, terms, priority, .. } =
                 inspection;
             if let Some(batch_index) = batch_index {
                 if batch_index == batches.len() {
                     batches.push(pending.create_batch(body, priority));
                 }
-                let encoding = OrderedSubmission::encode_parts(body, signature, key_index);
-                batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
+                if omits_items {
+                    batches[batch_index].add_admissible_proofs(body, &checks);
+                } else {
+                    let encoding = OrderedSubmission::encode_parts(body, signature, key_index);
+                    batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
+                }
             } else if let Err(reason) = signer_key {
                 // Shedding must not keep a customer from confirming the challenges that are filed.
                 let is_kept = |check: &ItemCheck| match reason {
@@ -226,11 +235,18 @@ impl Admission {
         let pending_checks = ledger.prepare_checks(submissions.clone().map(|(body, ..)| body));
         let mut inspections: Vec<_> =
             submissions.map(|submission| Inspection::new(&ledger, submission)).collect();
-        let commit_round = ledger.get_status().commit_round;
+        let (commit_round, epoch) = (ledger.get_status().commit_round, ledger.epoch().clone());
         drop(ledger);
-        let mut checks = pending_checks.verify_evidence().into_iter();
+        let (checks, forged_indexes) = pending_checks.find_forged_evidence();
+        let mut start = 0;
         for inspection in &mut inspections {
-            inspection.checks.extend(checks.by_ref().take(inspection.body.count_items()));
+            let end = start + inspection.body.count_items();
+            inspection.checks.extend(&checks[start..end]);
+            if end > start + 1 && forbids_forged_evidence(&epoch, inspection.body) {
+                let count_before = |end| forged_indexes.partition_point(|&index| index < end);
+                inspection.exclude_forged_evidence(count_before(end) > count_before(start));
+            }
+            start = end;
         }
         (inspections, commit_round)
     }
@@ -328,6 +344,7 @@ impl<'a> Inspection<'a> {
                 .and_then(|(owner, index)| Some(ledger.get_key(owner, index)?.public_key)),
             signer_key: ledger.find_required_key(body, signature.map(|_| key_index)),
             checks: Vec::new(),
+            omits_items: false,
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),
             has_spare_openings: body.get_customer().is_some_and(|id| ledger.has_spare_openings(id)),

@@ -60,3 +60,15 @@ pub fn is_corrupt(evidence: &Evidence) -> bool {
         _ => *evidence == Evidence::Token(Digest::default()),
     }
 }
+
+/// Returns whether `evidence` differs from `valid`, but only in the signature of a key proof.
+pub fn is_forged(evidence: &Evidence, valid: &Evidence, content: SlotContent) -> bool {
+    let (Evidence::Compact(actual), Evidence::Compact(valid)) = (evidence, valid) else {
+        return false;
+    };
+    let start = valid.0.len().saturating_sub(size_of::<proofledger_types::Signature>());
+    content == *KEYED_CONTENT
+        && actual.0.len() == valid.0.len()
+        && actual.0[..start] == valid.0[..start]
+        && actual != valid
+}

@@ -135,7 +135,9 @@ fn is_proved_from_published_evidence(content: SlotContent) -> bool {
     let Evidence::Compact(LeafOpenings(bytes)) = &evidence else { unreachable!() };
     let openings = Evidence::Compact(LeafOpenings(bytes[..8 * 32].into()));
     let bodies = [&evidence, &openings].map(|evidence| build_small_proof(1, evidence));
-    assert!(!commit_unsigned(&mut harness, &bodies));
+    for body in bodies {
+        commit_unsigned(&mut harness, &[body]);
+    }
     harness.certify_each_round(Round(220));
     !harness.list_missing_slots(1).contains(&0)
 }
@@ -165,6 +167,24 @@ fn unkeyed_commitment_needs_the_masked_leaves_but_not_their_key() {
         .for_each(|body| harness.assert_rejected(body, Rejection::InvalidEvidence));
     harness.settle_period(&damaged_proofs);
     assert!(harness.list_missing_slots(0).contains(&0));
+}
+
+#[test]
+fn forged_key_proof_voids_its_fragment_from_version_5_and_a_damaged_opening_never() {
+    let content = compute_header(&SMALL_FILE).compute_keyed_content();
+    for (version, has_damaged_opening) in [(4, false), (5, false), (5, true)] {
+        let (mut harness, valid) = start_small_slot(version, content, &SMALL_FILE);
+        let Evidence::Compact(mut forged) = valid.clone() else { unreachable!() };
+        forged.0.last_chunk_mut::<32>().unwrap()[0] ^= 1;
+        forged.0[0] ^= u8::from(has_damaged_opening);
+        let bodies = [Evidence::Compact(forged), valid].map(|each| build_small_proof(0, &each));
+        harness.assert_rejected(&bodies[0], Rejection::InvalidEvidence);
+        let is_voided = version == 5 && !has_damaged_opening;
+        assert_eq!(commit_unsigned(&mut harness, &bodies[..1]), is_voided);
+        assert!(harness.check_item(&bodies[1]).is_admissible());
+        assert_eq!(commit_unsigned(&mut harness, &bodies), is_voided);
+        assert_eq!(harness.check_item(&bodies[1]).is_admissible(), is_voided);
+    }
 }
 
 /// Validators of release 0.3.0 evaluate version 3 too.

@@ -30,17 +30,29 @@ impl KeyProof {
         compute_keyed_commitment(unkeyed, self.public_key) == commitment
     }
 
-    /// Returns whether each proof has a valid signature of its token.
-    pub(super) fn verify_signatures(claims: &[(Self, Digest)]) -> Vec<bool> {
-        let messages = Vec::from_iter(claims.iter().map(|(proof, token)| SignedMessage {
-            public_key: proof.public_key,
+    pub(super) fn to_signature(&self, token: Digest) -> KeySignature {
+        KeySignature { public_key: self.public_key, token, signature: self.signature }
+    }
+}
+
+/// The part of a key proof that takes most of the time to verify.
+#[derive(Clone, Copy, Debug)]
+pub struct KeySignature {
+    public_key: PublicKey,
+    token: Digest,
+    signature: Signature,
+}
+
+impl KeySignature {
+    /// Returns whether all of `signatures` are valid, from one batch verification.
+    #[must_use]
+    pub fn verify_batch<'a>(signatures: impl IntoIterator<Item = &'a Self>) -> bool {
+        let to_message = |&Self { public_key, ref token, signature }: &'a Self| SignedMessage {
+            public_key,
             message: &token.0,
-            signature: proof.signature,
-        }));
-        if verify_batch(NAMESPACE, &messages) {
-            return vec![true; claims.len()];
-        }
-        messages.chunks(1).map(|message| verify_batch(NAMESPACE, message)).collect()
+            signature,
+        };
+        verify_batch(NAMESPACE, &Vec::from_iter(signatures.into_iter().map(to_message)))
     }
 }
 
@@ -83,44 +95,6 @@ impl FileKeys {
             root: *unkeyed.0.last_chunk().expect("a commitment has 32 bytes"),
             public_key: PublicKey(verifying_key.to_bytes()),
             signature: Signature(raw_sign::<Sha512>(&secret, &message, &verifying_key).to_bytes()),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proofledger_expected_failure::expect_failure;
-
-    use super::*;
-    use crate::ed25519::CHECK_COUNT;
-
-    /// Returns the signature checks for 200 key proofs, of which the first `invalid_count` sign another token.
-    fn count_signature_checks(invalid_count: u8) -> usize {
-        let (keys, _) = FileKeys::derive(&b"file"[..]).unwrap();
-        let claims = Vec::from_iter((0..200).map(|index| {
-            let token = Digest([index; 32]);
-            let signed_token = if index < invalid_count { Digest([u8::MAX; 32]) } else { token };
-            (keys.build_key_proof(Digest::default(), signed_token), token)
-        }));
-        CHECK_COUNT.set(0);
-        let results = KeyProof::verify_signatures(&claims);
-        assert_eq!(results, Vec::from_iter((0..200).map(|index| index >= invalid_count)));
-        CHECK_COUNT.get()
-    }
-
-    #[test]
-    fn valid_key_proofs_share_one_signature_check() {
-        assert_eq!(count_signature_checks(0), 1);
-    }
-
-    /// A single check takes five times as long as a signature in a batch. The limit allows a bisection.
-    #[test]
-    fn known_issue_invalid_key_proofs_cause_a_single_check_of_every_signature() {
-        for invalid_count in [1, 200] {
-            let check_count = count_signature_checks(invalid_count);
-            expect_failure("signature checks", || {
-                assert!(check_count <= 20, "200 key proofs take {check_count} signature checks");
-            });
         }
     }
 }

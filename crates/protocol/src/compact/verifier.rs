@@ -3,8 +3,8 @@
 use std::cmp::Reverse;
 
 use super::{
-    KeyProof, LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes, hash_nodes,
-    write_position,
+    KeyProof, KeySignature, LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes,
+    hash_nodes, write_position,
 };
 use crate::{Digest, Statement, decode};
 
@@ -23,10 +23,36 @@ struct Lane<'a> {
 pub struct OpeningVerifier<'a> {
     lanes: Vec<Lane<'a>>,
     results: Vec<bool>,
-    /// The key proofs whose signatures await verification, each with the signed token.
-    key_proofs: Vec<(KeyProof, Digest)>,
-    /// The claim of each of `key_proofs`.
-    keyed_claim_indexes: Vec<usize>,
+    key_signatures: Vec<(usize, KeySignature)>,
+}
+
+/// Claims whose evidence is verified, except for the signatures of key proofs.
+pub struct OpenedClaims {
+    /// One per claim.
+    pub results: Vec<bool>,
+    /// The signature that each true result still needs, if any, by ascending index of its claim.
+    pub key_signatures: Vec<(usize, KeySignature)>,
+}
+
+impl OpenedClaims {
+    /// Verifies the signatures, and returns the indexes of the claims that they make false.
+    pub fn verify_key_signatures(&mut self) -> Vec<usize> {
+        let mut invalid = std::mem::take(&mut self.key_signatures);
+        if KeySignature::verify_batch(invalid.iter().map(|(_, signature)| signature)) {
+            return Vec::new();
+        }
+        if invalid.len() > 1 {
+            invalid.retain(|(_, signature)| !KeySignature::verify_batch([signature]));
+        }
+        invalid.iter().for_each(|&(index, _)| self.results[index] = false);
+        invalid.into_iter().map(|(index, _)| index).collect()
+    }
+
+    /// Returns whether each claim is valid.
+    pub fn into_results(mut self) -> Vec<bool> {
+        self.verify_key_signatures();
+        self.results
+    }
 }
 
 impl<'a> OpeningVerifier<'a> {
@@ -35,11 +61,13 @@ impl<'a> OpeningVerifier<'a> {
         self.results.push(is_valid);
     }
 
-    /// Adds the claim that `evidence` holds exactly the openings of `leaf_indexes` for `statement`.
+    /// Adds the claim that `evidence` holds exactly the openings of `leaf_indexes` for `statement`,
+    /// which has `token`.
     /// If `allows_key_proof`, one can follow them, which shows that the commitment is keyed.
     pub fn push_openings(
         &mut self,
         statement: &Statement,
+        token: Digest,
         leaf_indexes: impl ExactSizeIterator<Item = u64>,
         evidence: &'a [u8],
         allows_key_proof: bool,
@@ -60,8 +88,7 @@ impl<'a> OpeningVerifier<'a> {
                 return self.push_result(false);
             };
             root = proof.root;
-            self.key_proofs.push((proof, statement.compute_token()));
-            self.keyed_claim_indexes.push(claim_index);
+            self.key_signatures.push((claim_index, proof.to_signature(token)));
         }
         self.push_result(true);
         for (leaf_index, opening) in leaf_indexes.zip(openings.chunks_exact(opening_bytes)) {
@@ -74,17 +101,13 @@ impl<'a> OpeningVerifier<'a> {
         }
     }
 
-    pub fn finish(mut self) -> Vec<bool> {
+    pub fn finish(mut self) -> OpenedClaims {
         if !self.lanes.is_empty() {
             self.verify_lanes();
         }
-        if !self.key_proofs.is_empty() {
-            let results = KeyProof::verify_signatures(&self.key_proofs);
-            for (&claim_index, is_valid) in self.keyed_claim_indexes.iter().zip(results) {
-                self.results[claim_index] &= is_valid;
-            }
-        }
-        self.results
+        let Self { results, mut key_signatures, .. } = self;
+        key_signatures.retain(|&(claim_index, _)| results[claim_index]);
+        OpenedClaims { results, key_signatures }
     }
 
     fn verify_lanes(&mut self) {

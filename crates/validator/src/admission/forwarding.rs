@@ -45,7 +45,9 @@ impl Admission {
                 })
                 .unzip();
         self.verify_signatures(&mut inspections);
-        for (encoding, Inspection { body, signer_key, checks, .. }) in zip(encodings, inspections) {
+        for (encoding, Inspection { body, signer_key, checks, omits_items, .. }) in
+            zip(encodings, inspections)
+        {
             if signer_key.is_err() {
                 pending.forged_bytes += encoding.len();
                 continue;
@@ -53,7 +55,10 @@ impl Admission {
             let mut batch = Batch::new(body, Priority::Forwarded);
             // Without `terms`, a response is pending only while the challenge that it names is open.
             // It cannot count afterwards, and the rest of its opening may close only after the promise.
-            batch.add_submission(body, encoding.clone(), &checks, None);
+            match omits_items {
+                true => batch.add_admissible_proofs(body, &checks),
+                false => batch.add_submission(body, encoding.clone(), &checks, None),
+            }
             pending.batches.push(batch);
         }
         pending

@@ -1,4 +1,4 @@
-//! The largest validators verify the client signatures of listed fragments, and attest that in their
+//! The largest validators verify the client signatures and key proofs of listed fragments, and attest that in their
 //! blocks. Once more than 1/3 of stake has attested a list, one honest validator has verified it, so
 //! evaluation need not. `docs/streams.md` has the rules.
 //!
@@ -81,13 +81,12 @@ pub struct SignatureCheck {
     lists: Vec<Vec<Arc<Fragment>>>,
 }
 
-/// Whether all signatures in each block's list are valid. An undecided list is absent.
-pub type CheckedLists = Vec<(BlockRef, bool)>;
+/// Whether all signatures in each block's list are valid, or `None` if the ledger cannot tell yet.
+pub type CheckedLists = Vec<(BlockRef, Option<bool>)>;
 
 impl SignatureCheck {
     pub fn run(&self, ledger: &SharedLedger) -> CheckedLists {
-        let results = self.blocks.iter().zip(verify_fragment_signatures(ledger, &self.lists));
-        results.filter_map(|(&block, is_valid)| Some((block, is_valid?))).collect()
+        self.blocks.iter().copied().zip(verify_fragment_signatures(ledger, &self.lists)).collect()
     }
 }
 
@@ -228,7 +227,9 @@ impl Attestations {
         for (block, is_valid) in results {
             let Some(author) = self.authors.get_mut(block.author.to_usize()) else { continue };
             match author.find_list(block.round).filter(|list| list.block == block) {
-                Some(list) if is_valid => list.check_state = CheckState::Valid,
+                Some(list) if is_valid == Some(true) => list.check_state = CheckState::Valid,
+                // A response can precede the own evaluation of its challenge.
+                Some(list) if is_valid.is_none() => list.check_state = CheckState::Voted,
                 Some(_) => author.is_offender = true,
                 None => {}
             }

@@ -13,6 +13,7 @@ mod epochs;
 mod fetching;
 mod floor_deadlock;
 mod follower;
+mod key_proofs;
 mod keys;
 mod late_announcement;
 mod overload;

@@ -41,7 +41,7 @@ impl Attestations {
         blocks.iter().for_each(|&block| self.handle_vote(block));
         let check = self.take_check(Round(round), |_| false, |_, _| Some(Vec::new()));
         let blocks = check.map(|check| check.blocks).unwrap_or_default();
-        self.handle_checked(blocks.iter().map(|&block| (block, is_valid)).collect());
+        self.handle_checked(blocks.iter().map(|&block| (block, Some(is_valid))).collect());
         blocks
     }
 }

@@ -167,29 +167,26 @@ impl ReferenceLedger {
         build_evidence(parameters, &terms.to_statement(content, parameters.proof_scheme))
     }
 
+    /// Returns the statement of `challenge`, if it is seeded and not closed.
+    pub(super) fn find_open_statement(&self, challenge: ChallengeId) -> Option<Statement> {
+        let &Challenge { miss, seed, .. } = self.challenges.get(challenge.to_usize())?;
+        let seed = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)?;
+        let (obligation, content) =
+            (Obligation::Response { challenge }, self.slots[miss.slot.to_usize()].content);
+        let statement =
+            Statement::new(obligation, seed, content, self.epoch.parameters().proof_scheme);
+        Some(Statement { shared_slot: Some(miss.slot), ..statement })
+    }
+
     pub(super) fn apply_response(
         &mut self,
         challenge: ChallengeId,
         evidence: Evidence,
         is_delayed: bool,
     ) {
-        let Some(named @ &Challenge { miss, seed, is_answered, .. }) =
-            self.challenges.get(challenge.to_usize())
-        else {
-            return;
-        };
-        let Some(seed) = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)
-        else {
-            return;
-        };
-        let (first, content) = (named.get_first(), self.slots[miss.slot.to_usize()].content);
-        let mut statement = Statement::new(
-            Obligation::Response { challenge },
-            seed,
-            content,
-            self.epoch.parameters().proof_scheme,
-        );
-        statement.shared_slot = Some(miss.slot);
+        let Some(statement) = self.find_open_statement(challenge) else { return };
+        let named @ &Challenge { is_answered, .. } = &self.challenges[challenge.to_usize()];
+        let first = named.get_first();
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
             if is_delayed && !is_answered {
                 let window_rounds = self.epoch.parameters().response_window_rounds;

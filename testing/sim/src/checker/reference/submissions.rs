@@ -3,12 +3,48 @@
 use proofledger_types::*;
 
 use super::ReferenceLedger;
+use crate::slots::is_forged;
 
 impl ReferenceLedger {
     /// Returns the bodies in `fragment`, unless it is ignored.
     pub(super) fn authenticate_fragment(&self, fragment: &Fragment) -> Option<Vec<SubmissionBody>> {
         let submissions = fragment.submissions.iter().map(|bytes| decode(bytes).ok());
-        self.authenticate_submissions(submissions.collect::<Option<_>>()?)
+        let bodies = self.authenticate_submissions(submissions.collect::<Option<_>>()?)?;
+        (!bodies.iter().any(|body| self.has_forged_evidence(body))).then_some(bodies)
+    }
+
+    /// Returns whether an item of `body` could count but for the signature of its key proof.
+    fn has_forged_evidence(&self, body: &SubmissionBody) -> bool {
+        match *body {
+            SubmissionBody::Proofs { period, ref proofs, .. } if period == self.period => {
+                proofs.iter().any(|&SlotProof { slot, ref evidence }| {
+                    let (state, obligation) =
+                        (&self.slots[slot.to_usize()], Obligation::Proof { slot, period });
+                    let valid = self.build_evidence(obligation, slot, self.period_seed);
+                    state.owner.is_some()
+                        && !state.is_proved
+                        && is_forged(evidence, &valid, state.content)
+                })
+            }
+            SubmissionBody::Response { challenge, ref evidence, .. } => {
+                self.find_open_statement(challenge).is_some_and(|statement| {
+                    let valid = crate::slots::build_evidence(self.epoch.parameters(), &statement);
+                    !self.challenges[challenge.to_usize()].is_answered
+                        && is_forged(evidence, &valid, statement.content)
+                })
+            }
+            SubmissionBody::Acceptances { period, ref acceptances, .. }
+                if period == self.period =>
+            {
+                acceptances.iter().any(|SlotAcceptance { slot, sequence, evidence }| {
+                    let offer = self.iter_offers().find(|offer| offer.slot == *slot);
+                    offer.filter(|offer| offer.sequence == *sequence).is_some_and(|offer| {
+                        is_forged(evidence, &self.build_acceptance(offer).evidence, offer.content)
+                    })
+                })
+            }
+            _ => false,
+        }
     }
 
     pub(super) fn authenticate_submissions(
