@@ -1,4 +1,5 @@
-//! Which validators are sending the host so much that an answer may only be waiting for the link.
+//! When each validator last sent the host anything, and whether it sends so much that an answer may only
+//! be waiting for the link.
 
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ struct Meter {
     window_end: Duration,
     byte_count: usize,
     busy_until: Duration,
+    answered_at: Duration,
 }
 
 pub struct DownloadRates([Mutex<Meter>; MAX_VALIDATORS]);
@@ -31,10 +33,19 @@ impl DownloadRates {
         if now >= meter.window_end {
             (meter.window_end, meter.byte_count) = (now + WINDOW, 0);
         }
-        meter.byte_count += byte_count;
+        (meter.byte_count, meter.answered_at) = (meter.byte_count + byte_count, now);
         if meter.byte_count >= BUSY_BYTES {
             (meter.window_end, meter.busy_until) = (now, now + WINDOW);
         }
+    }
+
+    pub fn record_answer(&self, now: Duration, validator: ValidatorId) {
+        self.0[validator.to_usize()].lock().answered_at = now;
+    }
+
+    /// Returns when anything last arrived from `validator`.
+    pub fn get_answer_time(&self, validator: ValidatorId) -> Duration {
+        self.0[validator.to_usize()].lock().answered_at
     }
 
     pub fn is_busy(&self, now: Duration, validator: ValidatorId) -> bool {

@@ -47,6 +47,22 @@ impl Route {
         usable.take_while(move |entry| entry.0 <= max_ping).map(|entry| entry.1)
     }
 
+    /// Groups the usable validators that pass `is_target` by their pings, and draws one of each group.
+    /// The nearest comes first.
+    pub fn iter_by_distance(
+        &self,
+        view: &NetworkView,
+        is_target: impl Fn(&ValidatorId) -> bool,
+    ) -> impl Iterator<Item = ValidatorId> {
+        let is_usable = move |entry: &&(_, _)| self.is_usable(view, entry.1) && is_target(&entry.1);
+        let mut usable = view.pings.iter().filter(is_usable).peekable();
+        std::iter::from_fn(move || {
+            let max_ping = usable.peek()?.0 + NEARBY_MARGIN;
+            let group = std::iter::from_fn(|| usable.next_if(|entry| entry.0 <= max_ping));
+            self.draw_uniformly(0, group.map(|entry| entry.1))
+        })
+    }
+
     /// Draws uniformly. With the same `nonce`, the result changes only when it leaves `candidates`
     /// or is displaced by a new one (rendezvous hashing).
     pub fn draw_uniformly(

@@ -16,8 +16,8 @@ use proofledger_types::api::{ItemResult, LoadTable, Rejection};
 use proofledger_types::{Obligation, QueueDelay, Round, ValidatorId};
 use smallvec::SmallVec;
 
-use self::copies::CopyWindow;
-use self::fallback::Fallback;
+use self::copies::{Check, CopyBudget, PROBE_TIMEOUT};
+use self::fallback::{Fallback, Lateness};
 use self::load::LoadView;
 use self::report::Report;
 use self::uplink::Uplink;
@@ -57,10 +57,8 @@ enum Step {
     Queued(QueueKey),
     /// It is queued again at `step_end`.
     Backoff,
-    /// It times out at `step_end`.
+    /// Its next [check](copies) starts at `step_end`.
     Sent,
-    /// It has timed out, and waits for this validator's load table until `step_end`.
-    Checking(ValidatorId),
     /// A plain receipt has stopped the timer, and a status has to confirm it.
     Receipted,
 }
@@ -75,6 +73,8 @@ struct Transfer {
     /// A lower bound on the round at `ready_at`.
     ready_round: Round,
     sent_at: Duration,
+    /// How long the bytes that were then in flight may have delayed that send.
+    link_delay: Duration,
     step: Step,
     step_end: Duration,
     /// The key in `Sender::timers`.
@@ -82,14 +82,14 @@ struct Transfer {
     delivery: Delivery,
     /// The results of each validator that has answered.
     answers: Vec<(ValidatorId, SmallVec<[ItemResult; 1]>)>,
-    /// The target of the last send that was no copy.
+    /// The first target of the last send.
     validator: ValidatorId,
+    /// The validators whose delay or plain receipt has caused a copy.
+    late_validators: Targets,
     /// The time of the last plain receipt that no status has contradicted.
     receipted_at: Option<Duration>,
-    /// Its fallback has started.
-    is_overdue: bool,
-    timeout_count: u32,
-    /// The load tables requested since the last send.
+    lateness: Lateness,
+    /// The checks since the last send.
     check_count: u32,
     is_in_flight: bool,
 }
@@ -106,16 +106,10 @@ pub(super) struct Sender {
     next_id: BatchId,
     queue: BTreeSet<(QueueKey, BatchId)>,
     timers: BTreeSet<(Duration, BatchId)>,
-    /// The batches that wait for each validator's load table.
-    checks: BTreeSet<(ValidatorId, BatchId)>,
-    /// The batches near their deadline, until a table shows that and an idle network.
-    urgent_checks: BTreeSet<BatchId>,
-    /// A batch near its deadline needs load tables from more than 1/3 of stake.
-    needs_wide_query: bool,
-    next_wide_query_at: Duration,
+    checks: BTreeMap<BatchId, Check>,
     load: LoadView,
     uplink: Uplink,
-    copies: CopyWindow,
+    copy_budget: CopyBudget,
     fallback: Fallback,
 }
 
@@ -130,13 +124,10 @@ impl Sender {
             next_id: 0,
             queue: BTreeSet::new(),
             timers: BTreeSet::new(),
-            checks: BTreeSet::new(),
-            urgent_checks: BTreeSet::new(),
-            needs_wide_query: false,
-            next_wide_query_at: Duration::ZERO,
+            checks: BTreeMap::new(),
             load: LoadView::default(),
             uplink: Uplink::default(),
-            copies: CopyWindow::default(),
+            copy_budget: CopyBudget::default(),
             fallback: Fallback::default(),
         }
     }
@@ -159,15 +150,16 @@ impl Sender {
             ready_at: now,
             ready_round: view.clock.head.commit_round,
             sent_at: now,
+            link_delay: Duration::ZERO,
             step: Step::Queued((deadline.priority_round, now)),
             step_end: Duration::MAX,
             timer_at: Duration::MAX,
             delivery: Delivery::default(),
             answers: Vec::new(),
             validator: ValidatorId(0),
+            late_validators: Targets::new(),
             receipted_at: None,
-            is_overdue: false,
-            timeout_count: 0,
+            lateness: Lateness::default(),
             check_count: 0,
             is_in_flight: false,
         };
@@ -182,8 +174,6 @@ impl Sender {
             let mut transfer = self.transfers.remove(&id).expect("it was just found");
             self.retained_bytes -= transfer.batch.byte_count;
             self.timers.remove(&(transfer.timer_at, id));
-            self.urgent_checks.remove(&id);
-            self.copies.remove_batch(id);
             self.fallback.remove_batch(id);
             self.set_step(id, &mut transfer, Step::Receipted, Duration::MAX);
             self.set_in_flight(&mut transfer, false);
@@ -206,16 +196,13 @@ impl Sender {
     }
 
     fn set_step(&mut self, id: BatchId, transfer: &mut Transfer, step: Step, end: Duration) {
-        match std::mem::replace(&mut transfer.step, step) {
-            Step::Queued(key) => _ = self.queue.remove(&(key, id)),
-            Step::Checking(source) => _ = self.checks.remove(&(source, id)),
-            _ => {}
+        if let Step::Queued(key) = std::mem::replace(&mut transfer.step, step) {
+            self.queue.remove(&(key, id));
         }
-        match step {
-            Step::Queued(key) => _ = self.queue.insert((key, id)),
-            Step::Checking(source) => _ = self.checks.insert((source, id)),
-            _ => {}
+        if let Step::Queued(key) = step {
+            self.queue.insert((key, id));
         }
+        self.checks.remove(&id);
         transfer.step_end = end;
     }
 
@@ -236,13 +223,13 @@ impl Sender {
         targets: &[ValidatorId],
     ) {
         let expects_certified_receipt = now < transfer.deadline.certifiable_until;
-        let timeout = view.get_timeout(expects_certified_receipt) + self.uplink.get_queue_time();
-        let timeout = timeout * (1 << transfer.timeout_count.min(3));
-        let timeout_at = self.limit_timeout(Context { now, view }, transfer, now + timeout);
-        self.set_step(id, transfer, Step::Sent, timeout_at);
-        if !targets.is_empty() {
-            self.set_in_flight(transfer, true);
+        let doubling_count = transfer.late_validators.len().saturating_sub(1).min(3);
+        let timeout = view.get_timeout(expects_certified_receipt) * (1 << doubling_count);
+        self.set_step(id, transfer, Step::Sent, now + timeout - PROBE_TIMEOUT);
+        if let Some(&validator) = targets.first() {
+            (transfer.validator, transfer.link_delay) = (validator, self.uplink.get_queue_time());
             (transfer.sent_at, transfer.check_count) = (now, 0);
+            self.set_in_flight(transfer, true);
         }
         for &validator in targets {
             transfer.delivery.record_send(validator);
@@ -261,11 +248,6 @@ impl Sender {
 
     /// Sends what the windows allow, in deadline order. Returns when to call `handle_timeout`.
     pub fn send_queued(&mut self, context: Context) -> Duration {
-        while let Some(id) = self.copies.pop_waiting() {
-            self.update_transfer(context, id, |sender, transfer| {
-                sender.decide_retry(context, id, transfer);
-            });
-        }
         while let Some(&(_, id)) = self.queue.first().filter(|_| self.uplink.has_room(context.now))
         {
             let Transfer { batch, delivery, .. } = &*self.transfers[&id];
@@ -277,31 +259,33 @@ impl Sender {
                 let is_response = matches!(obligation, Obligation::Response { .. });
                 let choice =
                     self.load.choose_validator(context, &self.route, byte_counts, is_response);
+                // A false table can exclude every validator that has room.
+                let is_urgent = context.now >= self.get_urgent_time(context, &self.transfers[&id]);
+                let choice = choice.or_else(|| {
+                    let find_any =
+                        || self.load.find_unsaturated(context, &self.route, byte_counts.0);
+                    is_urgent.then(find_any).flatten()
+                });
+                if choice.is_some() {
+                    self.copy_budget.record_first_send();
+                }
                 choice.map(|validator| Targets::from_slice(&[validator]))
             };
-            let Some(targets) = targets else {
-                // A false table can exclude every validator that has room.
-                self.needs_wide_query |=
-                    context.now >= self.get_urgent_time(context, &self.transfers[&id]);
-                break;
-            };
+            let Some(targets) = targets else { break };
             self.uplink.defer_probe(context.now);
             self.update_transfer(context, id, |sender, transfer| {
-                transfer.validator = *targets.first().unwrap_or(&transfer.validator);
                 sender.send_batch(context, id, transfer, &targets);
             });
         }
         if self.load.take_refresh_request(context.now) {
             // Drawn by stake, so that the preferred validator cannot keep the others looking busy.
-            let source = self.draw_table_source(context);
-            self.actions.push(Action::QueryLoad(source));
+            let source = self.route.iter_by_stake(context.view, context.now.as_secs()).next();
+            self.actions.extend(source.map(Action::QueryLoad));
         }
-        self.query_third_of_stake(context);
         let poll_at = self.poll_validators(context);
-        let query_at = self.needs_wide_query.then_some(self.next_wide_query_at);
         let retry_at = self.queue.first().map(|_| context.now + context.view.timing.round_interval);
         let timer_at = self.timers.first().map(|timer| timer.0);
-        [poll_at, query_at, retry_at, timer_at].into_iter().flatten().min().unwrap_or(Duration::MAX)
+        [poll_at, retry_at, timer_at].into_iter().flatten().min().unwrap_or(Duration::MAX)
     }
 
     pub fn retain_attempt(&mut self, attempt: &Attempt) -> bool {
@@ -332,23 +316,21 @@ impl Sender {
             self.uplink.record_receipt(now, attempt, link_latency);
         }
         window.flight_bytes -= byte_count;
+        if !is_refused(Rejection::NotReady) {
+            view.download_rates.record_answer(now, attempt.validator);
+        }
+        if answer.certified.is_some() {
+            window.is_overtaken &= now > attempt.sent_at + view.get_timeout(true);
+        }
+        if answer.certified.is_some()
+            || has_result(ItemResult::Receipted) && !attempt.expects_certified_receipt
+        {
+            self.blame_late_validators(context, attempt.id, attempt.validator);
+        }
         let Some(transfer) = self.transfers.get_mut(&attempt.id) else { return };
         transfer.answers.retain(|entry| entry.0 != attempt.validator);
         transfer.answers.push((attempt.validator, answer.results.clone()));
         if has_result(ItemResult::Receipted) {
-            // Even if the original wins: a validator could otherwise stay just faster than a copy.
-            if self.copies.record_receipt(attempt.id, attempt.validator == transfer.validator) {
-                self.route.add_suspect(context, transfer.validator);
-            }
-            for validator in transfer.delivery.iter_in_flight() {
-                // Another validator has answered a later request, so the silence is not the client's.
-                if std::mem::take(&mut self.load.get_window(validator).is_silent)
-                    && !self.load.is_network_saturated(context)
-                    && !view.download_rates.is_busy(now, validator)
-                {
-                    self.actions.push(Action::Avoid(validator));
-                }
-            }
             for dissenter in transfer.delivery.iter_dissenters(ItemResult::Receipted) {
                 self.route.add_suspect(context, dissenter);
             }
@@ -400,21 +382,12 @@ impl Sender {
         source: ValidatorId,
         table: Arc<LoadTable>,
     ) {
-        self.handle_report(context, source, Report::from(&*table));
-        self.load.record_table(context.now, source, table);
-        let mut ids = BTreeSet::from_iter(self.iter_checks(source).map(|(_, id)| id));
-        if !self.urgent_checks.is_empty() && self.load.is_network_idle(context) {
-            let is_urgent = |id: &&_| self.is_reported_urgent(context, &self.transfers[*id]);
-            ids.extend(self.urgent_checks.iter().filter(is_urgent));
+        context.view.download_rates.record_answer(context.now, source);
+        let was_probed = self.load.take_probe(source);
+        self.load.record_table(context.now, table.clone());
+        self.handle_report(context, source, Report::new(source, &table));
+        if was_probed {
+            self.copy_late_batches(context, source, &table);
         }
-        for id in ids {
-            self.update_transfer(context, id, |sender, transfer| {
-                sender.decide_retry(context, id, transfer);
-            });
-        }
-    }
-
-    fn iter_checks(&self, source: ValidatorId) -> impl Iterator<Item = (ValidatorId, BatchId)> {
-        self.checks.range((source, 0)..=(source, BatchId::MAX)).copied()
     }
 }

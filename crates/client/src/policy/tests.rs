@@ -4,6 +4,7 @@ mod adversary;
 mod bounded_work;
 mod chain_model;
 mod confirmation;
+mod copies;
 mod heartbeats;
 mod hidden_checkpoints;
 mod sampling;

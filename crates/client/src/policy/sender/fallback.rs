@@ -1,4 +1,4 @@
-//! Copies overdue evidence to each validator that reports its deadline as near.
+//! Copies late evidence to each validator that reports its deadline as near.
 //!
 //! The session's own estimate of the round is an upper bound, which under overload is far too high:
 //! rounds are slow, and certificates show a postponement late. So the estimate only starts the polling
@@ -8,16 +8,21 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use proofledger_types::api::ItemResult;
 use proofledger_types::{Round, ValidatorId};
 
 use super::report::{KnownDeadline, Report};
-use super::{BatchId, Sender, Transfer};
-use crate::policy::{Action, Context, Targets};
+use super::{BatchId, Sender, Step, Transfer};
+use crate::policy::view::MIN_TIMEOUT;
+use crate::policy::{Action, Context};
 
 /// Evidence is overdue this many rounds after it was ready, at the earliest.
 const AGE_ROUNDS: u32 = 40;
 /// A deadline is near from this many rounds before it.
 const MARGIN_ROUNDS: u64 = 56;
+/// Evidence of any age is urgent from this many rounds before its deadline, by the session's estimate.
+/// A validator's report must confirm twice as many.
+const URGENT_MARGIN_ROUNDS: u64 = 16;
 /// The time between two polls of one validator.
 const POLL_ROUNDS: u32 = 8;
 
@@ -33,16 +38,27 @@ fn count_slack_rounds(report: Report, deadline: KnownDeadline) -> u64 {
     report.count_remaining_rounds(deadline).saturating_sub(MARGIN_ROUNDS)
 }
 
-/// What decides when an overdue batch is copied.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Lateness {
+    is_overdue: bool,
+    is_urgent: bool,
+}
+
+/// What decides when an overdue or urgent batch is copied.
 #[derive(Clone, Copy, Debug)]
 struct Overdue {
+    lateness: Lateness,
     deadline: KnownDeadline,
     ready_round: Round,
 }
 
 impl From<&Transfer> for Overdue {
     fn from(transfer: &Transfer) -> Self {
-        Self { deadline: transfer.into(), ready_round: transfer.ready_round }
+        Self {
+            lateness: transfer.lateness,
+            deadline: transfer.into(),
+            ready_round: transfer.ready_round,
+        }
     }
 }
 
@@ -53,6 +69,8 @@ struct EarliestRounds([Option<Overdue>; 2]);
 impl EarliestRounds {
     fn include_batch(&mut self, batch: Overdue) {
         let earliest = self.0[usize::from(batch.deadline.is_proof)].get_or_insert(batch);
+        earliest.lateness.is_overdue |= batch.lateness.is_overdue;
+        earliest.lateness.is_urgent |= batch.lateness.is_urgent;
         earliest.deadline = earliest.deadline.min(batch.deadline);
         earliest.ready_round = earliest.ready_round.min(batch.ready_round);
     }
@@ -62,13 +80,32 @@ impl EarliestRounds {
     }
 }
 
-/// Returns whether the source of `report` is to get a copy of `batch`.
+/// Returns whether the source of `report` is to get a copy of the overdue `batch`.
 ///
 /// The age counts the source's rounds, not time. A sudden overload stalls the commit that postpones
 /// the deadline, and copies would prolong that stall.
 fn is_copy_due(report: Report, batch: Overdue) -> bool {
-    report.round >= batch.ready_round + u64::from(AGE_ROUNDS)
+    batch.lateness.is_overdue
+        && report.round >= batch.ready_round + u64::from(AGE_ROUNDS)
         && count_slack_rounds(report, batch.deadline) == 0
+}
+
+/// The same for an urgent `batch`. At the start of an overload, a busy source shows no postponement yet.
+fn is_urgent_copy_due(report: Report, batch: Overdue) -> bool {
+    batch.lateness.is_urgent
+        && !report.is_busy
+        && report.count_remaining_rounds(batch.deadline) <= 2 * URGENT_MARGIN_ROUNDS
+}
+
+/// Returns whether `source` is to get a copy. Urgent ones end once an honest validator has the batch.
+fn needs_copy(context: Context, transfer: &Transfer, source: ValidatorId, report: Report) -> bool {
+    let Transfer { delivery, .. } = transfer;
+    let holders = delivery.iter_in_flight().chain(delivery.iter_supporters(ItemResult::Receipted));
+    let holders = holders.filter(|&holder| !context.view.is_failing(holder));
+    delivery.can_send(source)
+        && (is_copy_due(report, transfer.into())
+            || is_urgent_copy_due(report, transfer.into())
+                && !context.view.exceeds_one_third(holders))
 }
 
 #[derive(Debug, Default)]
@@ -106,40 +143,64 @@ impl Sender {
         !self.fallback.overdue.is_empty()
     }
 
+    fn get_time_before(
+        &self,
+        context: Context,
+        transfer: &Transfer,
+        margin_rounds: u64,
+    ) -> Duration {
+        let rounds = context.view.clock.refine_estimate(self.rounds);
+        rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
+    }
+
+    pub(super) fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {
+        self.get_time_before(context, transfer, URGENT_MARGIN_ROUNDS)
+    }
+
+    /// Returns when the batch becomes overdue, and when it becomes urgent.
+    fn get_lateness_times(&self, context: Context, transfer: &Transfer) -> [Duration; 2] {
+        let Context { now, view } = context;
+        let aged_at = transfer.ready_at + view.clock.round_duration * AGE_ROUNDS;
+        let overdue_at = self.get_time_before(context, transfer, MARGIN_ROUNDS).max(aged_at);
+        let earliest = match (transfer.delivery.count_validators(), transfer.step) {
+            (0, _) => Duration::MAX,
+            // Evidence that has waited long for a window gets its first timeout.
+            (1, Step::Sent) => transfer.sent_at + MIN_TIMEOUT + transfer.link_delay,
+            // Copies of receipted evidence must not displace first sends from a slow link.
+            (_, Step::Receipted) if !self.queue.is_empty() => now + view.timing.round_interval,
+            _ => Duration::ZERO,
+        };
+        [overdue_at, self.get_urgent_time(context, transfer)].map(|time| time.max(earliest))
+    }
+
     pub(super) fn get_fallback_time(&self, context: Context, transfer: &Transfer) -> Duration {
-        if transfer.is_overdue || transfer.delivery.count_validators() == 0 {
-            return Duration::MAX;
+        let [overdue_at, urgent_at] = self.get_lateness_times(context, transfer);
+        let Lateness { is_overdue, is_urgent } = transfer.lateness;
+        let times = [(!is_overdue).then_some(overdue_at), (!is_urgent).then_some(urgent_at)];
+        times.into_iter().flatten().min().unwrap_or(Duration::MAX)
+    }
+
+    /// Marks the batch as overdue or urgent once it is, and applies the reports that are at hand.
+    pub(super) fn advance_fallback(
+        &mut self,
+        context: Context,
+        id: BatchId,
+        transfer: &mut Transfer,
+    ) {
+        let input_time = context.view.get_input_time(context.now);
+        if input_time < self.get_fallback_time(context, transfer) {
+            return;
         }
-        let earliest = transfer.ready_at + context.view.clock.round_duration * AGE_ROUNDS;
-        let time = self.get_time_before(context, transfer, MARGIN_ROUNDS).max(earliest);
-        self.defer_fallback(context, transfer, time)
-    }
-
-    pub(super) fn start_fallback(
-        &mut self,
-        context: Context,
-        id: BatchId,
-        transfer: &mut Transfer,
-    ) {
-        transfer.is_overdue = true;
+        let [overdue_at, urgent_at] = self.get_lateness_times(context, transfer);
+        transfer.lateness.is_overdue |= input_time >= overdue_at;
+        transfer.lateness.is_urgent |= input_time >= urgent_at;
         self.fallback.insert_batch(id, transfer);
-        let near = self.fallback.validators.iter().filter(|(_, progress)| {
-            progress.report.is_some_and(|report| is_copy_due(report, Overdue::from(&*transfer)))
-        });
-        let near = Targets::from_iter(near.map(|(&validator, _)| validator));
-        self.send_copies(context, id, transfer, near);
-    }
-
-    fn send_copies(
-        &mut self,
-        context: Context,
-        id: BatchId,
-        transfer: &mut Transfer,
-        mut targets: Targets,
-    ) {
-        targets.retain(|validator| transfer.delivery.can_send(*validator));
-        if !targets.is_empty() {
-            self.send_batch(context, id, transfer, &targets);
+        // The order is the batch's own, so that urgent copies spread over the validators.
+        for &validator in context.view.get_stake_order(self.route.salt.wrapping_add(id as u32)) {
+            let report = self.fallback.validators.get(&validator).and_then(|it| it.report);
+            if report.is_some_and(|report| needs_copy(context, transfer, validator, report)) {
+                self.send_batch(context, id, transfer, &[validator]);
+            }
         }
     }
 
@@ -173,15 +234,16 @@ impl Sender {
     pub(super) fn handle_report(&mut self, context: Context, source: ValidatorId, report: Report) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
         progress.report = Some(report);
-        if !self.fallback.earliest.iter_bounds().any(|bound| is_copy_due(report, bound)) {
+        let is_due = |batch| is_copy_due(report, batch) || is_urgent_copy_due(report, batch);
+        if !self.fallback.earliest.iter_bounds().any(is_due) {
             return;
         }
         let near = self.fallback.overdue.iter().filter(|&(id, &batch)| {
-            is_copy_due(report, batch) && self.transfers[id].delivery.can_send(source)
+            is_due(batch) && needs_copy(context, &self.transfers[id], source, report)
         });
         for id in Vec::from_iter(near.map(|(&id, _)| id)) {
             self.update_transfer(context, id, |sender, transfer| {
-                sender.send_copies(context, id, transfer, Targets::from_slice(&[source]));
+                sender.send_batch(context, id, transfer, &[source]);
             });
         }
     }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use proofledger_types::api::LoadTable;
 use proofledger_types::{QueueDelay, ValidatorId};
 
-use super::report::Report;
 use crate::policy::{Context, MAX_BATCH_BYTES, NetworkView, Route};
 
 /// New evidence avoids a validator with this much queue, if another has less.
@@ -26,8 +25,11 @@ pub(super) struct Window {
     pub flight_bytes: usize,
     queue_delay: QueueDelay,
     reported_at: Duration,
-    /// It has answered nothing since a request for its load table timed out.
-    pub is_silent: bool,
+    /// When checks last requested its load table, and first did so since its last answer.
+    pub probed_at: Duration,
+    pub probed_since: Option<Duration>,
+    /// A copy has overtaken a send to it, and it has given no receipt in time since.
+    pub is_overtaken: bool,
 }
 
 impl Default for Window {
@@ -37,7 +39,9 @@ impl Default for Window {
             flight_bytes: 0,
             queue_delay: QueueDelay(0),
             reported_at: Duration::ZERO,
-            is_silent: false,
+            probed_at: Duration::ZERO,
+            probed_since: None,
+            is_overtaken: false,
         }
     }
 }
@@ -50,7 +54,7 @@ impl Window {
         } else if 2 * self.flight_bytes >= self.limit_bytes {
             self.limit_bytes += byte_count;
         }
-        (self.queue_delay, self.reported_at, self.is_silent) = (queue_delay, now, false);
+        (self.queue_delay, self.reported_at) = (queue_delay, now);
     }
 
     /// Adds a stall to the last report. It defers retries, but a smaller window cannot shorten it.
@@ -74,7 +78,6 @@ impl Window {
 pub(super) struct LoadView {
     windows: BTreeMap<ValidatorId, Box<Window>>,
     table: Option<(Arc<LoadTable>, Duration)>,
-    table_source: Option<ValidatorId>,
     next_refresh_at: Duration,
     needs_refresh: bool,
     /// The last draw, and the bytes that it may still take.
@@ -93,9 +96,12 @@ impl LoadView {
         self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
     }
 
-    pub fn record_table(&mut self, now: Duration, source: ValidatorId, table: Arc<LoadTable>) {
-        self.windows.entry(source).and_modify(|window| window.is_silent = false);
-        self.table_source = Some(source);
+    /// Records an answer of `source`, and returns whether a check was waiting for it.
+    pub fn take_probe(&mut self, source: ValidatorId) -> bool {
+        self.windows.get_mut(&source).and_then(|window| window.probed_since.take()).is_some()
+    }
+
+    pub fn record_table(&mut self, now: Duration, table: Arc<LoadTable>) {
         (self.table, self.next_refresh_at) = (Some((table, now)), now + REFRESH_INTERVAL);
     }
 
@@ -120,33 +126,22 @@ impl LoadView {
         self.get_queue_delay(context, validator).is_some_and(|delay| delay < bound)
     }
 
-    pub fn iter_idle(&self, context: Context) -> impl Iterator<Item = ValidatorId> {
-        let validators = context.view.committee().iter_validators();
-        validators.filter(move |&validator| self.is_below(context, validator, QueueDelay::BUSY))
-    }
-
-    /// Returns whether more than half of the stake is idle.
-    pub fn is_network_idle(&self, context: Context) -> bool {
-        context.view.sum_stake(self.iter_idle(context)) * 2 > context.view.committee().total_stake()
-    }
-
-    /// Returns whether the source of the last table has a queue.
-    pub fn is_source_busy(&self, context: Context) -> bool {
-        let get_delay = |source| self.get_queue_delay(context, source);
-        self.table_source.and_then(get_delay) >= Some(QueueDelay::BUSY)
-    }
-
-    /// Returns whether more than half of the stake is saturated.
-    pub fn is_network_saturated(&self, context @ Context { view, .. }: Context) -> bool {
-        let is_saturated =
-            |&other: &_| self.get_queue_delay(context, other) >= Some(QueueDelay::SATURATED);
-        let saturated = view.committee().iter_validators().filter(is_saturated);
-        view.sum_stake(saturated) * 2 > view.committee().total_stake()
-    }
-
-    /// Returns the report in the last table, and when it arrived.
-    pub fn get_report(&self) -> Option<(Report, Duration)> {
-        self.table.as_ref().map(|(table, received_at)| (Report::from(&**table), *received_at))
+    /// Returns a validator with room that has not reported saturation itself.
+    pub fn find_unsaturated(
+        &self,
+        Context { now, view }: Context,
+        route: &Route,
+        byte_count: usize,
+    ) -> Option<ValidatorId> {
+        route.iter_by_stake(view, self.draw_count).find(|&validator| {
+            let is_saturated = self.windows.get(&validator).is_some_and(|window| {
+                window.queue_delay >= QueueDelay::SATURATED
+                    && now < window.reported_at + REPORT_LIFETIME
+            });
+            !view.is_failing(validator)
+                && !is_saturated
+                && self.has_room(view, validator, byte_count)
+        })
     }
 
     /// Returns whether to read a load table now, because a choice lacked a recent one.

@@ -1,7 +1,7 @@
 //! How far a deadline is according to one validator.
 
 use proofledger_types::api::LoadTable;
-use proofledger_types::{Obligation, Round};
+use proofledger_types::{Obligation, QueueDelay, Round, ValidatorId};
 
 use super::Transfer;
 
@@ -25,15 +25,16 @@ impl From<&Transfer> for KnownDeadline {
 pub(super) struct Report {
     pub round: Round,
     period_deadline_round: Round,
-}
-
-impl From<&LoadTable> for Report {
-    fn from(&LoadTable { round, period_deadline_round, .. }: &LoadTable) -> Self {
-        Self { round, period_deadline_round }
-    }
+    pub is_busy: bool,
 }
 
 impl Report {
+    pub fn new(source: ValidatorId, table: &LoadTable) -> Self {
+        let &LoadTable { round, period_deadline_round, .. } = table;
+        let queue_delay = table.queue_delays.get(source.to_usize()).copied().flatten();
+        Self { round, period_deadline_round, is_busy: queue_delay >= Some(QueueDelay::BUSY) }
+    }
+
     /// Returns the rounds until `deadline`. A response's postponement is not reported.
     pub fn count_remaining_rounds(self, deadline: KnownDeadline) -> u64 {
         let postponed = if deadline.is_proof { self.period_deadline_round } else { Round(0) };

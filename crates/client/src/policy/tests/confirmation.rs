@@ -42,8 +42,7 @@ fn certified_receipt_confirms_only_what_it_covers() {
         let attempt = script.request_proofs(0..1).remove(0);
         script.answer(&attempt, Some((round, due_round)), 0);
         assert_eq!(script.count_confirmations(), expected_count, "{round} {due_round} {is_valid}");
-        script.serve_load_tables(|_| 0);
-        assert_eq!(script.attempts.len(), 3 * (1 - expected_count));
+        assert_eq!(script.attempts.len(), 1 - expected_count);
     }
 }
 

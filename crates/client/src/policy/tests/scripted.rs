@@ -211,7 +211,21 @@ impl Script {
         self.serve_reports(get_delay, |_| Round(PERIOD_ROUNDS));
     }
 
-    /// Does the same, and each source reports the period's deadline that `get_deadline` gives for it.
+    /// Does the same every 10 ms for `duration`. A validator without a delay is silent.
+    pub fn serve_tables_for(
+        &mut self,
+        duration: Duration,
+        get_delay: impl Fn(ValidatorId) -> Option<u64>,
+    ) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.advance_time(Duration::from_millis(10));
+            self.load_sources.retain(|&source| get_delay(source).is_some());
+            self.serve_load_tables(|validator| get_delay(validator).unwrap_or(0));
+        }
+    }
+
+    /// Is [`Self::serve_load_tables`], and each source reports the period's deadline that `get_deadline` gives for it.
     pub fn serve_reports(
         &mut self,
         get_delay: impl Fn(ValidatorId) -> u64,

@@ -1,4 +1,4 @@
-//! The choice of validator, the windows, the timeouts and the fallback.
+//! The choice of validator, the windows and the fallback.
 
 use std::collections::BTreeSet;
 use std::sync::Weak;
@@ -90,40 +90,6 @@ fn slow_link_limits_the_bytes_in_flight_and_causes_no_copies() {
     assert!(send_count <= 220 && last_length <= 8, "{send_count} sends, {last_length} in flight");
 }
 
-#[test]
-fn load_table_decides_the_copies_after_a_timeout() {
-    for (own_delay_ms, other_delay_ms, expected_count) in
-        [(0, 0, 3), (500, 0, 1), (0, 500, 1), (500, 500, 0)]
-    {
-        let mut script = Script::new(0, 1);
-        let own = script.request_proofs(0..1)[0].validator;
-        script.advance_time(TIMEOUT);
-        assert_eq!((&script.load_sources[..], script.attempts.len()), (&[own][..], 0));
-        script.serve_load_tables(|other| if other == own { own_delay_ms } else { other_delay_ms });
-        let validators = collect_validators(&script.attempts);
-        assert_eq!(validators.len(), expected_count, "{own_delay_ms} and {other_delay_ms} ms");
-        assert!(!validators.contains(&own));
-    }
-}
-
-#[test]
-fn backlog_in_the_host_decides_the_copies_like_a_reported_queue() {
-    for (has_own_backlog, has_other_backlog, expected_count) in
-        [(false, false, 3), (true, false, 1), (true, true, 0)]
-    {
-        let mut script = Script::new(0, 1);
-        let attempt = script.request_proofs(0..1).remove(0);
-        for validator in script.view.committee().iter_validators() {
-            let is_own = validator == attempt.validator;
-            let has_backlog = if is_own { has_own_backlog } else { has_other_backlog };
-            script.view.record_backlog(validator, true, has_backlog.then_some(&attempt));
-        }
-        script.advance_time(TIMEOUT);
-        script.serve_load_tables(|_| 0);
-        assert_eq!(script.attempts.len(), expected_count, "{has_own_backlog}, {has_other_backlog}");
-    }
-}
-
 #[tokio::test]
 async fn client_publishes_a_backlog_until_its_queue_is_empty() {
     let mut script = Script::new(0, 1);
@@ -137,47 +103,6 @@ async fn client_publishes_a_backlog_until_its_queue_is_empty() {
     // This runtime has one thread, and starts its tasks in order.
     tokio::spawn(async {}).await.unwrap();
     assert_eq!(get_delay(), Duration::ZERO);
-}
-
-#[test]
-fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_copy() {
-    for salt in 0..10 {
-        let mut script = Script::new(salt, 2);
-        let original = script.request_proofs(0..1).remove(0);
-        script.advance_time(TIMEOUT);
-        script.serve_load_tables(|other| if other == original.validator { 500 } else { 0 });
-        assert!(NEARBY.contains(&script.take_attempts()[0].validator));
-        script.certify_attempt(&original, 0);
-        script.advance_time(Duration::from_secs(11));
-        assert_ne!(script.request_proofs(1..2)[0].validator, original.validator);
-    }
-}
-
-#[test]
-fn second_load_table_exposes_a_false_overload() {
-    let mut script = Script::new(0, 1);
-    let own = script.request_proofs(0..1)[0].validator;
-    script.advance_time(TIMEOUT);
-    script.serve_load_tables(|_| 500);
-    script.advance_time(Duration::from_millis(200));
-    assert!(script.load_sources.len() == 1 && script.load_sources[0] != own);
-    script.serve_load_tables(|_| 0);
-    assert_eq!(script.attempts.len(), 3);
-}
-
-#[test]
-fn silent_validator_is_avoided_only_once_another_answers() {
-    let mut script = Script::new(0, 1);
-    let own = script.request_proofs(0..1)[0].validator;
-    script.advance_time(TIMEOUT);
-    script.load_sources.clear();
-    script.advance_time(Duration::from_millis(250));
-    assert!(script.attempts.is_empty(), "the client's own link may be down");
-    script.serve_load_tables(|_| 0);
-    let copies = script.take_attempts();
-    assert!(copies.len() == 3 && !script.view.is_failing(own));
-    script.certify_attempt(&copies[0], 0);
-    assert!(script.view.is_failing(own));
 }
 
 #[test]
@@ -203,21 +128,17 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
 }
 
 #[test]
-fn urgent_evidence_goes_wide_only_after_a_table_from_an_idle_source() {
-    for (source_delay_ms, expected_counts) in [(500, 1..=4 * 3), (0, 20 * 3..=usize::MAX)] {
+fn urgent_evidence_goes_to_a_third_of_the_stake_but_not_to_busy_validators() {
+    for (delay_ms, expected_count) in [(300, 0), (0, 20 * VALIDATOR_COUNT / 3)] {
         let mut script = Script::new(0, 20);
-        script.batch_bytes = 100;
+        // No validator is fast enough for an ordinary copy.
+        (script.batch_bytes, script.promise_delay) = (100, Duration::from_secs(2));
         while script.get_round() < Round(PERIOD_ROUNDS - 16) {
             script.advance_time(ROUND_INTERVAL);
         }
         assert_eq!(script.request_proofs(0..20).len(), 20);
-        script.advance_time(TIMEOUT + ROUND_INTERVAL / 2);
-        for source in std::mem::take(&mut script.load_sources) {
-            script.load_sources = vec![source];
-            script.serve_load_tables(|other| if other == source { source_delay_ms } else { 0 });
-        }
-        let copy_count = script.attempts.len();
-        assert!(expected_counts.contains(&copy_count), "{copy_count} copies");
+        script.serve_tables_for(TIMEOUT + ROUND_INTERVAL / 2, |_| Some(delay_ms));
+        assert_eq!(script.attempts.len(), expected_count);
     }
 }
 
@@ -235,7 +156,7 @@ fn old_status_causes_no_copies_of_evidence_whose_deadline_has_moved() {
         script.take_attempts().len()
     };
     assert_eq!(serve_until(PERIOD_ROUNDS, 2000), 0);
-    // The overload ends after the deadline of the status. Only the window's 4 batches are copied.
+    // The overload ends after the deadline of the status. Only the budget's 2 batches are copied at first.
     let copy_count = serve_until(PERIOD_ROUNDS + 40, 0);
     assert!((4 * 3..4 * VALIDATOR_COUNT).contains(&copy_count), "{copy_count} copies");
 }
@@ -271,24 +192,6 @@ fn attempt_that_waits_in_the_host_becomes_delayed() {
     let attempt = script.request_proofs(0..1).remove(0);
     let is_delayed = |ms| attempt.is_delayed_at(script.now + Duration::from_millis(ms));
     assert_eq!([299, 300].map(is_delayed), [false, true]);
-}
-
-#[test]
-fn copies_follow_only_as_fast_as_they_win() {
-    for (is_censored, expected_count) in [(true, 8), (false, 0)] {
-        let mut script = Script::new(0, 40);
-        script.batch_bytes = 100;
-        let originals = script.request_proofs(0..40);
-        script.advance_time(TIMEOUT);
-        script.serve_load_tables(|_| 0);
-        let copies = script.take_attempts();
-        assert_eq!(copies.len(), 4 * 3);
-        match is_censored {
-            true => copies.iter().step_by(3).for_each(|copy| script.certify_attempt(copy, 0)),
-            false => originals[..3].iter().for_each(|first| script.certify_attempt(first, 0)),
-        }
-        assert_eq!(script.attempts.len(), 3 * expected_count);
-    }
 }
 
 #[test]

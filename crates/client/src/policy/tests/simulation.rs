@@ -82,7 +82,7 @@ impl Simulation {
             sync: ClockSync::default(),
             callbacks: BTreeMap::new(),
         };
-        simulation.view.clock.needs_sync = true;
+        (simulation.view.session_count, simulation.view.clock.needs_sync) = (1, true);
         simulation.schedule_load(scenario);
         simulation.run_tick();
         let end = simulation.model.round_times[simulation.model.round_times.len() - START_ROUND];

@@ -1,0 +1,43 @@
+# Copies for a silent validator, and none for a slow network
+
+## Problem
+
+While every quorum needs a slow validator, all receipts are late and all mempools are empty. The load table so showed an idle network, and each session sent three copies after 350 ms.
+That added 30% to 62% to the load, although no validator could be faster. A silent validator, in which a copy does help, cost a timeout, then a table's timeout, then a second table.
+
+## Decision
+
+A copy costs all 100 validators its bytes, and a load table costs one validator 100 bytes. So the session asks before it copies, and it asks the question that matters: *how long would a receipt take there?*
+Each author measures that on its own fragments, including the oldest that still waits, so the figure rises as fast as the client's own wait.
+
+| Controller before | After |
+| --- | --- |
+| A table of four cases, by the queue of the own validator and of half the stake | One comparison with another validator's `receipt_delay` |
+| A window for copies | A budget of a tenth of the sends, against false tables |
+| Tables from alternating sources; a rule for silence under saturation; one for `undecided` | The source of the table is the target of the copy, so a false table affects only its source |
+| Urgent checks, wide queries, and limits on timeouts and backoffs in the last 16 rounds | One more condition of the fallback, which also decides per validator |
+| Three copies after a plain receipt, once a table had arrived, and then a wait for a status | One copy at once, up to three times |
+
+| Option | Why not |
+| --- | --- |
+| A timeout from a high quantile of recent receipts | A daemon has a receipt every few seconds, or none. It cannot tell its first slow one from a slow network |
+| A budget alone | Each of 40,000 daemons starts with credit, so all would copy at the onset of a slowdown |
+| Wait 1 s for a validator that answers others | It needs a shared client, and it delays the escape from a slow disk or a selective censor |
+| Add the quorum's delay to `stall_delay` | A slow validator's table would then show everybody as slow, which needs a second table to refute |
+| A copy that the validator refuses if it is slow | It saves a round trip to a nearby validator, but uploads 32 KiB over a link that may be the cause |
+| Ask three other validators at every timeout | Three handshakes per daemon at the onset of a slowdown. Only silence justifies that |
+
+## What failed
+
+- The first version copied to any validator that promised less than the wait. With tables that reported 2 s of queue and no answers, 40 batches made 440 copies. A saturated validator now gets none.
+- An answer to evidence cleared the mark of an open request for a table, so the table of the validator that had just won was ignored.
+- With 4,000 seeds, 9 of 383,000 modeled obligations missed. I suspected the new rules, but the model's client had a `session_count` of 0, and so never [walked](bug-challenge-hidden-by-chance.md). With 1, none missed.
+
+## Measurements
+
+On the scale model, in the dev profile, with both builds side by side on six cores of a busy machine. One run each, before the validators' own flow control changed.
+
+| Scenario | Receipt p99, ms | Worst 5 s | Refused challenges | Sends each |
+| --- | --- | --- | --- | --- |
+| `pause`: before; after | 584; 474 | 1,438; 701 | 30; 0 | 1.04; 1.03 |
+| `starved-double` | 3,670; 2,671 | 5,763; 4,911 | 32,443; 25,188 | 1.26; 1.13 |
