@@ -87,7 +87,10 @@ impl IntoResponse for ApiError {
 
 impl From<HistoryError> for ApiError {
     fn from(error: HistoryError) -> Self {
-        if let HistoryError::Gap { .. } | HistoryError::ChallengeNotRecorded { .. } = error {
+        if let HistoryError::Gap { .. }
+        | HistoryError::ChallengeNotRecorded { .. }
+        | HistoryError::SlotStatesUnknown(_) = error
+        {
             return ErrorCode::HistoryIncomplete.with_message(error);
         }
         tracing::error!(%error, "a history query failed");

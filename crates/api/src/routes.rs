@@ -9,6 +9,7 @@ mod market;
 mod node;
 mod offers;
 mod outcomes;
+mod records;
 mod streams;
 mod submit;
 
@@ -124,6 +125,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(lifecycle::build_routes())
         .merge(offers::build_routes())
         .merge(history::build_routes())
+        .merge(records::build_routes())
         .merge(streams::build_routes())
         .route_layer(from_fn_with_state(state.clone(), refuse_unconfirmed_history))
         .merge(submit::build_routes())

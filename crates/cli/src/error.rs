@@ -60,7 +60,7 @@ impl ErrorCode {
         if let Some(CodedError { code, .. }) = cause.downcast_ref() {
             return Some(*code);
         }
-        if cause.is::<crate::slashes::Fork>() {
+        if cause.is::<crate::certified_log::Fork>() {
             return Some(Self::Fork);
         }
         if let Some(error) = cause.downcast_ref::<ClientError>() {

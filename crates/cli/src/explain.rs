@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
-use proofledger_types::api::VerdictInfo;
+use proofledger_types::api::{Refund, VerdictInfo};
 use proofledger_types::{
     Chain, ChallengeId, EpochIdentity, Obligation, Period, Receipt, Slash, SlotId, Verdict,
     VerdictProof, files,
@@ -16,7 +16,9 @@ use serde_json::json;
 use crate::connection::Connection;
 use crate::output::print_json;
 use crate::query::QueryOptions;
-use crate::slashes::{CertifiedSlashReader, wait_for_slashes};
+use crate::refunds::RefundFinder;
+use crate::rows::read_slots;
+use crate::slashes::{fetch_slashes, wait_for_slashes};
 use crate::verify::{
     EvidenceFile, Finding, Verifier, check_slash, find_broken_receipts, read_receipt,
 };
@@ -35,8 +37,12 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
   proofledger explain --challenge 42 --receipt receipt.json --output evidence.json")]
 pub struct ExplainArguments {
     /// The slot whose storage proof to explain
-    #[arg(long, required_unless_present = "challenge")]
+    #[arg(long, required_unless_present_any = ["challenge", "from_csv"])]
     slot: Option<SlotId>,
+    /// Explain each slot in the column `slot` of this file, with one evidence file each. `proofledger
+    /// report` writes one file for all
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["slot", "challenge", "output", "receipt_files"])]
+    from_csv: Option<PathBuf>,
     /// The period of that proof [default: the last certified period]
     #[arg(long)]
     period: Option<Period>,
@@ -60,7 +66,22 @@ pub struct ExplainArguments {
 }
 
 impl ExplainArguments {
-    pub async fn run(self) -> Result<()> {
+    pub async fn run(mut self) -> Result<()> {
+        let Some(path) = &self.from_csv else { return self.explain_obligation().await };
+        let slots = read_slots(path)?;
+        if self.period.is_none() {
+            self.period = Some(
+                self.options.network.connect().await?.fetch_head().await?.period.saturating_sub(1),
+            );
+        }
+        for slot in slots {
+            self.slot = Some(slot);
+            self.explain_obligation().await?;
+        }
+        Ok(())
+    }
+
+    async fn explain_obligation(&self) -> Result<()> {
         let network = &self.options.network;
         let (client, connection) = match self.wait {
             true => (network.create_checked_client().await?, None),
@@ -92,7 +113,7 @@ impl ExplainArguments {
             None => network.connect().await?,
         };
         let receipts = self.collect_receipts(client.chain(), &info.proof, receipts)?;
-        let path = self.output.unwrap_or_else(|| match obligation {
+        let path = self.output.clone().unwrap_or_else(|| match obligation {
             Obligation::Proof { slot, period } => {
                 format!("evidence-slot-{slot}-period-{period}.json").into()
             }
@@ -195,9 +216,20 @@ pub async fn report_verdict(
         print_diagnostic!("warning: any slash is omitted, because it is not verified: {error:#}");
         None
     });
+    let refund = match &info.slash {
+        Some(slash) => RefundFinder::new(&connection).find_matching_refund(slash).await,
+        None => None,
+    };
+    let content_proof = match evidence_path {
+        Some(_) => fetch_content_proof(&connection, &info.proof).await,
+        None => None,
+    };
     let chain = connection.client.chain();
-    let mut sentences = info.explain_verdict(chain);
-    let evidence = EvidenceFile::new(chain, info.proof, receipts);
+    let (mut sentences, slot_state) = (info.explain_verdict(chain), info.proof.find_slot_state());
+    sentences.extend(refund.as_ref().map(|Refund { slash_sequence, period, reason, .. }| {
+        format!("The market refunded slash {slash_sequence} in period {period}, with the reason {reason:?}.")
+    }));
+    let evidence = EvidenceFile::new(chain, (info.proof, content_proof), receipts);
     let mut verifier = Verifier::new(chain);
     verifier.verify_evidence(&evidence)?;
     let mut broken_receipts = find_broken_receipts(&verifier.findings, &verifier.segments);
@@ -211,6 +243,8 @@ pub async fn report_verdict(
             "obligation": evidence.proof.obligation,
             "verdict": info.verdict,
             "slash": info.slash,
+            "refund": refund,
+            "slot_state": slot_state,
             "sentences": sentences,
             "receipt_count": evidence.receipts.len(),
             "broken_receipts": broken_receipts,
@@ -222,6 +256,21 @@ pub async fn report_verdict(
         print_line!("Check the verdict offline: proofledger verify {}", path.display())?;
     }
     Ok(())
+}
+
+/// Returns the state of the slot of `proof` in the last closed period, if `proof` does not show the
+/// slot's file and that period does.
+async fn fetch_content_proof(
+    connection: &Connection,
+    proof: &VerdictProof,
+) -> Option<VerdictProof> {
+    let slot = match proof.obligation {
+        Obligation::Proof { slot, .. } => proof.find_slot_state().is_none().then_some(slot),
+        Obligation::Response { .. } => proof.find_challenged_slot(),
+    }?;
+    let period = connection.fetch_head().await.ok()?.period.checked_sub(1)?;
+    let info = connection.client.get_verdict(Obligation::Proof { slot, period }).await.ok()?;
+    Some(info.proof).filter(|proof| proof.find_slot_state().is_some())
 }
 
 /// Returns the certified slash for the slot and period of `info`, or its confirmed absence.
@@ -248,15 +297,8 @@ pub async fn verify_slash(
     slash: &Slash,
 ) -> Result<()> {
     check_slash(connection.client.chain(), proof, slash)?;
-    let fetch_head = async |client: Client| {
-        let head = client.get_latest_certificate().await?.checkpoint;
-        ensure!(head.slash_count > slash.sequence, "no certificate lists slash {}", slash.sequence);
-        Ok(head)
-    };
-    let head = connection.fetch_verified(fetch_head).await?;
-    let mut reader = CertifiedSlashReader::new(connection, slash.sequence)
-        .with_hint(&proof.certified.checkpoint);
-    let certified = reader.read_slashes(&head).await?.unwrap_or_default();
+    let certified =
+        fetch_slashes(connection, &[slash.sequence], &proof.certified.checkpoint).await?;
     ensure!(
         certified.first() == Some(slash),
         "no certificate lists it as slash {}",

@@ -6,9 +6,9 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use proofledger_client::{Client, Pager};
 use proofledger_types::api::{
-    ClosedChallenge, MAX_PAGE_ITEMS, ProviderAccount, SlotHistoryEntry, SlotInfo, format_time,
+    ClosedChallenge, MAX_PAGE_ITEMS, ProviderAccount, SlotInfo, format_time,
 };
-use proofledger_types::{MissedChallenge, Offer, Slash, SlotId};
+use proofledger_types::{MissedChallenge, Offer, SlotId};
 use serde::Serialize;
 
 use crate::connection::Connection;
@@ -19,14 +19,20 @@ const DEFAULT_TEXT_ROW_COUNT: usize = 100;
 const MAX_EMPTY_PAGES: usize = 1024;
 const MIN_COLUMN_WIDTH: usize = 8;
 
-#[derive(Args)]
-pub struct ListOptions {
+#[derive(Args, Clone, Copy)]
+pub struct ListFormat {
     /// Print one JSON object per line
     #[arg(long)]
-    json: bool,
+    pub json: bool,
     /// Print CSV with a header row
     #[arg(long, conflicts_with = "json")]
-    csv: bool,
+    pub csv: bool,
+}
+
+#[derive(Args)]
+pub struct ListOptions {
+    #[command(flatten)]
+    pub format: ListFormat,
     /// Start at this value of the first column
     #[arg(long, default_value_t = 0)]
     pub cursor: u64,
@@ -35,32 +41,50 @@ pub struct ListOptions {
     limit: Option<std::num::NonZeroUsize>,
 }
 
-/// An item of a list. Cells are numbers, times or fixed words, so they need no CSV quoting.
-pub trait ListItem:
-    PartialEq + Serialize + borsh::BorshDeserialize + serde::de::DeserializeOwned
-{
+/// An item of a list. No cell starts with foreign text, or holds a control character.
+pub trait ListItem: Serialize {
     const COLUMNS: &[&str];
 
     fn format_cells(&self) -> Vec<String>;
 }
 
-pub struct ListWriter<'a> {
-    options: &'a ListOptions,
+/// An item that a validator serves in pages.
+pub trait PageItem: PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned {}
+
+impl<T: PartialEq + borsh::BorshDeserialize + serde::de::DeserializeOwned> PageItem for T {}
+
+/// The header waits for the first items, even if they are none, so that a failed export does not look
+/// like an empty one.
+pub struct ListWriter {
+    format: ListFormat,
     output: BufWriter<Stdout>,
+    has_header: bool,
+    /// The rows that the limit still allows.
+    pub remaining_count: usize,
 }
 
 pub fn report_next_cursor(cursor: u64) {
     print_diagnostic!("More rows follow: continue with --cursor {cursor}");
 }
 
+impl ListFormat {
+    /// Starts a list without a limit.
+    pub fn start_list(self) -> ListWriter {
+        let output = BufWriter::new(Stdout);
+        ListWriter { format: self, output, has_header: self.json, remaining_count: usize::MAX }
+    }
+}
+
 impl ListOptions {
-    /// Returns `--limit`, or else no limit for an export.
-    pub fn get_row_limit(&self, is_export: bool) -> usize {
-        let is_export = is_export || self.json || self.csv;
-        self.limit.map_or(if is_export { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT }, Into::into)
+    /// Starts a list whose limit is `--limit`, or else none for an export.
+    pub fn start_list(&self, is_export: bool) -> ListWriter {
+        let is_export = is_export || self.format.json || self.format.csv;
+        let default_count = if is_export { usize::MAX } else { DEFAULT_TEXT_ROW_COUNT };
+        let remaining_count = self.limit.map_or(default_count, Into::into);
+        ListWriter { remaining_count, ..self.format.start_list() }
     }
 
-    pub async fn print_list<T: ListItem>(
+    pub async fn print_list<T: ListItem + PageItem>(
         &self,
         connection: &Connection,
         create_pager: impl Fn(&Client) -> Pager<T>,
@@ -68,74 +92,77 @@ impl ListOptions {
         self.print_selected(connection, create_pager, self.cursor, |_| true).await
     }
 
-    pub async fn print_selected<T: ListItem>(
+    pub async fn print_selected<T: ListItem + PageItem>(
         &self,
         connection: &Connection,
         create_pager: impl Fn(&Client) -> Pager<T>,
         first_cursor: u64,
         is_selected: impl Fn(&T) -> bool,
     ) -> Result<()> {
-        let mut empty_page_count = 0;
-        let mut remaining_count = self.get_row_limit(false);
-        let (mut next_cursor, mut writer) = (Some(first_cursor), None);
-        while let Some(cursor) = next_cursor {
-            if remaining_count == 0 {
-                print_diagnostic!("More rows follow: continue with --cursor {cursor}");
-                break;
-            }
-            let limit = remaining_count.min(MAX_PAGE_ITEMS);
+        let select_items =
+            async |items: Vec<T>| Ok(items.into_iter().filter(&is_selected).collect());
+        let mut writer = self.start_list(false);
+        let next_cursor = writer.write_pages(connection, create_pager, first_cursor, select_items);
+        next_cursor.await?.into_iter().for_each(report_next_cursor);
+        Ok(())
+    }
+}
+
+impl ListWriter {
+    /// Writes what `build_rows` makes of each page from `first_cursor` on, which is at most one row per
+    /// item. Returns the cursor at which the limit has ended the list, if it has.
+    pub async fn write_pages<T: PageItem, Row: ListItem>(
+        &mut self,
+        connection: &Connection,
+        create_pager: impl Fn(&Client) -> Pager<T>,
+        first_cursor: u64,
+        mut build_rows: impl AsyncFnMut(Vec<T>) -> Result<Vec<Row>>,
+    ) -> Result<Option<u64>> {
+        let (mut next_cursor, mut empty_page_count) = (Some(first_cursor), 0);
+        while let Some(cursor) = next_cursor.filter(|_| self.remaining_count > 0) {
+            let limit = self.remaining_count.min(MAX_PAGE_ITEMS);
             let fetch_page = async |client| {
                 Ok(create_pager(&client).with_cursor(cursor).with_limit(limit).fetch_page().await?)
             };
-            let mut page = connection.fetch_confirmed(fetch_page).await?;
+            let page = connection.fetch_confirmed(fetch_page).await?;
             empty_page_count += usize::from(page.items.is_empty());
             ensure!(
                 empty_page_count <= MAX_EMPTY_PAGES,
                 "the list has more than {MAX_EMPTY_PAGES} empty pages"
             );
-            page.items.retain(&is_selected);
-            // No header precedes an error, so that a failed export does not look like an empty one.
-            let writer = match &mut writer {
-                Some(writer) => writer,
-                None => writer.insert(self.start_list::<T>()?),
-            };
-            writer.write_items(&page.items)?;
-            remaining_count = remaining_count.saturating_sub(page.items.len());
+            self.write_items(&build_rows(page.items).await?)?;
             next_cursor = page.next_cursor;
         }
-        Ok(())
+        Ok(next_cursor)
     }
 
-    pub fn start_list<T: ListItem>(&self) -> Result<ListWriter<'_>> {
-        let mut writer = ListWriter { options: self, output: BufWriter::new(Stdout) };
-        if !self.json {
-            writer.write_cells(T::COLUMNS, T::COLUMNS.iter().map(ToString::to_string).collect())?;
-            writer.output.flush()?;
-        }
-        Ok(writer)
-    }
-}
-
-impl ListWriter<'_> {
     pub fn write_items<T: ListItem>(&mut self, items: &[T]) -> Result<()> {
+        if !std::mem::replace(&mut self.has_header, true) {
+            self.write_cells(T::COLUMNS, T::COLUMNS.iter().map(ToString::to_string).collect())?;
+        }
         for item in items {
-            if self.options.json {
+            if self.format.json {
                 writeln!(self.output, "{}", serde_json::to_string(item)?)?;
             } else {
                 self.write_cells(T::COLUMNS, item.format_cells())?;
             }
         }
+        self.remaining_count = self.remaining_count.saturating_sub(items.len());
         Ok(self.output.flush()?)
     }
 
     fn write_cells(&mut self, columns: &[&str], mut cells: Vec<String>) -> Result<()> {
-        if self.options.csv {
+        if self.format.csv {
+            for cell in cells.iter_mut().filter(|cell| cell.contains([',', '"'])) {
+                *cell = format!("\"{}\"", cell.replace('"', "\"\""));
+            }
             return Ok(writeln!(self.output, "{}", cells.join(","))?);
         }
         for (cell, column) in cells.iter_mut().zip(columns) {
             let longest_text = match *column {
                 "verdict" => "not_missing",
                 "time" => "2000-01-01T00:00:00Z",
+                "kind" | "reason" | "result" => "insufficient_collateral",
                 _ => column,
             };
             *cell = format!("{cell:width$}", width = longest_text.len().max(MIN_COLUMN_WIDTH));
@@ -150,30 +177,27 @@ pub fn format_cell(value: impl Serialize) -> String {
     if text == "null" { String::new() } else { text.replace('"', "") }
 }
 
+/// Implements [`ListItem`] with a column for each field, and then one for each computed value.
 macro_rules! list_fields {
     ($item:ty: $($field:ident),* $(; $column:ident = $get_value:expr)*) => {
-        impl ListItem for $item {
+        impl $crate::listing::ListItem for $item {
             const COLUMNS: &[&str] = &[$(stringify!($field)),* $(, stringify!($column))*];
 
             fn format_cells(&self) -> Vec<String> {
+                use $crate::listing::format_cell;
                 vec![$(format_cell(self.$field)),* $(, format_cell($get_value(self)))*]
             }
         }
     };
 }
 
-list_fields!(Slash: sequence, period, slot, provider, amount, checkpoint, challenge;
-    time = |slash: &Self| slash.time_ms.map(format_time));
-list_fields!(SlotHistoryEntry: period, verdict;
-    slash = |entry: &Self| entry.slash.map(|slash| slash.sequence);
-    amount = |entry: &Self| entry.slash.map(|slash| slash.amount);
-    challenge = |entry: &Self| entry.slash.map(|slash| slash.challenge);
-    time = |entry: &Self| format_time(entry.time_ms);
-    provider = |entry: &Self| entry.provider);
+pub(crate) use list_fields;
+
 list_fields!(ClosedChallenge: challenge, slot, customer, verdict, checkpoint;
     time = |entry: &Self| format_time(entry.time_ms));
 list_fields!(MissedChallenge: challenge, period, slot, provider);
-list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider);
+list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider, customer,
+    next_customer);
 list_fields!(ProviderAccount: provider, owed_count, proved_count, open_challenge_count, collateral,
     pending_deposit, debt);
 

@@ -5,6 +5,7 @@ mod output;
 #[macro_use]
 mod error;
 
+mod certified_log;
 mod challenge;
 mod commitment;
 mod connection;
@@ -13,19 +14,25 @@ mod demo;
 mod devnet;
 mod explain;
 mod genesis;
+mod history;
 mod init;
 mod key_rotation;
 mod keygen;
 mod listing;
 mod market;
+mod missing;
 mod network;
 mod operation;
 mod parameters;
+mod periods;
 mod provider;
 mod query;
+mod refunds;
+mod report;
 mod restart;
 mod rows;
 mod slashes;
+mod slots;
 mod table;
 mod unmask;
 mod verify;
@@ -80,7 +87,10 @@ enum Command {
     Withdrawals(withdrawals::WithdrawalsArguments),
     Challenge(challenge::ChallengeArguments),
     Explain(explain::ExplainArguments),
+    History(history::HistoryArguments),
+    Report(report::ReportArguments),
     Verify(verify::VerifyArguments),
+    Slots(slots::SlotsArguments),
     Slashes(slashes::SlashesArguments),
     #[command(flatten)]
     Query(query::QueryCommand),
@@ -109,6 +119,9 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Withdrawals(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),
         Command::Explain(arguments) => run_async(arguments.run()),
+        Command::History(arguments) => run_async(arguments.run()),
+        Command::Report(arguments) => run_async(arguments.run()),
+        Command::Slots(arguments) => run_async(arguments.run()),
         Command::Verify(arguments) => return arguments.run(),
         Command::Slashes(arguments) => run_async(arguments.run()),
         Command::Query(command) => run_async(command.run()),

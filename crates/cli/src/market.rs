@@ -7,6 +7,7 @@ mod batch;
 mod existing_slots;
 mod grace;
 mod journal;
+mod log;
 mod payments;
 mod plan;
 mod preconditions;
@@ -17,6 +18,7 @@ mod rotation;
 mod scheme;
 mod send_window;
 mod session;
+mod statement;
 mod upgrade;
 
 use std::path::PathBuf;
@@ -101,6 +103,8 @@ enum MarketCommand {
         #[command(flatten)]
         list: ListOptions,
     },
+    Log(log::LogArguments),
+    Statement(statement::StatementArguments),
     /// Schedule or reschedule the next protocol version
     ScheduleUpgrade(ScheduleUpgrade),
     /// Cancel the scheduled protocol version, at any time before it starts
@@ -128,6 +132,8 @@ impl MarketArguments {
                 let connection = self.network.connect().await?;
                 list.print_list(&connection, |client| client.list_offers(*provider)).await
             }
+            MarketCommand::Log(arguments) => arguments.run(&self.network).await,
+            MarketCommand::Statement(arguments) => arguments.run(&self.network).await,
             MarketCommand::ScheduleUpgrade(options) => self.change_schedule(Some(options)).await,
             MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
             MarketCommand::EndGrace => self.end_grace().await,

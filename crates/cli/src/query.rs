@@ -1,21 +1,27 @@
 //! The commands that only read from the network.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
-use proofledger_types::api::{HeartbeatStatus, NodePhase, NodeStatus, PeerStatus, RecoveryWait};
+use proofledger_types::api::{
+    HeartbeatStatus, NodePhase, NodeStatus, PeerStatus, RecoveryWait, SlotInfo,
+};
 use proofledger_types::{
-    CheckpointIndex, Offer, OfferOrigin, Period, ProviderId, QueueDelay, SlotId, ValidatorEntry,
+    CheckpointIndex, Offer, OfferOrigin, Period, QueueDelay, SlotId, ValidatorEntry,
 };
 use serde_json::json;
 
 use crate::connection::fetch_own_status;
-use crate::listing::ListOptions;
+use crate::listing::ListFormat;
 use crate::market::describe_protocol;
+use crate::missing::MissingArguments;
 use crate::network::NetworkOptions;
 use crate::output::{format_duration, print_fields, print_json};
+use crate::rows::read_slots;
 use crate::verify::verify_checkpoint;
 
 #[derive(Args)]
@@ -39,30 +45,22 @@ pub enum QueryCommand {
     /// With --validator, only that validator is asked.
     #[command(after_help = "Example:\n  proofledger validators")]
     Validators(QueryOptions),
-    /// Show a slot's provider, content and proof in the open period
+    /// Show a slot's provider, customer, content and proof in the open period
     #[command(after_help = "Example:\n  proofledger slot 7")]
     Slot {
         /// The slot's identifier
-        slot: SlotId,
+        #[arg(required_unless_present = "from_csv")]
+        slot: Option<SlotId>,
+        /// List each slot in the column `slot` of this file
+        #[arg(long, value_name = "FILE", conflicts_with = "slot")]
+        from_csv: Option<PathBuf>,
+        /// Print that list as CSV
+        #[arg(long, requires = "from_csv", conflicts_with_all = ["json", "slot"])]
+        csv: bool,
         #[command(flatten)]
         options: QueryOptions,
     },
-    /// List the missing proofs of a period, or the missed challenges
-    #[command(after_help = "Examples:
-  proofledger missing --period 3 --csv > missing.csv
-  proofledger missing --challenges")]
-    Missing {
-        /// List the slots whose proof for this period is certified as missing
-        #[arg(long, required_unless_present = "challenges")]
-        period: Option<Period>,
-        /// List the challenges whose response is certified as missing
-        #[arg(long, conflicts_with = "period")]
-        challenges: bool,
-        #[command(flatten)]
-        list: ListOptions,
-        #[command(flatten)]
-        network: NetworkOptions,
-    },
+    Missing(MissingArguments),
     /// Fetch and verify a certificate; by default the latest
     #[command(
         after_help = "Example:\n  proofledger certificate --period 3 --json > certificate.json"
@@ -84,14 +82,12 @@ impl QueryCommand {
         match self {
             Self::Status(options) => print_status(options).await,
             Self::Validators(options) => print_validators(options).await,
-            Self::Slot { slot, options } => print_slot(slot, options).await,
-            Self::Missing { period: Some(period), list, network, .. } => {
-                let connection = network.connect().await?;
-                list.print_list(&connection, |client| client.list_missing_slots(period)).await
+            Self::Slot { slot: Some(slot), options, .. } => print_slot(slot, options).await,
+            Self::Slot { from_csv, csv, options, .. } => {
+                let slots = read_slots(&from_csv.expect("clap requires the slot or the file"))?;
+                print_slots(slots, ListFormat { json: options.json, csv }, &options.network).await
             }
-            Self::Missing { period: None, list, network, .. } => {
-                list.print_list(&network.connect().await?, Client::list_missed_challenges).await
-            }
+            Self::Missing(arguments) => arguments.run().await,
             Self::Certificate { period, checkpoint, options } => {
                 print_certificate(period, checkpoint, options).await
             }
@@ -240,6 +236,27 @@ async fn print_validators(options: QueryOptions) -> Result<()> {
     Ok(())
 }
 
+async fn print_slots(
+    slots: Vec<SlotId>,
+    format: ListFormat,
+    network: &NetworkOptions,
+) -> Result<()> {
+    const CONCURRENT_QUERY_COUNT: usize = 32;
+    let (connection, mut writer) = (network.connect().await?, format.start_list());
+    let fetch_slot =
+        |slot| connection.fetch_confirmed(async move |client| Ok(client.get_slot(slot).await?));
+    // If the highest slot exists, all do.
+    if let Some(&slot) = slots.iter().max() {
+        fetch_slot(slot).await?;
+    }
+    writer.write_items::<SlotInfo>(&[])?;
+    let mut answers = stream::iter(slots).map(fetch_slot).buffered(CONCURRENT_QUERY_COUNT);
+    while let Some(info) = answers.try_next().await? {
+        writer.write_items(&[info])?;
+    }
+    Ok(())
+}
+
 async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
     let connection = options.network.connect().await?;
     let info = connection.fetch_confirmed(async |client| Ok(client.get_slot(slot).await?)).await?;
@@ -247,8 +264,6 @@ async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
     if options.json {
         return print_json(&StateDocument { state: &info, stale_reason });
     }
-    let format_provider =
-        |provider: Option<ProviderId>| provider.map_or("none".into(), |id| id.to_string());
     let proof = match (info.provider, info.is_proved) {
         (None, _) => "not owed",
         (Some(_), true) => "counted",
@@ -261,12 +276,18 @@ async fn print_slot(slot: SlotId, options: QueryOptions) -> Result<()> {
             ("commitment", info.content.commitment.to_string()),
             ("size", format!("{} bytes", info.content.size_bytes)),
             ("period", info.period.to_string()),
-            ("provider", format_provider(info.provider)),
+            ("provider", format_account(info.provider)),
             ("proof", proof.into()),
-            ("provider in the next period", format_provider(info.next_provider)),
+            ("provider in the next period", format_account(info.next_provider)),
+            ("customer", format_account(info.customer)),
+            ("customer in the next period", format_account(info.next_customer)),
             ("offer", info.offer.map_or("none".into(), describe_offer)),
         ],
     )
+}
+
+fn format_account(identifier: Option<impl ToString>) -> String {
+    identifier.map_or("none".into(), |identifier| identifier.to_string())
 }
 
 fn describe_offer(Offer { provider, origin, is_accepted, .. }: Offer) -> String {

@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, ensure};
 use proofledger_types::{
     CustomerRecord, Digest, ProofScheme, ProviderId, ProviderRecord, PublicKey, SlotContent,
-    SlotRecord,
+    SlotId, SlotRecord,
 };
 
 use crate::error::ErrorCode;
@@ -126,6 +126,17 @@ pub fn read_unkeyed_contents(path: &Path) -> Result<HashSet<SlotContent>> {
         Ok(SlotContent { commitment, size_bytes: row.parse_integer("size_bytes")? })
     });
     Ok(contents.map_err(|error| ErrorCode::InvalidInput.attach_to(error))?.into_iter().collect())
+}
+
+/// Reads the distinct values of the column `slot`, in the order of the file.
+pub fn read_slots(path: &Path) -> Result<Vec<SlotId>> {
+    let read_rows = || {
+        Table::read_file(path)?.parse_rows(&["slot"], |row| row.parse_integer("slot").map(SlotId))
+    };
+    let mut slots = read_rows().map_err(|error| ErrorCode::InvalidInput.attach_to(error))?;
+    let mut seen = HashSet::new();
+    slots.retain(|&slot| seen.insert(slot));
+    Ok(slots)
 }
 
 pub fn parse_public_key(text: &str) -> Result<PublicKey> {

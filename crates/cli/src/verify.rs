@@ -1,11 +1,13 @@
 //! `proofledger verify`, and the evidence file that it checks.
 
+mod commitment;
 mod continuity;
 mod document;
 mod fields;
 mod finding;
 mod fork;
 mod receipts;
+mod report;
 mod slash;
 
 use std::path::{Path, PathBuf};
@@ -16,19 +18,21 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Args;
 use proofledger_client::escape_foreign_text;
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, Handover, ProtocolVersion, Receipt, SignatureMode, VerdictProof,
-    files,
+    CertifiedCheckpoint, Chain, CheckpointIndex, Digest, Handover, ProtocolVersion, Receipt,
+    SignatureMode, VerdictProof, files,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, from_value};
 
+use self::commitment::check_commitment;
 use self::continuity::{find_missing_manifests, find_unlinked_checkpoints};
 use self::document::Document;
 pub use self::document::Verifier;
 pub use self::finding::Finding;
 use self::fork::{find_fork, truncate_successors};
 pub use self::receipts::find_broken_receipts;
+pub use self::report::{ReportHeader, SlotSummary};
 pub use self::slash::check_slash;
 use crate::network::GenesisOption;
 use crate::output::print_json;
@@ -48,18 +52,37 @@ pub struct EvidenceFile {
     /// The restart manifests that precede `proof`. They join it with the evidence of earlier generations.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<Handover>,
+    /// A verdict with the state of the same slot, if `proof` has none. It shows the slot's file.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub content_proof: Option<VerdictProof>,
 }
 
 impl EvidenceFile {
-    pub fn new(chain: &Chain, proof: VerdictProof, receipts: Vec<Receipt>) -> Self {
+    pub fn new(
+        chain: &Chain,
+        (proof, content_proof): (VerdictProof, Option<VerdictProof>),
+        receipts: Vec<Receipt>,
+    ) -> Self {
         let checkpoint = &proof.certified.checkpoint;
-        let manifests = chain.iter_handovers().filter(|handover| {
-            handover.get_restart().is_some()
-                && handover.certified.checkpoint.index < checkpoint.index
-        });
-        let handovers = manifests.map(Handover::clone_signed).collect();
-        Self { version: checkpoint.get_protocol_version(), proof, receipts, handovers }
+        let content_index = content_proof.as_ref().map(|proof| proof.certified.checkpoint.index);
+        let handovers =
+            list_needed_handovers(chain, checkpoint.index.max(content_index.unwrap_or_default()));
+        Self {
+            version: checkpoint.get_protocol_version(),
+            proof,
+            receipts,
+            handovers,
+            content_proof,
+        }
     }
+}
+
+/// Returns the handovers that evidence up to checkpoint `index` needs beside genesis.
+pub fn list_needed_handovers(chain: &Chain, index: CheckpointIndex) -> Vec<Handover> {
+    let manifests = chain.iter_handovers().filter(|handover| {
+        handover.get_restart().is_some() && handover.certified.checkpoint.index < index
+    });
+    manifests.map(Handover::clone_signed).collect()
 }
 
 /// Check certificates, verdicts, receipts, handovers and evidence files offline
@@ -78,11 +101,15 @@ impl EvidenceFile {
   proofledger verify --strict certificate.json
   proofledger verify verdict.json receipt.json --genesis network/genesis.json")]
 pub struct VerifyArguments {
-    /// JSON files from `explain`, `certificate --json` or the HTTP API
+    /// JSON files from `explain`, `report`, `certificate --json` or the HTTP API
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]
     genesis: GenesisOption,
+    /// Fail if a verdict is on a slot with another commitment, and exit with code 3 unless the files show
+    /// the commitment of each verdict's slot
+    #[arg(long, value_name = "HEX")]
+    commitment: Option<Digest>,
     /// Also exit with code 3 for a field that is NOT VERIFIED, for a replaced committee, for simulated
     /// signatures, and unless the files prove that all their checkpoints are of one history
     #[arg(long)]
@@ -114,6 +141,9 @@ impl VerifyArguments {
             None if errors.is_empty() => {
                 let mut causes = find_missing_manifests(segments);
                 causes.extend(findings.is_empty().then(|| "the files contain no signature".into()));
+                if let Some(commitment) = self.commitment {
+                    causes.extend(check_commitment(findings, commitment)?);
+                }
                 if self.strict {
                     causes.extend(find_unlinked_checkpoints(&truncate_successors(segments)));
                     causes.extend(is_simulated.then(|| simulation_warning.into()));

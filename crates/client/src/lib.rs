@@ -35,6 +35,7 @@ mod pings;
 pub mod policy;
 mod proof_window;
 mod queries;
+mod record_queries;
 mod request_budget;
 mod resolver;
 mod response_limits;
@@ -58,6 +59,7 @@ pub use health::ValidatorFailure;
 pub use pager::Pager;
 pub use policy::{Backoff, OfferState, PendingOffer, SessionEvent, SessionProgress};
 pub use proofledger_resolver::NameService;
+pub use record_queries::{CertifiedEntries, ServedEntry};
 pub use session::{
     EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
     SessionConfig, SessionObserver, TokenEvidence,

@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use crate::endpoint::Endpoint;
+use crate::record_queries::lacks_slot_state;
 use crate::{Client, ClientError, Pager};
 
 pub(crate) fn join_providers(providers: &[ProviderId]) -> String {
@@ -138,7 +139,7 @@ impl Client {
 
     /// Returns the verdict on `obligation`. All but its `slash` field is verified.
     ///
-    /// If the proof of an answered challenge omits its slot, further validators are asked until
+    /// If the proof omits an answered challenge's slot or a slot's state, further validators are asked until
     /// more than 1/3 of stake has omitted it.
     pub async fn get_verdict(&self, obligation: Obligation) -> Result<VerdictInfo, ClientError> {
         let mut info = self.fetch_verdict(obligation).await?;
@@ -147,7 +148,9 @@ impl Client {
         for validator in committee.iter_validators() {
             let lacks_slot =
                 info.verdict == Verdict::Answered && info.proof.find_challenged_slot().is_none();
-            if !lacks_slot || committee.exceeds_one_third(asked.stake()) {
+            if !(lacks_slot || lacks_slot_state(&info.proof))
+                || committee.exceeds_one_third(asked.stake())
+            {
                 break;
             }
             if let Ok(other) = self.with_validator(validator).fetch_verdict(obligation).await {

@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use itertools::Itertools;
+use proofledger_types::api::UnownedSlot;
 use proofledger_types::{
-    CheckpointRecord, CustomerId, Digest, ProviderId, SLOTS_PER_CHUNK, SlotContent, SlotId,
+    CheckpointRecord, CustomerId, Digest, Period, ProviderId, SLOTS_PER_CHUNK, SlotContent, SlotId,
     SlotState, build_state_tree,
 };
 
@@ -50,10 +52,45 @@ impl Ledger {
         slots
     }
 
-    /// Returns the states, in the period before the open one, of the slots of chunk `index` that are
-    /// below `slot_count`. That must not exceed the slots that exist.
-    pub fn list_previous_states(&self, index: usize, slot_count: u32) -> Vec<SlotState> {
-        self.list_states(get_chunk_slots(index, slot_count), Self::get_previous_accounts)
+    /// Returns the period before the open one, and the states in it of the slots of chunk `index` that
+    /// exist now.
+    pub fn list_previous_states(&self, index: usize) -> (Period, Vec<SlotState>) {
+        let slots = get_chunk_slots(index, self.state.market.count_slots());
+        let period = self.state.open_period.period.saturating_sub(1);
+        (period, self.list_states(slots, Self::get_previous_accounts))
+    }
+
+    /// Iterates over the slots from `from` on, each with its state if nobody owes it in the open period.
+    pub fn iter_unowned_slots(
+        &self,
+        from: SlotId,
+    ) -> impl Iterator<Item = (SlotId, Option<UnownedSlot>)> {
+        (from.0..self.state.market.count_slots()).map(SlotId).map(|slot| {
+            let (provider, customer) = self.get_slot_accounts(slot);
+            let describe_slot = || UnownedSlot {
+                slot,
+                content: self.state.market.get_content(slot),
+                customer,
+                last_provider: None,
+                since_period: None,
+                reason: None,
+                offer: self.get_offer(slot),
+            };
+            (slot, provider.is_none().then(describe_slot))
+        })
+    }
+
+    /// Iterates in ascending order, from `from` on, over the slots that `provider` owes or is offered.
+    pub fn iter_assigned_contents(
+        &self,
+        provider: ProviderId,
+        from: SlotId,
+    ) -> impl Iterator<Item = (SlotId, SlotContent)> {
+        let owed =
+            self.accounts.get_account(provider).map_or(&[][..], |account| &account.owed_slots);
+        let owed = owed[owed.partition_point(|&slot| slot < from)..].iter().copied();
+        let offered = self.iter_offers(Some(provider), from).map(|offer| offer.slot);
+        owed.merge(offered).dedup().map(|slot| (slot, self.state.market.get_content(slot)))
     }
 
     fn list_states(

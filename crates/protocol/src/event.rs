@@ -102,8 +102,6 @@ pub enum EventSubject {
     Provider(ProviderId),
     Customer(CustomerId),
     Slot(SlotId),
-    /// The `sequence` of a slash.
-    Slash(u64),
 }
 
 impl Event {
@@ -157,6 +155,7 @@ impl MarketOperation {
         match *self {
             Self::RegisterProvider { provider, .. }
             | Self::AddCollateral { provider, .. }
+            | Self::RefundSlash { provider, .. }
             | Self::Deposit { provider, .. } => vec![Provider(provider)],
             Self::RegisterCustomer { customer, .. } | Self::SetQuota { customer, .. } => {
                 vec![Customer(customer)]
@@ -166,9 +165,6 @@ impl MarketOperation {
             Self::ReleaseSlot { slot } => vec![Slot(slot)],
             Self::SetSlotCustomer { customer, ref slots } => {
                 slots.iter().copied().map(Slot).chain(customer.map(Customer)).collect()
-            }
-            Self::RefundSlash { slash_sequence, provider, .. } => {
-                vec![Provider(provider), Slash(slash_sequence)]
             }
             Self::RotateKey(ref rotation) => vec![match rotation.account {
                 Account::Provider(provider) => Provider(provider),

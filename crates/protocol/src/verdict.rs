@@ -46,7 +46,8 @@ impl VerdictChunk {
 }
 
 impl Checkpoint {
-    pub(crate) fn count_slot_chunks(&self) -> u64 {
+    /// Returns the number of chunks of the closed period, which precede those of challenges.
+    pub fn count_slot_chunks(&self) -> u64 {
         let slot_count = self.closed_period.map_or(0, |closed| closed.slot_count);
         u64::from(slot_count).div_ceil(VERDICT_CHUNK_SPAN)
     }

@@ -61,6 +61,16 @@ impl BorshDeserialize for DetailChunk {
 }
 
 impl DetailChunk {
+    /// Returns the bit of each slot that nobody owed, if the chunk is one of slots.
+    pub fn get_unowed_slots(&self) -> Option<&Bitmap> {
+        match self {
+            Self::UnowedSlots(unowed_slots) | Self::Slots { unowed_slots, .. } => {
+                Some(unowed_slots)
+            }
+            Self::ChallengedSlots(_) => None,
+        }
+    }
+
     pub fn get_states_root(&self) -> Option<Digest> {
         match *self {
             Self::Slots { states_root, .. } => states_root,

@@ -23,6 +23,8 @@ pub enum HistoryError {
          from before `proofledger recover`; the next start fetches the history from the peers"
     )]
     Fork(CheckpointIndex),
+    #[error("the stored events do not give the slots' states in period {0} yet")]
+    SlotStatesUnknown(proofledger_types::Period),
     #[error("the history database is corrupt: row {key} of table {table} is missing or damaged")]
     Corrupt { table: &'static str, key: String },
     #[error(

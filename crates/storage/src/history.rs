@@ -12,6 +12,7 @@ mod salvage;
 mod schema;
 mod slash_proof;
 mod slot_history;
+mod slot_states;
 mod view;
 mod writer;
 
@@ -28,6 +29,7 @@ use redb::{Database, ReadableDatabase};
 pub use self::challenge_list::ChallengeFilter;
 pub use self::logs::{LogCursor, StoredEntry};
 use self::schema::*;
+pub use self::slot_states::RecentStates;
 use self::view::{Coverage, Sequence, View, flatten_rows, join_chunks};
 pub use self::writer::HistoryWriter;
 use crate::HistoryError;

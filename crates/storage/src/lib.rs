@@ -28,7 +28,7 @@ mod tests;
 
 pub use emulated_delay::set_emulated_sync_delay;
 pub use error::{HistoryError, StorageError};
-pub use history::{ChallengeFilter, History, HistoryWriter, LogCursor, StoredEntry};
+pub use history::{ChallengeFilter, History, HistoryWriter, LogCursor, RecentStates, StoredEntry};
 pub use log::{PayloadPosition, PrefixFragment};
 pub use progress::count_archive_steps;
 pub use replacement::Replacement;

@@ -10,6 +10,7 @@ mod heartbeat;
 mod history;
 mod market;
 mod node;
+mod records;
 mod submit;
 
 use macro_rules_attribute::apply;
@@ -22,6 +23,7 @@ pub use heartbeat::*;
 pub use history::*;
 pub use market::*;
 pub use node::*;
+pub use records::*;
 pub use submit::*;
 
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.proofledger.v1+borsh";

@@ -18,6 +18,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::market::{find_customer, find_slot};
+use super::records::read_recent_states;
 use crate::error::{ApiError, ApiResult, ErrorCode};
 use crate::extract::{PageLimit, PageQuery, Path, Query};
 use crate::format::Format;
@@ -31,6 +32,7 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
         .routes(routes!(list_missed_challenges))
         .routes(routes!(list_slashes))
         .routes(routes!(list_slot_history))
+        .routes(routes!(list_slot_verdicts))
         .routes(routes!(list_challenges))
         .route_layer(from_fn(queue_page))
         .routes(routes!(get_period))
@@ -168,7 +170,7 @@ async fn list_missed_challenges(
 /// `descending` lists the newest item first.
 #[derive(Clone, Copy, Default, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum SortOrder {
+pub(super) enum SortOrder {
     #[default]
     Ascending,
     Descending,
@@ -223,7 +225,7 @@ struct SlotHistoryQuery {
     limit: PageLimit,
 }
 
-/// List a slot's verdict and slash in each certified period. A page has at most 256 items.
+/// List a slot's verdict, provider, customer and slash in each certified period. A page has at most 256 items.
 #[utoipa::path(
     get, path = "/v1/slots/{slot}/history", tag = "history",
     params(("slot" = SlotId, Path), SlotHistoryQuery),
@@ -235,7 +237,36 @@ async fn list_slot_history(
     Query(query): Query<SlotHistoryQuery>,
     format: Format,
 ) -> ApiResult {
+    let summarize_verdict = |VerdictInfo { proof, slash, .. }| {
+        SlotHistoryEntry::new(proof.certified.checkpoint.period - 1, &proof, slash)
+    };
+    answer_slot_verdicts(state, slot, query, format, summarize_verdict).await
+}
+
+/// List a slot's verdict in each certified period, with evidence. A page has at most 256 items.
+#[utoipa::path(
+    get, path = "/v1/slots/{slot}/verdicts", tag = "history",
+    params(("slot" = SlotId, Path), SlotHistoryQuery),
+    responses((status = OK, body = Page<VerdictInfo>))
+)]
+async fn list_slot_verdicts(
+    State(state): State<SharedState>,
+    Path(slot): Path<SlotId>,
+    Query(query): Query<SlotHistoryQuery>,
+    format: Format,
+) -> ApiResult {
+    answer_slot_verdicts(state, slot, query, format, |info| info).await
+}
+
+async fn answer_slot_verdicts<T: BorshSerialize + Serialize + 'static>(
+    state: SharedState,
+    slot: SlotId,
+    query: SlotHistoryQuery,
+    format: Format,
+    build_item: fn(VerdictInfo) -> T,
+) -> ApiResult {
     let SlotHistoryQuery { cursor, order, limit: PageLimit(limit) } = query;
+    let get_states = read_recent_states(&state);
     let is_known = state.context.ledger.read().get_slot(slot).is_some();
     if !is_known || matches!(order, SortOrder::Descending) {
         state.check_caught_up()?;
@@ -246,16 +277,22 @@ async fn list_slot_history(
     let caught_up = state.check_caught_up();
     // No page is final, because a slash can follow its period's verdict.
     let response = query_page(&state, move |history| {
-        let page = match order {
-            SortOrder::Ascending => history.list_slot_history(slot, cursor.unwrap_or(0), limit)?,
+        let Page { mut items, next_cursor } = match order {
+            SortOrder::Ascending => history.list_slot_verdicts(slot, cursor.unwrap_or(0), limit)?,
             SortOrder::Descending => {
-                history.list_slot_history_descending(slot, cursor.unwrap_or(u64::MAX), limit)?
+                history.list_slot_verdicts_descending(slot, cursor.unwrap_or(u64::MAX), limit)?
             }
         };
-        if page.next_cursor.is_none() {
+        if next_cursor.is_none() {
             caught_up?;
         }
-        Ok(format.encode_response(&page))
+        let proofs = items.iter_mut().map(|info| &mut info.proof);
+        match order {
+            SortOrder::Ascending => history.add_slot_states(slot, proofs.rev(), &get_states),
+            SortOrder::Descending => history.add_slot_states(slot, proofs, &get_states),
+        }?;
+        let items = Vec::from_iter(items.into_iter().map(build_item));
+        Ok(format.encode_response(&Page { items, next_cursor }))
     });
     response.await
 }
@@ -422,13 +459,16 @@ async fn prove_slash(
 }
 
 async fn find_verdict(state: &ApiState, obligation: Obligation) -> ApiResult<VerdictInfo> {
+    let get_states = read_recent_states(state);
     let info = query_history(state, move |history| match obligation {
         Obligation::Proof { slot, period } => {
             find_period_checkpoint(history, period)?;
-            history.get_verdict(obligation)?.ok_or_else(|| {
+            let mut info = history.get_verdict(obligation)?.ok_or_else(|| {
                 ErrorCode::NotFound
                     .with_message(format_args!("slot {slot} did not exist in period {period}"))
-            })
+            })?;
+            history.add_slot_states(slot, [&mut info.proof].into_iter(), &get_states)?;
+            Ok(info)
         }
         Obligation::Response { challenge } => history
             .get_verdict(obligation)?
@@ -443,7 +483,7 @@ fn find_period_checkpoint(history: &History, period: Period) -> ApiResult<Certif
         .ok_or_else(|| report_uncertified("period", period.into()))
 }
 
-fn report_uncertified(kind: &str, identifier: u64) -> ApiError {
+pub(super) fn report_uncertified(kind: &str, identifier: u64) -> ApiError {
     ErrorCode::NotCertified
         .with_message(format_args!("this validator has no certificate for {kind} {identifier} yet"))
 }
@@ -455,7 +495,7 @@ async fn query_history<T: Send + 'static>(
     state.await_history_query(state.point_queries.run_job(build_history_job(state, query))).await
 }
 
-async fn query_page(
+pub(super) async fn query_page(
     state: &ApiState,
     query: impl FnOnce(&History) -> ApiResult + Send + 'static,
 ) -> ApiResult {
@@ -476,7 +516,7 @@ fn build_history_job<T, Query: FnOnce(&History) -> ApiResult<T>>(
 }
 
 /// Serves a page of a list that grows. Only a validator that has caught up may report its end.
-async fn list_history<T: BorshSerialize + Serialize>(
+pub(super) async fn list_history<T: BorshSerialize + Serialize>(
     state: &ApiState,
     format: Format,
     order: SortOrder,

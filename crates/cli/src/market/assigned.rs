@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::{Client, Pager};
 use proofledger_types::{Offer, ProofScheme, ProviderId, SlotId, SlotRecord};
 
-use crate::listing::ListItem;
+use crate::listing::PageItem;
 
 const CONCURRENT_QUERIES: usize = 32;
 
@@ -79,7 +79,7 @@ pub async fn find_first_compact_slot(client: &Client, slot_count: u32) -> Result
 }
 
 /// The list of a provider whose registration has not taken effect is empty.
-async fn fetch_list<T: ListItem>(pager: Pager<T>) -> Result<Vec<T>> {
+async fn fetch_list<T: PageItem>(pager: Pager<T>) -> Result<Vec<T>> {
     match pager.fetch_all().await {
         Err(error) if error.is_not_found() => Ok(Vec::new()),
         result => Ok(result?),

@@ -1,15 +1,16 @@
 //! Reads slashes without trusting the validator that serves them.
 //!
-//! Each checkpoint holds the count of all slashes so far and the digest of its new ones, so one
-//! certificate authenticates the slashes of a whole page of checkpoints.
+//! Checkpoints before protocol version 5 have no running digest. Each holds the count of all slashes so
+//! far and the digest of its new ones, so one certificate authenticates a whole page of checkpoints.
 
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result, ensure};
-use proofledger_client::Client;
+use proofledger_client::{CertifiedEntries, Client};
 use proofledger_types::api::MAX_PAGE_ITEMS;
 use proofledger_types::{Checkpoint, CheckpointIndex, Slash, VerificationError};
 
+use crate::certified_log::{LogReader, ProofReader};
 use crate::connection::Connection;
 
 /// Pages of checkpoints double from this length, so that a short list needs a short download.
@@ -27,6 +28,58 @@ pub struct CertifiedSlashReader<'a> {
     checkpoint_page_items: usize,
     /// Unchecked slashes, from sequence number `last_checkpoint.slash_count`; at most one page.
     slashes: Vec<Slash>,
+}
+
+impl LogReader for CertifiedSlashReader<'_> {
+    type Entry = Slash;
+
+    async fn read_entries(&mut self, head: &Checkpoint) -> Result<Option<CertifiedEntries<Slash>>> {
+        let connection = self.connection;
+        let batch = if self.has_running_digest() {
+            ProofReader::new(connection, self.cursor).read_entries(head).await?
+        } else if self.cursor < head.slash_count {
+            let read = async |client: Client| {
+                self.client = client;
+                self.read_checkpoint(head.index).await
+            };
+            Some(connection.fetch_verified(read).await?)
+        } else {
+            None
+        };
+        self.cursor += batch.as_ref().map_or(0, |batch| batch.entries.len() as u64);
+        Ok(batch)
+    }
+}
+
+/// Returns the certified slashes with the ascending `sequences`. `hint` is an authenticated checkpoint,
+/// which saves a search if it precedes them.
+pub async fn fetch_slashes(
+    connection: &Connection,
+    sequences: &[u64],
+    hint: &Checkpoint,
+) -> Result<Vec<Slash>> {
+    let Some(&last) = sequences.last() else { return Ok(Vec::new()) };
+    let fetch_head = async |client: Client| {
+        let head = client.get_latest_certificate().await?.checkpoint;
+        let count = head.slash_count;
+        ensure!(last < count, "no certificate lists slash {last}; the slash count is {count}");
+        Ok(head)
+    };
+    // A proof then has no later slash.
+    let head = Checkpoint { slash_count: last + 1, ..connection.fetch_verified(fetch_head).await? };
+    let (mut slashes, mut hint) = (Vec::new(), hint.clone());
+    while let Some(&cursor) = sequences.get(slashes.len()) {
+        let mut reader = CertifiedSlashReader::new(connection, cursor).with_hint(&hint);
+        let batch = reader.read_entries(&head).await?.expect("the head lists the slash");
+        slashes.extend(
+            batch
+                .entries
+                .into_iter()
+                .filter(|slash| sequences.binary_search(&slash.sequence).is_ok()),
+        );
+        hint = batch.checkpoint;
+    }
+    Ok(slashes)
 }
 
 impl<'a> CertifiedSlashReader<'a> {
@@ -50,26 +103,16 @@ impl<'a> CertifiedSlashReader<'a> {
         self
     }
 
-    /// Returns the next slashes, or `None` after all those through the authenticated `head`. It
-    /// may be called again after an error.
-    pub async fn read_slashes(&mut self, head: &Checkpoint) -> Result<Option<Vec<Slash>>> {
-        if self.cursor >= head.slash_count {
-            return Ok(None);
-        }
-        let connection = self.connection;
-        let read = async |client: Client| {
-            self.client = client;
-            self.read_checkpoint(head.index).await
-        };
-        connection.fetch_verified(read).await.map(Some)
+    /// Returns whether the slash at the cursor is known to be of protocol version 5 or later.
+    fn has_running_digest(&self) -> bool {
+        self.last_checkpoint.get_logs().is_some()
+            || self.client.chain().genesis_epoch().config().keeps_records
     }
 
-    /// Returns the checkpoint that lists the slashes that [`Self::read_slashes`] has just returned.
-    pub fn get_listing_checkpoint(&self) -> Option<&Checkpoint> {
-        self.checkpoints.front()
-    }
-
-    async fn read_checkpoint(&mut self, head_index: CheckpointIndex) -> Result<Vec<Slash>> {
+    async fn read_checkpoint(
+        &mut self,
+        head_index: CheckpointIndex,
+    ) -> Result<CertifiedEntries<Slash>> {
         let checkpoint = loop {
             match self.checkpoints.front() {
                 Some(next) if next.slash_count > self.cursor => break next.clone(),
@@ -97,8 +140,7 @@ impl<'a> CertifiedSlashReader<'a> {
         );
         self.slashes = slashes.split_off(count);
         slashes.retain(|slash| slash.sequence >= self.cursor);
-        self.cursor = checkpoint.slash_count;
-        Ok(slashes)
+        Ok(CertifiedEntries { entries: slashes, checkpoint })
     }
 
     /// An exponential, then binary, search for the last checkpoint that precedes slash `cursor`.

@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use proofledger_client::Client;
 use proofledger_types::api::LedgerStatus;
-use proofledger_types::{Checkpoint, CheckpointIndex};
+use proofledger_types::{Checkpoint, CheckpointIndex, Period};
 use tokio::time::{Instant, sleep};
 
 use crate::connection::{Connection, compute_poll_delay};
+use crate::periods::fetch_closing_checkpoint;
 
 /// The wait ends if no new certificate appears for this long, plus four checkpoint intervals.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,4 +55,44 @@ pub async fn wait_for_slashes(
     let (head, _) = newest.into_inner();
     connection.require_checkpoint(head.index);
     Ok(head)
+}
+
+/// Returns a certified checkpoint that covers the slashes of `period`. It warns if more may follow.
+pub async fn wait_for_period(connection: &mut Connection, period: Period) -> Result<Checkpoint> {
+    let head = connection.fetch_head().await?;
+    if head.period <= period {
+        print_diagnostic!("warning: period {period} has not closed, so more slashes may follow");
+        return Ok(head);
+    }
+    let challenge_count = fetch_closing_checkpoint(connection, period).await?.challenge_count;
+    if head.closed_challenge_end.0 < challenge_count {
+        print_diagnostic!(
+            "warning: challenges of period {period} are still open, so more slashes may follow"
+        );
+    }
+    Ok(match wait_for_slashes(connection, head.index).await {
+        Ok(later) => std::cmp::max_by_key(head, later, |checkpoint| checkpoint.index),
+        Err(error) => {
+            print_diagnostic!("warning: {error:#}");
+            head
+        }
+    })
+}
+
+/// Returns a checkpoint after which no obligation of `period` closes, unless one is open at `head`.
+pub async fn find_last_miss_index(
+    connection: &Connection,
+    period: Period,
+    head: &Checkpoint,
+) -> Result<Option<CheckpointIndex>> {
+    let mut challenge_count = None;
+    for closed_period in period..head.period {
+        let checkpoint = fetch_closing_checkpoint(connection, closed_period).await?;
+        if checkpoint.closed_challenge_end.0
+            >= *challenge_count.get_or_insert(checkpoint.challenge_count)
+        {
+            return Ok(Some(checkpoint.index));
+        }
+    }
+    Ok(challenge_count.filter(|&count| head.closed_challenge_end.0 >= count).map(|_| head.index))
 }

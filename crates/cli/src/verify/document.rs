@@ -1,6 +1,8 @@
 //! Checks one file. Every field is either authenticated or reported as unverified.
 
-use std::path::Path;
+use std::fs::File;
+use std::io::{BufRead, BufReader, Read};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +19,7 @@ use serde_json::{Value, json};
 
 use super::fields::list_uncovered_fields;
 use super::fork::CertifiedSegment;
+use super::report::REPORT_FIELD;
 use super::{EvidenceFile, Finding, check_slash};
 
 /// The body of the verdict and explanation endpoints.
@@ -48,15 +51,26 @@ struct HandoverPage {
 /// A JSON file of any kind.
 pub struct Document {
     file: String,
+    path: PathBuf,
+    /// Of a report, only the first line.
     text: String,
     value: Value,
+}
+
+fn read_first_document(path: &Path) -> std::io::Result<String> {
+    let (mut reader, mut text) = (BufReader::new(File::open(path)?), String::new());
+    reader.read_line(&mut text)?;
+    if !text.trim_start_matches('\u{feff}').starts_with(&format!("{{\"{REPORT_FIELD}\"")) {
+        reader.read_to_string(&mut text)?;
+    }
+    Ok(text)
 }
 
 impl Document {
     /// Also fails for an evidence file of a later release, whose other fields may have another form.
     pub fn read_file(path: &Path) -> Result<Self> {
         let file = escape_foreign_text(path.display());
-        let text = std::fs::read_to_string(path).with_context(|| file.clone())?;
+        let text = read_first_document(path).with_context(|| file.clone())?;
         let text = text.trim_start_matches('\u{feff}').to_owned();
         let value: Value =
             serde_json::from_str(&text).with_context(|| format!("{file} is NOT valid"))?;
@@ -67,7 +81,7 @@ impl Document {
                  versions 1 to {LATEST_PROTOCOL_VERSION}"
             );
         }
-        Ok(Self { file, text, value })
+        Ok(Self { file, path: path.into(), text, value })
     }
 
     /// Returns the unverified handovers in the file.
@@ -91,9 +105,12 @@ impl<'a> Verifier<'a> {
         Self { chain, file: String::new(), findings: Vec::new(), segments: Vec::new() }
     }
 
-    pub fn verify_document(mut self, Document { file, text, value }: &Document) -> Result<Self> {
+    pub fn verify_document(
+        mut self,
+        Document { file, path, text, value }: &Document,
+    ) -> Result<Self> {
         self.file.clone_from(file);
-        let Err(error) = self.verify_text(text, value) else { return Ok(self) };
+        let Err(error) = self.verify_text(path, text, value) else { return Ok(self) };
         let Some(VerificationError::UnknownCommittee(epoch)) = error.downcast_ref() else {
             // A parser's error quotes the file, which could otherwise print a line of its choice.
             let error = anyhow!(escape_foreign_text(format!("{error:#}")));
@@ -106,9 +123,11 @@ impl<'a> Verifier<'a> {
         Ok(Self { findings: vec![Finding::Unproved { cause }], ..Self::new(self.chain) })
     }
 
-    fn verify_text(&mut self, text: &str, value: &Value) -> Result<()> {
+    fn verify_text(&mut self, path: &Path, text: &str, value: &Value) -> Result<()> {
         let has_field = |name| value.get(name).is_some();
-        if has_field("receipts") {
+        if has_field(REPORT_FIELD) {
+            self.verify_as(text, value, |this, header| this.verify_report(header, path))
+        } else if has_field("receipts") {
             self.verify_as(text, value, Self::verify_evidence)
         } else if has_field("proof") {
             self.verify_as(text, value, Self::verify_verdict)
@@ -142,7 +161,7 @@ impl<'a> Verifier<'a> {
         }
     }
 
-    fn verify_as<T: Serialize + DeserializeOwned + BorshSerialize + BorshDeserialize>(
+    pub(super) fn verify_as<T: Serialize + DeserializeOwned + BorshSerialize + BorshDeserialize>(
         &mut self,
         text: &str,
         value: &Value,
@@ -162,8 +181,13 @@ impl<'a> Verifier<'a> {
     }
 
     pub fn verify_evidence(&mut self, evidence: &EvidenceFile) -> Result<()> {
-        let EvidenceFile { version, proof, receipts, handovers } = evidence;
+        let EvidenceFile { version, proof, receipts, handovers, content_proof } = evidence;
         self.verify_proof(proof)?;
+        if let Some(proof) = content_proof {
+            self.authenticate_checkpoints(&proof.certified).context("content_proof")?;
+            proof.verify_path().context("content_proof")?;
+            self.record_slot_state(proof);
+        }
         match proof.certified.checkpoint.get_protocol_version() {
             expected if expected == *version => {}
             // Release 0.2 wrote 1 for every protocol version.
@@ -176,7 +200,7 @@ impl<'a> Verifier<'a> {
         handovers.iter().try_for_each(|handover| self.verify_handover(handover))
     }
 
-    fn verify_handover(
+    pub(super) fn verify_handover(
         &mut self,
         handover @ Handover { certified, next_epoch }: &Handover,
     ) -> Result<()> {
@@ -264,7 +288,16 @@ impl<'a> Verifier<'a> {
             let (challenge, first_challenge) = (miss.challenge, miss.first_challenge?);
             Some(Finding::SharedOpening { challenge, first_challenge, identity })
         }));
+        self.record_slot_state(proof);
         Ok(verdict)
+    }
+
+    fn record_slot_state(&mut self, proof: &VerdictProof) {
+        if let (Obligation::Proof { slot, period }, Some(state)) =
+            (proof.obligation, proof.find_slot_state())
+        {
+            self.findings.push(Finding::SlotState { slot, period, state });
+        }
     }
 
     fn verify_statuses(&mut self, answer: &CertifiedStatus) -> Result<()> {
@@ -353,7 +386,10 @@ impl<'a> Verifier<'a> {
 
     /// Checks the certificate of `certified`, and records it. Whether a restart has abandoned it
     /// is decided later, from all files.
-    fn authenticate_checkpoints(&mut self, certified: &CertifiedCheckpoint) -> Result<()> {
+    pub(super) fn authenticate_checkpoints(
+        &mut self,
+        certified: &CertifiedCheckpoint,
+    ) -> Result<()> {
         certified.authenticate(self.chain)?;
         let CertifiedCheckpoint { checkpoint, successors, certificate } = certified.clone();
         let identity = self.chain.genesis_epoch().identify_checkpoint(&checkpoint);

@@ -1,12 +1,14 @@
 //! What `verify` reports.
 
-use proofledger_types::api::format_time;
+use proofledger_types::api::{describe_slot_state, format_time};
 use proofledger_types::{
     Chain, ChallengeId, Checkpoint, CheckpointIndex, EpochIdentity, EpochIndex, FragmentHeader,
-    Obligation, ProtocolVersion, ProviderId, Restart, Round, Slash, SlotId, Stake, ValidatorId,
-    Verdict,
+    Obligation, Period, ProtocolVersion, ProviderId, Restart, Round, Slash, SlotId, SlotState,
+    Stake, ValidatorId, Verdict,
 };
 use serde::Serialize;
+
+use super::SlotSummary;
 
 /// A fact that a signature check has established, or a field that none covers.
 #[derive(Serialize)]
@@ -36,6 +38,19 @@ pub enum Finding {
         #[serde(skip_serializing_if = "Option::is_none")]
         identity: Option<EpochIdentity>,
     },
+    SlotState {
+        slot: SlotId,
+        period: Period,
+        #[serde(flatten)]
+        state: SlotState,
+    },
+    /// A report has the certified verdict on each of its slots in each of these periods.
+    Report {
+        first_period: Period,
+        last_period: Period,
+        slot_count: usize,
+    },
+    SlotSummary(SlotSummary),
     SharedOpening {
         challenge: ChallengeId,
         first_challenge: ChallengeId,
@@ -160,6 +175,16 @@ impl Finding {
                      {provider} for slot {slot} in period {period}{time}."
                 )
             }
+            Self::SlotState { slot, period, state } => {
+                format!(
+                    "Valid slot state: in period {period}, {}.",
+                    describe_slot_state(*slot, state)
+                )
+            }
+            Self::Report { first_period, last_period, slot_count } => format!(
+                "Valid report: certificates decide {slot_count} slots in each period from {first_period} to {last_period}."
+            ),
+            Self::SlotSummary(summary) => describe_summary(summary),
             Self::SharedOpening { challenge, first_challenge, .. } => format!(
                 "Challenge {challenge} shares the opening of challenge {first_challenge}, whose \
                  response is therefore missing too."
@@ -225,6 +250,20 @@ impl Finding {
             ),
         }
     }
+}
+
+fn describe_summary(summary: &SlotSummary) -> String {
+    let SlotSummary { slot, proved_count, missing_count, not_owed_count, .. } = summary;
+    let version_1 = match summary.not_missing_count {
+        0 => String::new(),
+        count => format!(", not missing under protocol version 1 in {count}"),
+    };
+    let file = summary
+        .commitment
+        .map_or_else(String::new, |commitment| format!(" Its commitment is {commitment}."));
+    format!(
+        "Slot {slot} was proved in {proved_count} periods, missing in {missing_count}{version_1} and not owed in {not_owed_count}.{file}"
+    )
 }
 
 fn describe_generation(generation: Option<u32>) -> String {

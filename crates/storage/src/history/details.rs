@@ -59,11 +59,8 @@ impl History {
         let Some(index) = view.find_closing_index(period)? else { return Ok(None) };
         let checkpoint = HEADERS.open(&view.transaction)?.get_value(index)?.checkpoint;
         let slot_count = checkpoint.closed_period.map_or(0, |closed| closed.slot_count);
-        let count_unowed = |chunk: &DetailChunk| match chunk {
-            DetailChunk::UnowedSlots(unowed_slots) | DetailChunk::Slots { unowed_slots, .. } => {
-                unowed_slots.iter_ones().count() as u32
-            }
-            DetailChunk::ChallengedSlots(_) => 0,
+        let count_unowed = |chunk: &DetailChunk| {
+            chunk.get_unowed_slots().map_or(0, |slots| slots.iter_ones().count() as u32)
         };
         let unowed_count: u32 =
             view.read_details(&checkpoint)?.chunks.iter().map(count_unowed).sum();

@@ -1,6 +1,6 @@
 //! The indexes of the event log.
 
-use proofledger_types::api::Page;
+use proofledger_types::api::{Page, Refund};
 use proofledger_types::{
     CheckpointRecord, Event, EventBody, EventSubject, Period, SLOTS_PER_CHUNK, SlotChange,
 };
@@ -13,14 +13,13 @@ use super::{History, HistoryWriter, Result};
 /// A row of this many subjects fits in 8 KiB.
 const SUBJECTS_PER_ROW: usize = 500;
 
-/// Returns the kind and the bucket of `subject` in [`EVENT_SUBJECTS`], and its identifier. Slots and
-/// slashes share buckets, because one record can name millions of them.
+/// Returns the kind and the bucket of `subject` in [`EVENT_SUBJECTS`], and its identifier. Slots
+/// share buckets, because one record can name millions of them.
 fn locate_subject(subject: EventSubject) -> ((u32, u64), u64) {
-    let (kind, identifier, bucket_size) = match subject {
+    let (kind, identifier, bucket_size): (_, u64, _) = match subject {
         EventSubject::Provider(provider) => (0, provider.0.into(), 1),
         EventSubject::Customer(customer) => (1, customer.0.into(), 1),
         EventSubject::Slot(slot) => (2, slot.0.into(), 1024),
-        EventSubject::Slash(sequence) => (3, sequence, 1024),
     };
     ((kind, identifier / bucket_size), identifier)
 }
@@ -58,6 +57,11 @@ impl HistoryWriter<'_> {
             }
         }
 
+        let mut refunds = REFUNDS.open_mut(&self.transaction)?;
+        for refund in events.iter().filter_map(Refund::from_event) {
+            refunds.insert_row(refund.slash_sequence, &refund)?;
+        }
+
         // One record has all changes of a period, in ascending order of slot.
         let mut rows = SLOT_CHANGES.open_mut(&self.transaction)?;
         let mut changes = events.iter().filter_map(locate_change).peekable();
@@ -72,12 +76,16 @@ impl HistoryWriter<'_> {
     pub(super) fn remove_events(&self, start: u64) -> Result<()> {
         let mut subjects = EVENT_SUBJECTS.open_mut(&self.transaction)?;
         let mut changes = SLOT_CHANGES.open_mut(&self.transaction)?;
+        let mut refunds = REFUNDS.open_mut(&self.transaction)?;
         self.remove_entries(start, |row: &[Event]| {
             for event in row {
                 for ((kind, bucket), _) in event.list_subjects().into_iter().map(locate_subject) {
                     subjects.remove_row((kind, bucket, event.sequence))?;
                 }
                 locate_change(event).map(|(key, _)| changes.remove_row(key)).transpose()?;
+                Refund::from_event(event)
+                    .map(|refund| refunds.remove_row(refund.slash_sequence))
+                    .transpose()?;
             }
             Ok(())
         })
@@ -97,6 +105,23 @@ impl History {
             Some(subject) => view.list_subject_events(subject, cursor, limit),
             None => view.list_entries(cursor, limit),
         }
+    }
+
+    /// Returns the certified ones of the applied refunds of `slash_sequences`.
+    pub fn read_refunds(&self, slash_sequences: &[u64]) -> Result<Vec<Refund>> {
+        let view = self.begin_read()?;
+        let (table, mut refunds) = (REFUNDS.open(&view.transaction)?, Vec::new());
+        let certified = view.get_coverage_until(Sequence::Events, u64::MAX)?;
+        for &slash_sequence in slash_sequences {
+            match table.find_value(slash_sequence)? {
+                Some(refund) => {
+                    refunds.extend((refund.event_sequence < certified.end).then_some(refund))
+                }
+                // Its event is in a gap, if there is one, or else is not stored yet.
+                None => view.get_coverage(Sequence::Events, 0)?.gap.map_or(Ok(()), Err)?,
+            }
+        }
+        Ok(refunds)
     }
 
     /// Returns the sequence number from which the events have `period` or a later one. If that period

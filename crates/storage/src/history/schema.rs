@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use std::ops::{Range, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::api::CertificateTiming;
+use proofledger_types::api::{CertificateTiming, Refund};
 use proofledger_types::merkle::{MerkleTree, hash_leaf};
 use proofledger_types::{
     Certificate, Checkpoint, CheckpointIndex, CustomerId, DetailChunk, Digest, Event, Period,
@@ -17,8 +17,8 @@ use super::Result;
 use crate::HistoryError;
 
 /// The height of the subtree that one [`ChunkGroup`] holds.
-pub const GROUP_HEIGHT: usize = 4;
-pub const CHUNKS_PER_GROUP: usize = 1 << GROUP_HEIGHT;
+pub const GROUP_HEIGHT: usize = CHUNKS_PER_GROUP.ilog2() as usize;
+pub use proofledger_types::api::CHUNKS_PER_GROUP;
 /// A row of this many slashes fits in 8 KiB. redb rounds a row up to a power of two.
 pub const ENTRIES_PER_ROW: usize = 152;
 
@@ -63,6 +63,8 @@ pub const EVENT_PATHS: Schema<u64, (CheckpointIndex, Vec<Digest>)> = Schema::new
 pub const EVENT_SUBJECTS: Schema<(u32, u64, u64), Vec<(u64, u64)>> = Schema::new("event_subjects");
 /// The changes to one chunk of slots with their sequence numbers, keyed by chunk and period.
 pub const SLOT_CHANGES: Schema<(u32, Period), Vec<(u64, SlotChange)>> = Schema::new("slot_changes");
+/// The applied refunds, keyed by the sequence number of their slash.
+pub const REFUNDS: Schema<u64, Refund> = Schema::new("refunds");
 /// A database of an earlier release can lack these, without being damaged.
 const LATER_TABLE_NAMES: &[&str] = &[
     DETAILS.0,
@@ -73,6 +75,7 @@ const LATER_TABLE_NAMES: &[&str] = &[
     EVENT_PATHS.0,
     EVENT_SUBJECTS.0,
     SLOT_CHANGES.0,
+    REFUNDS.0,
 ];
 
 macro_rules! for_each_table {
@@ -96,6 +99,7 @@ macro_rules! for_each_table {
         EVENT_PATHS.$method($transaction)?;
         EVENT_SUBJECTS.$method($transaction)?;
         SLOT_CHANGES.$method($transaction)?;
+        REFUNDS.$method($transaction)?;
     };
 }
 
@@ -128,6 +132,13 @@ pub struct ChunkGroup<T> {
 }
 
 impl<T: BorshSerialize> ChunkGroup<T> {
+    /// Returns the leaves, and the path from the root of a tree over only them.
+    pub fn into_subtree(self) -> (Vec<T>, Vec<Digest>) {
+        let height = self.chunks.len().next_power_of_two().ilog2() as usize;
+        let padding_count = if self.path.is_empty() { 0 } else { GROUP_HEIGHT - height };
+        (self.chunks, [vec![Digest::default(); padding_count], self.path].concat())
+    }
+
     /// Returns leaf `chunk_index` of the whole tree, and its path.
     pub fn open_chunk(mut self, chunk_index: usize) -> (T, Vec<Digest>) {
         let subtree = MerkleTree::new(self.chunks.iter().map(hash_leaf).collect());

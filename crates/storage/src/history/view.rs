@@ -194,6 +194,14 @@ impl View {
     }
 
     pub fn find_slash(&self, slot: SlotId, period: Period) -> Result<Option<Slash>> {
+        match self.find_stored_slash(slot, period)? {
+            None => self.check_slashes_since(period).map(|()| None),
+            slash => Ok(slash),
+        }
+    }
+
+    /// Like [`Self::find_slash`], but ignores the gaps.
+    pub fn find_stored_slash(&self, slot: SlotId, period: Period) -> Result<Option<Slash>> {
         let bucket = slot.0 / SLOTS_PER_BUCKET;
         let keys = (period, bucket, 0)..=(period, bucket, u64::MAX);
         for row in SLASHED_SLOTS.open(&self.transaction)?.iter_rows(keys)? {
@@ -203,11 +211,11 @@ impl View {
                 return Ok(slashes.find(|slash| (slash.slot, slash.period) == (slot, period)));
             }
         }
-        self.check_slashes_since(period).map(|()| None)
+        Ok(None)
     }
 
-    /// Fails if a gap may hold a slash for `period`.
-    fn check_slashes_since(&self, period: Period) -> Result<()> {
+    /// Fails if a gap may hold a slash for `period` or a later one.
+    pub fn check_slashes_since(&self, period: Period) -> Result<()> {
         let headers = HEADERS.open(&self.transaction)?;
         let mut earliest_sequence = 0;
         for &(first, _) in &self.certified_runs {

@@ -268,10 +268,10 @@ fn gaps_are_errors_until_they_are_backfilled() {
     assert_eq!(collect_descending_slashes(history, None), (newest_slashes, Some((3, 6))));
 
     let (entries, gap) =
-        collect_pages(|cursor| history.list_slot_history(SlotId(2), cursor + 2, 5));
+        collect_pages(|cursor| history.list_slot_verdicts(SlotId(2), cursor + 2, 5));
     assert_eq!((entries.len(), gap), (1, None));
     let (entries, gap) =
-        collect_pages_from(9, |cursor| history.list_slot_history_descending(SlotId(2), cursor, 5));
+        collect_pages_from(9, |cursor| history.list_slot_verdicts_descending(SlotId(2), cursor, 5));
     assert_eq!((entries.len(), gap), (1, Some((3, 6))));
 
     let second_gap = install_snapshot(CheckpointIndex(11), &RECORDS[11]);
@@ -293,17 +293,16 @@ fn slot_history_has_each_period_in_which_the_slot_existed() {
     let history = storage.history();
     for (slot, periods) in [(14, 0..4), (31_001, 2..4), (40_000, 4..4)] {
         let slot = SlotId(slot);
-        let (mut entries, _) = collect_pages(|cursor| history.list_slot_history(slot, cursor, 1));
-        assert!(entries.iter().map(|entry| entry.period).eq(periods));
-        for entry in &entries {
-            let info = history
-                .get_verdict(Obligation::Proof { slot, period: entry.period })
-                .unwrap()
-                .unwrap();
-            assert_eq!((entry.verdict, entry.slash), (info.verdict, info.slash));
-        }
+        let (mut entries, _) = collect_pages(|cursor| history.list_slot_verdicts(slot, cursor, 1));
+        let get_verdict = |period| history.get_verdict(Obligation::Proof { slot, period }).unwrap();
+        assert_eq!(Some(&entries), periods.map(get_verdict).collect::<Option<_>>().as_ref());
+        let slashes = Vec::from_iter(entries.iter().filter_map(|info| info.slash));
+        assert_eq!(
+            collect_pages(|cursor| history.list_slot_slashes(slot, cursor, 3)),
+            (slashes, None)
+        );
         entries.reverse();
-        let get_page = |cursor| history.list_slot_history_descending(slot, cursor, 1);
+        let get_page = |cursor| history.list_slot_verdicts_descending(slot, cursor, 1);
         assert_eq!(collect_pages_from(u64::MAX, get_page), (entries, None));
     }
 }

@@ -6,7 +6,7 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use super::VerdictInfo;
-use crate::{Chain, Obligation, Slash, StakeTally, Verdict, VerdictProof};
+use crate::{Chain, Obligation, Slash, SlotId, SlotState, StakeTally, Verdict, VerdictProof};
 
 /// `GET /v1/periods/{period}/slots/{slot}/explanation` and
 /// `GET /v1/challenges/{challenge}/explanation`.
@@ -22,11 +22,17 @@ impl VerdictInfo {
     /// Returns English sentences that state the outcome, who certified it and what it cost.
     /// It does not verify `proof`.
     pub fn explain_verdict(&self, chain: &Chain) -> Vec<String> {
-        vec![
+        let mut sentences = vec![
             self.describe_outcome(),
             describe_certificate(&self.proof, chain),
             self.describe_penalty(),
-        ]
+        ];
+        if let (Obligation::Proof { slot, period }, Some(state)) =
+            (self.proof.obligation, self.proof.find_slot_state())
+        {
+            sentences.push(format!("In period {period}, {}.", describe_slot_state(slot, &state)));
+        }
+        sentences
     }
 
     /// Returns the clause that says when the obligation closed.
@@ -131,6 +137,17 @@ impl VerdictInfo {
             ),
         }
     }
+}
+
+/// Returns the clause that names the provider, the customer and the file of `slot`.
+pub fn describe_slot_state(slot: SlotId, state: &SlotState) -> String {
+    let SlotState { provider, customer, commitment, size_bytes } = state;
+    let provider = provider.map_or("no provider".into(), |id| format!("provider {id}"));
+    let customer = customer.map_or("no customer".into(), |id| format!("customer {id}"));
+    format!(
+        "slot {slot} had {provider} and {customer}; its file has {size_bytes} bytes and the \
+         commitment {commitment}"
+    )
 }
 
 /// Formats a Unix time as in RFC 3339, in UTC and rounded down to seconds.

@@ -59,23 +59,30 @@ pub struct SlotHistoryEntry {
     pub time_ms: u64,
     /// For a missing proof or a missed challenge.
     pub slash: Option<Slash>,
-    /// Who missed the proof or was slashed. No certificate names the provider of a proof that
-    /// counted. Only in JSON.
+    /// Who held the slot. Before protocol version 5 it is known only for a miss. Only in JSON.
     #[borsh(skip)]
     #[serde(default)]
     pub provider: Option<ProviderId>,
+    /// For whom the slot was stored. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub customer: Option<CustomerId>,
 }
 
 impl SlotHistoryEntry {
     /// `proof` is that of a slot in `period`.
     pub fn new(period: Period, proof: &VerdictProof, slash: Option<Slash>) -> Self {
-        let provider = proof.find_missing_provider(proof.obligation);
+        let state = proof.find_slot_state();
+        let provider = state
+            .and_then(|state| state.provider)
+            .or(proof.find_missing_provider(proof.obligation));
         Self {
             period,
             verdict: proof.get_verdict(proof.obligation),
             time_ms: proof.certified.checkpoint.commit_time_ms,
             slash,
             provider: provider.or(slash.map(|slash| slash.provider)),
+            customer: state.and_then(|state| state.customer),
         }
     }
 }

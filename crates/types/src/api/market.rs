@@ -125,11 +125,11 @@ pub struct SlotInfo {
     pub release_period: Option<Period>,
     /// For whom the slot is stored in `period`. Only in JSON.
     #[borsh(skip)]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub customer: Option<CustomerId>,
     /// The same in the next period. Only in JSON.
     #[borsh(skip)]
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_customer: Option<CustomerId>,
 }
 

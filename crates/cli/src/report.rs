@@ -1,0 +1,171 @@
+//! `proofledger report`.
+
+use std::collections::BTreeMap;
+use std::io::{BufWriter, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofledger_client::Client;
+use proofledger_types::api::{MAX_SLOTS_PER_REQUEST, PeriodEvidence};
+use proofledger_types::{Digest, Period, SlotId};
+
+use crate::connection::Connection;
+use crate::error::ErrorCode;
+use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
+use crate::history::fetch_with_states;
+use crate::listing::ListFormat;
+use crate::network::NetworkOptions;
+use crate::periods::{PeriodOptions, fetch_closing_checkpoint};
+use crate::rows::parse_hex;
+use crate::table::Table;
+use crate::verify::{ReportHeader, SlotSummary, list_needed_handovers};
+
+const CONCURRENT_REQUEST_COUNT: usize = 8;
+
+/// Write the evidence of many slots in many periods to one file, and count each slot's verdicts
+///
+/// The file has each period's certificate once, and names each slot's provider, customer and file.
+/// Anyone can check it with `proofledger verify`. Without an option, the periods are all closed ones.
+#[derive(Args)]
+#[command(after_help = "Example:
+  proofledger report --manifest survey.csv --first-period 0 --last-period 719 --output survey.jsonl")]
+pub struct ReportArguments {
+    /// A CSV file with the column `slot`. If a row has commitments, as `proofledger commitment` prints
+    /// them, the command fails unless its slot has one of them
+    #[arg(long, value_name = "FILE")]
+    manifest: PathBuf,
+    #[command(flatten)]
+    periods: PeriodOptions,
+    /// The evidence file [default: report-FIRST-to-LAST.jsonl]
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
+    #[command(flatten)]
+    format: ListFormat,
+    #[command(flatten)]
+    network: NetworkOptions,
+}
+
+/// The number of a row, and the commitments of which its slot must have one, if any.
+type ManifestRow = (u64, Vec<Digest>);
+
+fn read_manifest(path: &Path) -> Result<BTreeMap<SlotId, Vec<ManifestRow>>> {
+    let mut slots = BTreeMap::<_, Vec<_>>::new();
+    Table::read_file(path)?.parse_rows(&["slot"], |row| {
+        let columns = ["commitment", COMPACT_COLUMN, KEYED_COLUMN]
+            .into_iter()
+            .filter(|column| row.has_value(column));
+        let commitments = columns.map(|column| row.parse_field(column, parse_hex).map(Digest));
+        let entry = (row.number, commitments.collect::<Result<_>>()?);
+        slots.entry(SlotId(row.parse_integer("slot")?)).or_default().push(entry);
+        Ok(())
+    })?;
+    ensure!(!slots.is_empty(), "{} has no row", path.display());
+    Ok(slots)
+}
+
+impl ReportArguments {
+    pub async fn run(self) -> Result<()> {
+        let manifest = read_manifest(&self.manifest)
+            .map_err(|error| ErrorCode::InvalidInput.attach_to(error))?;
+        let connection = self.network.connect().await?;
+        let head = connection.fetch_head().await?;
+        let periods = self.periods.get_closed_range(&head)?;
+        let slots = Vec::from_iter(manifest.keys().copied());
+        self.check_manifest(&connection, &manifest, head.period - 1).await?;
+
+        let (first_period, last_period) = (periods.start, periods.end - 1);
+        let last_index = fetch_closing_checkpoint(&connection, last_period).await?.index;
+        let handovers = list_needed_handovers(connection.client.chain(), last_index);
+        let header = ReportHeader {
+            report_version: ReportHeader::VERSION,
+            first_period,
+            last_period,
+            slots,
+            handovers,
+        };
+        let path = self
+            .output
+            .clone()
+            .unwrap_or_else(|| format!("report-{first_period}-to-{last_period}.jsonl").into());
+        let describe_path = || format!("cannot write {}", path.display());
+        // An interrupted command leaves no file that could pass for the report.
+        let directory = path.parent().unwrap_or(Path::new("."));
+        let mut output =
+            BufWriter::new(tempfile::NamedTempFile::new_in(directory).with_context(describe_path)?);
+        write_line(&mut output, &header).with_context(describe_path)?;
+
+        let mut summaries = Vec::from_iter(header.slots.iter().copied().map(SlotSummary::new));
+        let concurrent_count =
+            CONCURRENT_REQUEST_COUNT.div_ceil(header.slots.len().div_ceil(MAX_SLOTS_PER_REQUEST));
+        let answers = stream::iter(periods.clone())
+            .map(|period| fetch_evidence(&connection, period, &header.slots));
+        let mut answers = answers.buffered(concurrent_count);
+        for period in periods {
+            let evidence = answers.try_next().await?.expect("each period has an answer");
+            SlotSummary::add_period(&mut summaries, period, &evidence)?;
+            write_line(&mut output, &evidence).with_context(describe_path)?;
+        }
+        let file = output.into_inner().map_err(std::io::IntoInnerError::into_error);
+        file.and_then(|file| Ok(file.persist(&path)?.sync_all()?)).with_context(describe_path)?;
+        self.format.start_list().write_items(&summaries)?;
+        print_diagnostic!("Check the report offline: proofledger verify {}", path.display());
+        Ok(())
+    }
+
+    /// Fails if a slot of `manifest` does not exist, or has another file in the last closed `period`.
+    async fn check_manifest(
+        &self,
+        connection: &Connection,
+        manifest: &BTreeMap<SlotId, Vec<ManifestRow>>,
+        period: Period,
+    ) -> Result<()> {
+        let slots = Vec::from_iter(manifest.keys().copied());
+        let (_, verdicts) = fetch_evidence(connection, period, &slots).await?.verify_contents()?;
+        let mut states = verdicts.into_iter().map(|verdict| verdict.state);
+        for (&slot, rows) in manifest {
+            let actual = match states.next().flatten() {
+                Some(state) => state.commitment,
+                None => {
+                    let fetch =
+                        async |client: Client| Ok(client.get_slot(slot).await?.content.commitment);
+                    connection.fetch_agreed(fetch).await?
+                }
+            };
+            for (number, expected) in rows {
+                ensure_coded!(
+                    expected.is_empty() || expected.contains(&actual),
+                    InvalidInput,
+                    "{}: row {number}: slot {slot} has another file, with the commitment {actual}",
+                    self.manifest.display()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write_line(output: &mut impl Write, value: &impl serde::Serialize) -> std::io::Result<()> {
+    serde_json::to_writer(&mut *output, value)?;
+    writeln!(output)
+}
+
+/// Returns the verified evidence on the ascending `slots`, of which there is at least one.
+async fn fetch_evidence(
+    connection: &Connection,
+    period: Period,
+    slots: &[SlotId],
+) -> Result<PeriodEvidence> {
+    let parts = slots.chunks(MAX_SLOTS_PER_REQUEST).map(|slots| {
+        fetch_with_states(connection, async move |client: Client, needs_states| {
+            Ok(client.get_period_evidence(period, slots, needs_states).await?)
+        })
+    });
+    let mut parts = stream::iter(parts).buffered(CONCURRENT_REQUEST_COUNT);
+    let mut evidence = parts.try_next().await?.expect("there is a slot");
+    while let Some(part) = parts.try_next().await? {
+        evidence.chunks.extend(part.chunks);
+    }
+    Ok(evidence)
+}
