@@ -4,6 +4,7 @@ mod apply;
 mod assigned;
 mod authority;
 mod batch;
+mod customers;
 mod existing_slots;
 mod grace;
 mod journal;
@@ -12,6 +13,7 @@ mod payments;
 mod plan;
 mod preconditions;
 mod reference;
+mod refunds;
 mod request;
 mod results;
 mod rotation;
@@ -31,11 +33,13 @@ use proofledger_types::{
 };
 
 pub use self::assigned::{AssignedContents, find_first_compact_slot};
+use self::customers::CUSTOMER_COLUMN;
 use self::payments::REFERENCE_COLUMN;
 use self::reference::{DepositReference, parse_reference};
 use self::request::RequestRow;
 use self::upgrade::ScheduleUpgrade;
 pub use self::upgrade::describe_protocol;
+use crate::connection::Connection;
 use crate::listing::ListOptions;
 use crate::network::NetworkOptions;
 use crate::rows::{
@@ -89,12 +93,18 @@ enum MarketCommand {
     /// Add to a provider's collateral (CSV columns: provider, amount, deposit_reference)
     AddCollateral(Input<AddCollateral>),
     /// Offer a new slot to a provider (CSV columns: provider, commitment, size_bytes; optionally slot,
-    /// copy_number)
+    /// copy_number, slot_customer)
     Assign(Input<AssignSlot>),
     /// Offer a slot to another provider (CSV columns: slot, provider)
     Move(Input<MoveSlot>),
     /// End all obligations for a slot, and withdraw its offer (CSV column: slot)
     Release(Input<ReleaseSlot>),
+    /// Set or remove the customer of a slot (CSV columns: slot, customer; `none` removes it)
+    SetCustomer(Input<customers::SetCustomer>),
+    /// Replace a customer's quotas (CSV columns: customer, challenge_quota; optionally extent_quota)
+    SetQuota(Input<customers::SetQuota>),
+    /// Give the amount of a slash back to its provider, once (CSV columns: slash, reason)
+    Refund(Input<refunds::RefundSlash>),
     /// List the offers that wait for their acceptance or for the next period; needs no key
     Offers {
         /// List only the offers to this provider
@@ -128,6 +138,9 @@ impl MarketArguments {
             MarketCommand::Assign(input) => self.apply_input(input).await,
             MarketCommand::Move(input) => self.apply_input(input).await,
             MarketCommand::Release(input) => self.apply_input(input).await,
+            MarketCommand::SetCustomer(input) => self.apply_input(input).await,
+            MarketCommand::SetQuota(input) => self.apply_input(input).await,
+            MarketCommand::Refund(input) => self.apply_input(input).await,
             MarketCommand::Offers { provider, list } => {
                 let connection = self.network.connect().await?;
                 list.print_list(&connection, |client| client.list_offers(*provider)).await
@@ -170,6 +183,11 @@ trait OperationOptions: Args {
     fn build_row(&self) -> RequestRow;
 
     fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<RequestRow>;
+
+    /// Checks the selected `rows` against each other, and adds what only the network knows.
+    async fn complete_rows(_connection: &Connection, _rows: &mut Vec<RequestRow>) -> Result<()> {
+        Ok(())
+    }
 }
 
 #[derive(Args)]
@@ -279,6 +297,9 @@ struct AssignSlot {
     /// The size of the file
     #[arg(long, value_name = "BYTES", value_parser = |text: &str| check_slot_size(text.parse()?))]
     size_bytes: u64,
+    /// The customer for whom the file is stored
+    #[arg(long)]
+    customer: Option<CustomerId>,
 }
 
 impl OperationOptions for AssignSlot {
@@ -286,9 +307,10 @@ impl OperationOptions for AssignSlot {
     const RESULT_COLUMNS: &[&str] = &["slot", "provider", "needs_acceptance"];
 
     fn build_row(&self) -> RequestRow {
-        let Self { provider, commitment, size_bytes } = *self;
+        let Self { provider, commitment, size_bytes, customer } = *self;
         let record = SlotRecord { provider, content: SlotContent { commitment, size_bytes } };
         RequestRow::new(MarketOperation::AssignSlot { slot: SlotId(0), record })
+            .with_customer(customer)
     }
 
     fn parse_row(row: &Row, commitment_columns: &[&str]) -> Result<RequestRow> {
@@ -304,7 +326,8 @@ impl OperationOptions for AssignSlot {
         request_row.digest =
             build_row(latest_columns).map_or(request_row.digest, |latest| latest.digest);
         request_row.slot_details = Some(Box::new(parse_slot_details(row, commitment_columns)?));
-        Ok(request_row)
+        let customer = row.has_value(CUSTOMER_COLUMN).then(|| row.parse_integer(CUSTOMER_COLUMN));
+        Ok(request_row.with_customer(customer.transpose()?.map(CustomerId)))
     }
 }
 

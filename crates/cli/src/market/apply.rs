@@ -8,6 +8,7 @@ use proofledger_types::{MarketOperation, ProviderId, SlotId};
 use serde::{Serialize, Serializer};
 
 use super::assigned::fetch_offers;
+use super::customers::CUSTOMER_COLUMN;
 use super::journal::OperationKind;
 use super::request::Request;
 use super::results::{Outcome, RowResult, format_table};
@@ -36,7 +37,8 @@ impl MarketArguments {
         let mut session = self.open_session().await?;
         let state = session.fetch_state().await?;
         let columns = list_commitment_columns(state.proof_scheme);
-        let request = input.read_request(columns, self.idempotency_key.clone());
+        let request =
+            input.read_request(&session.connection, columns, self.idempotency_key.clone()).await;
         let request = request.map_err(|error| ErrorCode::InvalidInput.attach_to(error));
         let request = request.context("nothing was applied")?;
         let mut results = match request.source.kind {
@@ -69,10 +71,17 @@ impl MarketArguments {
 }
 
 impl<T: OperationOptions> Input<T> {
-    fn read_request(&self, commitment_columns: &[&str], name: Option<String>) -> Result<Request> {
+    async fn read_request(
+        &self,
+        connection: &Connection,
+        commitment_columns: &[&str],
+        name: Option<String>,
+    ) -> Result<Request> {
         let Some(path) = &self.from_csv else {
             let options = self.options.as_ref().expect("clap requires the options or the file");
-            return Ok(Request::new(vec![options.build_row()], None, name));
+            let mut rows = vec![options.build_row()];
+            T::complete_rows(connection, &mut rows).await?;
+            return Ok(Request::new(rows, None, name));
         };
         let table = Table::read_file(path)?;
         let columns = list_required_columns(T::COLUMNS, commitment_columns);
@@ -81,7 +90,12 @@ impl<T: OperationOptions> Input<T> {
                 Err(_) if Some(row.number) < self.first_row => Ok(None),
                 result => result.map(Some),
             })?;
-        let rows = rows.into_iter().flatten().collect();
+        let mut rows = Vec::from_iter(rows.into_iter().flatten());
+        let mut selected = rows.split_off(rows.partition_point(|row| row.number < self.first_row));
+        T::complete_rows(connection, &mut selected)
+            .await
+            .with_context(|| path.display().to_string())?;
+        rows.append(&mut selected);
         let request = Request::new(rows, Some((path, table.compute_digest())), name);
         Ok(Request { first_row: self.first_row, ..request })
     }
@@ -102,8 +116,8 @@ fn report_existing_slots(results: &[RowResult]) {
     if count > 0 {
         print_diagnostic!(
             "Skipping {count} rows whose provider has a slot for that content (existing_slot). A \
-             further copy, as for another customer, gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 \
-             and so on"
+             further copy gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 and so on, and so does a \
+             copy for another {CUSTOMER_COLUMN}. An existing slot without a customer gets that of its row"
         );
     }
 }
@@ -146,6 +160,13 @@ impl Summary<'_> {
         let single_operation = self.last_operation.filter(|_| self.applied_count == 1);
         let mut text = match single_operation {
             Some(operation) => describe_operation(operation),
+            None if matches!(
+                self.last_operation,
+                Some(MarketOperation::SetSlotCustomer { .. })
+            ) =>
+            {
+                format!("Applied {} rows", self.applied_count)
+            }
             None => format!("Applied {} operations", self.applied_count),
         };
         let unoffered_move_count = (self.rows.iter())
@@ -210,16 +231,10 @@ fn describe_operation(operation: &MarketOperation) -> String {
         }
         MoveSlot { slot, provider } => format!("Moved slot {slot} to provider {provider}"),
         ReleaseSlot { slot } => format!("Released slot {slot}"),
-        SetSlotCustomer { customer, slots } => {
-            let target = match slots[..] {
-                [slot] => format!("slot {slot}"),
-                _ => format!("{} slots", slots.len()),
-            };
-            match customer {
-                Some(customer) => format!("Set the customer of {target} to {customer}"),
-                None => format!("Removed the customer of {target}"),
-            }
+        SetSlotCustomer { customer: Some(customer), slots } => {
+            format!("Set the customer of slot {} to {customer}", slots[0])
         }
+        SetSlotCustomer { slots, .. } => format!("Removed the customer of slot {}", slots[0]),
         SetQuota { customer, challenge_quota, extent_quota } => format!(
             "Set the quotas of customer {customer} to {challenge_quota} challenges and \
              {extent_quota} extents"

@@ -1,23 +1,80 @@
 //! Matches the rows of an `assign` file with the slots that exist, so that it can be applied again.
 //!
-//! The n-th copy of one content at one provider has the n-th slot with that content.
+//! The n-th copy of one content at one provider for one customer has the n-th such slot. A slot without a
+//! customer can be any row's, and a row without a customer can have any slot.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use anyhow::{Context, Result};
-use proofledger_types::{MarketOperation, SlotId, SlotRecord};
+use futures::{StreamExt, TryStreamExt, stream};
+use proofledger_client::Client;
+use proofledger_types::api::{ContentQuery, MAX_CONTENTS_PER_REQUEST, SlotInfo};
+use proofledger_types::{CustomerId, MarketOperation, ProofScheme, SlotId, SlotRecord};
 
-use super::assigned::{AssignedContents, find_first_compact_slot};
 use super::request::Request;
 use crate::connection::Connection;
 use crate::rows::{COPY_NUMBER_COLUMN, SlotDetails};
 
+const CONCURRENT_QUERIES: usize = 8;
+
+/// A slot that a provider is offered, or owes in the next period.
+#[derive(Clone, Copy, PartialEq)]
+struct ExistingSlot {
+    slot: SlotId,
+    /// In the next period.
+    customer: Option<CustomerId>,
+    is_compact: bool,
+}
+
+/// Returns at least the slots with the provider and the content of one of `records`.
+async fn fetch_slots(
+    connection: &Connection,
+    records: impl Iterator<Item = SlotRecord>,
+) -> Result<HashMap<SlotRecord, Vec<ExistingSlot>>> {
+    let queries = BTreeSet::from_iter(
+        records.map(|record| ContentQuery::new(record.provider, &record.content)),
+    );
+    let queries = Vec::from_iter(queries);
+    let answers = queries.chunks(MAX_CONTENTS_PER_REQUEST).map(|queries| {
+        connection.fetch_agreed(async move |client: Client| {
+            let mut matches = Vec::new();
+            for info in client.list_slot_matches(queries).fetch_all().await? {
+                let SlotInfo { slot, content, next_customer: customer, .. } = info;
+                let existing = ExistingSlot {
+                    slot,
+                    customer,
+                    is_compact: info.proof_scheme == Some(ProofScheme::Compact),
+                };
+                let keeper = info.provider.filter(|_| info.next_provider == info.provider);
+                let providers = keeper.into_iter().chain(info.offer.map(|offer| offer.provider));
+                matches
+                    .extend(providers.map(|provider| (SlotRecord { provider, content }, existing)));
+            }
+            Ok(matches)
+        })
+    });
+    let mut answers = stream::iter(answers).buffer_unordered(CONCURRENT_QUERIES);
+    let mut slots = HashMap::<_, Vec<_>>::new();
+    while let Some(matches) =
+        answers.try_next().await.context("cannot list the providers' slots")?
+    {
+        matches
+            .into_iter()
+            .for_each(|(record, existing)| slots.entry(record).or_default().push(existing));
+    }
+    Ok(slots)
+}
+
 /// Returns the slot of each pending CSV row without an identifier that has one, by row index.
+///
+/// `unlabeled_slots` are those that may lack the customer of their row, with that row's index. It has
+/// those of the applied rows, and gains those of the pending ones.
 pub async fn match_existing_slots(
     connection: &Connection,
     request: &Request,
     is_pending: &[bool],
     slot_count: u32,
+    unlabeled_slots: &mut Vec<(usize, SlotId)>,
 ) -> Result<BTreeMap<usize, SlotId>> {
     // Rows that are applied or skipped count too, so that a second copy gets its own slot.
     let mut copies = HashMap::<SlotRecord, Vec<(usize, &SlotDetails)>>::new();
@@ -30,57 +87,66 @@ pub async fn match_existing_slots(
         }
     }
     copies.retain(|_, rows| rows.iter().any(|&(index, _)| is_pending[index]));
-    if copies.is_empty() {
-        return Ok(BTreeMap::new());
-    }
-    let providers = BTreeSet::from_iter(copies.keys().map(|record| record.provider));
-    let all_details = || copies.values().flatten().map(|&(_, details)| details);
-    let compact =
-        HashSet::<_>::from_iter(all_details().filter_map(|details| details.other_compact));
-    let earlier =
-        HashSet::<_>::from_iter(all_details().filter_map(|details| details.earlier_scheme));
-    let fetch_slots = async |client| {
-        // Nobody can accept a `compact` offer with a commitment of the earlier scheme.
-        let earlier_end = match earlier.is_empty() {
-            true => SlotId(0),
-            false => find_first_compact_slot(&client, slot_count).await?,
-        };
-        AssignedContents::fetch_slots(&client, &providers, |slot, record| {
-            copies.contains_key(record)
-                || compact.contains(record)
-                || slot < earlier_end && earlier.contains(record)
-        })
-        .await
+    let iter_records = |record: SlotRecord, details: &SlotDetails| {
+        [Some(record), details.other_compact, details.earlier_scheme].into_iter().flatten()
     };
-    let assigned = connection.fetch_agreed(fetch_slots).await;
-    let assigned = assigned.context("cannot list the providers' slots")?;
+    let records = copies.iter().flat_map(|(&record, rows)| {
+        rows.iter().flat_map(move |(_, details)| iter_records(record, details))
+    });
+    let assigned = fetch_slots(connection, records).await?;
+    let get_customer = |index: usize| request.rows[index].customer;
+    let planned_customers = HashMap::<_, _>::from_iter(
+        unlabeled_slots.iter().map(|&(index, slot)| (slot, get_customer(index))),
+    );
 
     let mut existing_slots = BTreeMap::new();
     for (record, mut rows) in copies {
-        let others =
-            rows.iter().flat_map(|(_, details)| [details.other_compact, details.earlier_scheme]);
-        let records = HashSet::<_>::from_iter(others.flatten().chain([record]));
-        let mut slots =
-            Vec::from_iter(records.iter().flat_map(|record| assigned.iter_slots(record)));
-        slots.sort_unstable();
-        rows.sort_by_key(|(_, details)| details.copy_number);
-        let (mut copy_number, mut next_new_number) = (0, slots.len() + 1);
-        for (index, details) in rows {
-            copy_number = details.copy_number.max(copy_number + 1);
-            if let Some(&slot) = slots.get(copy_number - 1) {
-                existing_slots.extend(is_pending[index].then_some((index, slot)));
-                continue;
+        let mut unclaimed = BTreeMap::new();
+        let alternatives = rows.iter().flat_map(|(_, details)| {
+            // Nobody can accept a `compact` offer with a commitment of the earlier scheme.
+            [(details.other_compact, true), (details.earlier_scheme, false)]
+        });
+        for (record, allows_compact) in
+            HashSet::<_>::from_iter(alternatives.chain([(Some(record), true)]))
+        {
+            let slots = record.and_then(|record| assigned.get(&record)).into_iter().flatten();
+            for existing in slots.filter(|existing| allows_compact || !existing.is_compact) {
+                let planned = planned_customers.get(&existing.slot).copied().flatten();
+                unclaimed.insert(existing.slot, existing.customer.or(planned));
             }
-            // After a gap, each repetition of the row would get another slot.
-            ensure_coded!(
-                !is_pending[index] || copy_number <= next_new_number,
-                InvalidInput,
-                "{}{COPY_NUMBER_COLUMN} is {copy_number}, but the next copy of this content at \
-                 provider {} is number {next_new_number}",
-                request.format_position(&request.rows[index]),
-                record.provider
-            );
-            next_new_number = copy_number + 1;
+        }
+        // The rows without a customer get what the others leave.
+        rows.sort_by_key(|&(index, details)| {
+            (get_customer(index).is_none(), get_customer(index), details.copy_number)
+        });
+        for rows in rows.chunk_by(|left, right| get_customer(left.0) == get_customer(right.0)) {
+            let customer = get_customer(rows[0].0);
+            let mut slots = Vec::from_iter(unclaimed.iter().map(|(&slot, &owner)| (slot, owner)));
+            if customer.is_some() {
+                slots.retain(|&(_, owner)| owner.is_none() || owner == customer);
+                slots.sort_by_key(|&(_, owner)| owner.is_none());
+            }
+            let (mut copy_number, mut next_new_number) = (0, slots.len() + 1);
+            for &(index, details) in rows {
+                copy_number = details.copy_number.max(copy_number + 1);
+                if let Some(&(slot, owner)) = slots.get(copy_number - 1) {
+                    unclaimed.remove(&slot);
+                    existing_slots.extend(is_pending[index].then_some((index, slot)));
+                    unlabeled_slots
+                        .extend((is_pending[index] && owner.is_none()).then_some((index, slot)));
+                    continue;
+                }
+                // After a gap, each repetition of the row would get another slot.
+                ensure_coded!(
+                    !is_pending[index] || copy_number <= next_new_number,
+                    InvalidInput,
+                    "{}{COPY_NUMBER_COLUMN} is {copy_number}, but the next copy of this content at \
+                     provider {} is number {next_new_number}",
+                    request.format_position(&request.rows[index]),
+                    record.provider
+                );
+                next_new_number = copy_number + 1;
+            }
         }
     }
     Ok(existing_slots)

@@ -152,11 +152,26 @@ impl Run {
         self.applied_ranges.iter().cloned().flatten()
     }
 
+    /// Iterates over the index of each applied row, with the identifier that it created if that is recorded.
+    pub fn iter_applied_rows(&self) -> impl Iterator<Item = (usize, Option<u32>)> {
+        let identifiers = self.identifier_ranges.iter().cloned().flatten();
+        let unrecorded_count = self.count_applied_rows() - identifiers.clone().count();
+        let identifiers = identifiers.map(|identifier| Some(identifier as u32));
+        self.iter_applied_indexes()
+            .zip(std::iter::repeat_n(None, unrecorded_count).chain(identifiers))
+    }
+
     pub fn count_applied_rows(&self) -> usize {
         self.applied_ranges.iter().map(Range::len).sum()
     }
 
     pub fn record_applied(&mut self, planned: &PlannedOperation) {
+        // The customers that `assign` sets are no rows of their own, and setting one again is harmless.
+        if self.source.kind == OperationKind::Creation
+            && matches!(planned.operation, MarketOperation::SetSlotCustomer { .. })
+        {
+            return;
+        }
         push_value(&mut self.applied_ranges, planned.row_index);
         if let Some(identifier) = get_new_identifier(&mut planned.operation.clone()) {
             push_value(&mut self.identifier_ranges, *identifier as usize);

@@ -38,6 +38,13 @@ async fn build_checked_plan(
     state: &MarketState,
 ) -> Result<Vec<PlannedOperation>> {
     let mut status = state.status;
+    // A row whose slot exists sets its customer too.
+    for row in request.rows.iter().filter(|row| request.is_selected(row)) {
+        let check = row
+            .customer
+            .map(|customer| check_identifier("customer", customer.0, status.customer_count));
+        check.transpose().map_err(|error| anyhow!("{}{error}", request.format_position(row)))?;
+    }
     let plan = row_indexes.iter().map(|&row_index| {
         let (row, sequence) = (&request.rows[row_index], status.market_sequence);
         let operation = plan_operation(row, &mut status)

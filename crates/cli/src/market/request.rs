@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use proofledger_types::{Digest, MarketOperation};
+use proofledger_types::{CustomerId, Digest, MarketOperation};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
 use super::reference::DepositReference;
@@ -21,6 +21,10 @@ pub struct RequestRow {
     pub reference: Option<DepositReference>,
     /// Set for the rows of an `assign` file.
     pub slot_details: Option<Box<SlotDetails>>,
+    /// The customer of the slot that an `assign` row creates.
+    pub customer: Option<CustomerId>,
+    /// If a `set-customer` file has several rows in this one, the number of each slot's row.
+    pub merged_numbers: Vec<u64>,
 }
 
 impl RequestRow {
@@ -32,9 +36,30 @@ impl RequestRow {
         Self::build_row(operation, Some(row.number), has_identifier)
     }
 
-    fn build_row(operation: MarketOperation, number: Option<u64>, has_identifier: bool) -> Self {
+    pub fn build_row(
+        operation: MarketOperation,
+        number: Option<u64>,
+        has_identifier: bool,
+    ) -> Self {
         let digest = Digest::hash_value("proofledger/v1/market-row", &(&operation, has_identifier));
-        Self { operation, number, has_identifier, digest, reference: None, slot_details: None }
+        let (reference, slot_details, customer, merged_numbers) = Default::default();
+        Self {
+            operation,
+            number,
+            has_identifier,
+            digest,
+            reference,
+            slot_details,
+            customer,
+            merged_numbers,
+        }
+    }
+
+    /// A row without a customer keeps the digest that earlier releases gave it.
+    pub fn with_customer(self, customer: Option<CustomerId>) -> Self {
+        let extend_digest =
+            |customer| Digest::hash_value("proofledger/v5/market-row", &(self.digest, customer));
+        Self { digest: customer.map_or(self.digest, extend_digest), customer, ..self }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Write;
 
+use proofledger_types::api::Quota;
 use proofledger_types::{Amount, CustomerId, MarketOperation, ProviderId, SlotId};
 use serde::Serialize;
 
@@ -41,7 +42,11 @@ pub struct RowDocument {
     #[serde(skip_serializing_if = "Option::is_none")]
     provider: Option<ProviderId>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    customer: Option<CustomerId>,
+    customer: Option<Option<CustomerId>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slash: Option<u64>,
+    #[serde(flatten)]
+    quota: Option<Quota>,
     #[serde(skip_serializing_if = "Option::is_none")]
     amount: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -52,6 +57,21 @@ impl RowResult {
     pub fn new(row: &RequestRow, outcome: Outcome) -> Self {
         let (row_number, operation) = (row.number, row.operation.clone());
         Self { row_number, outcome, operation, is_identified: true, needs_acceptance: None }
+    }
+
+    /// Returns one result for each of the file's rows that `row` stands for.
+    fn split_rows(self, row: &RequestRow) -> Vec<Self> {
+        let (MarketOperation::SetSlotCustomer { customer, slots }, [_, ..]) =
+            (&self.operation, &row.merged_numbers[..])
+        else {
+            return vec![self];
+        };
+        let build_result = |(&slot, &number)| {
+            let operation =
+                MarketOperation::SetSlotCustomer { customer: *customer, slots: vec![slot] };
+            Self { row_number: Some(number), operation, ..self }
+        };
+        slots.iter().zip(&row.merged_numbers).map(build_result).collect()
     }
 
     pub fn to_document(&self) -> RowDocument {
@@ -66,7 +86,7 @@ impl RowResult {
                 document.provider = Some(provider)
             }
             MarketOperation::RegisterCustomer { customer, .. } => {
-                document.customer = Some(customer)
+                document.customer = Some(Some(customer))
             }
             MarketOperation::AddCollateral { provider, amount } => {
                 (document.provider, document.amount) = (Some(provider), Some(amount));
@@ -79,6 +99,17 @@ impl RowResult {
                 (document.slot, document.provider) = (Some(Some(slot)), Some(provider));
             }
             MarketOperation::ReleaseSlot { slot } => document.slot = Some(Some(slot)),
+            MarketOperation::SetSlotCustomer { customer, ref slots } => {
+                (document.slot, document.customer) = (Some(slots.first().copied()), Some(customer));
+            }
+            MarketOperation::SetQuota { customer, challenge_quota, extent_quota } => {
+                document.customer = Some(Some(customer));
+                document.quota = Some(Quota { challenge_quota, extent_quota });
+            }
+            MarketOperation::RefundSlash { slash_sequence, provider, amount, .. } => {
+                (document.slash, document.provider, document.amount) =
+                    (Some(slash_sequence), Some(provider), Some(amount));
+            }
             _ => {}
         }
         document
@@ -91,28 +122,28 @@ pub fn collect_results(
     run: &Run,
     earlier_count: usize,
     existing_slots: BTreeMap<usize, SlotId>,
+    refunded_indexes: Vec<usize>,
 ) -> Vec<RowResult> {
-    let identifiers = Vec::from_iter(run.identifier_ranges.iter().cloned().flatten());
-    let unrecorded_count = run.count_applied_rows() - identifiers.len();
-    let applied = run.iter_applied_indexes().enumerate().map(|(position, index)| {
+    let applied = run.iter_applied_rows().enumerate().map(|(position, (index, identifier))| {
         let outcome =
             if position < earlier_count { Outcome::AppliedEarlier } else { Outcome::Applied };
-        let offset = position.checked_sub(unrecorded_count);
-        (index, outcome, offset.map(|offset| identifiers[offset] as u32))
+        (index, outcome, identifier)
     });
     let existing =
         existing_slots.iter().map(|(&index, slot)| (index, Outcome::ExistingSlot, Some(slot.0)));
-    let results = applied.chain(existing).map(|(index, outcome, identifier)| {
-        let mut result = RowResult::new(&request.rows[index], outcome);
-        let last_applied = run.last_applied.as_ref().filter(|last| last.row_index == index);
-        match (get_new_identifier(&mut result.operation), identifier, last_applied) {
-            (None, ..) => {}
-            (_, _, Some(last)) => result.operation = last.operation.clone(),
-            (Some(field), Some(identifier), _) => *field = identifier,
-            (Some(_), None, None) => result.is_identified = request.rows[index].has_identifier,
-        }
-        result
-    });
+    let refunded = refunded_indexes.into_iter().map(|index| (index, Outcome::AppliedEarlier, None));
+    let results =
+        applied.chain(existing).chain(refunded).flat_map(|(index, outcome, identifier)| {
+            let mut result = RowResult::new(&request.rows[index], outcome);
+            let last_applied = run.last_applied.as_ref().filter(|last| last.row_index == index);
+            match (get_new_identifier(&mut result.operation), identifier, last_applied) {
+                (None, ..) => {}
+                (_, _, Some(last)) => result.operation = last.operation.clone(),
+                (Some(field), Some(identifier), _) => *field = identifier,
+                (Some(_), None, None) => result.is_identified = request.rows[index].has_identifier,
+            }
+            result.split_rows(&request.rows[index])
+        });
     let mut results = Vec::from_iter(results);
     results.sort_by_key(|result| result.row_number);
     results

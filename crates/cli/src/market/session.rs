@@ -6,16 +6,19 @@ use anyhow::{Context, Result};
 use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
-    CompactAdoption, Digest, MarketOperation, Period, ProofScheme, ProtocolVersion,
-    SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, files,
+    CompactAdoption, Digest, MAX_SUBMIT_BYTES, MarketOperation, Period, ProofScheme,
+    ProtocolVersion, SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, SlotId,
+    encode, files,
 };
 
 use super::MarketArguments;
 use super::batch::format_position;
+use super::customers::add_customer_steps;
 use super::existing_slots::match_existing_slots;
 use super::journal::{Journal, PlannedOperation, Run, get_default_directory};
 use super::payments::{fetch_states, get_deposit};
 use super::plan::plan_operations;
+use super::refunds::find_refunded_rows;
 use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
@@ -149,22 +152,34 @@ impl Session {
         let mut is_pending =
             Vec::from_iter(request.rows.iter().map(|row| request.is_selected(row)));
         run.iter_applied_indexes().for_each(|index| is_pending[index] = false);
+        let created =
+            run.iter_applied_rows().filter_map(|(index, slot)| Some((index, SlotId(slot?))));
+        let mut unlabeled_slots = Vec::from_iter(created.filter(|_| !run.is_reported));
         let build_plan = async {
+            let refunded = find_refunded_rows(connection, request, &is_pending).await?;
+            refunded.iter().for_each(|&index| is_pending[index] = false);
             let slot_count = state.status.slot_count;
-            let existing =
-                match_existing_slots(connection, request, &is_pending, slot_count).await?;
+            let existing = match_existing_slots(
+                connection,
+                request,
+                &is_pending,
+                slot_count,
+                &mut unlabeled_slots,
+            )
+            .await?;
             let is_new = |index: &usize| is_pending[*index] && !existing.contains_key(index);
             let indexes = Vec::from_iter((0..is_pending.len()).filter(is_new));
             // Equal deposits of two machines must not pass for each other.
             let draw_reference = |_| Digest(rand::random());
             let plan =
                 plan_operations(connection, request, &indexes, &state, draw_reference).await?;
-            anyhow::Ok((plan, existing))
+            anyhow::Ok((plan, existing, refunded))
         };
-        let (plan, existing_slots) = build_plan.await.with_context(|| match earlier_count {
-            0 => "nothing was applied".into(),
-            count => format!("{count} rows are applied, and nothing more was signed"),
-        })?;
+        let (plan, existing_slots, refunded) =
+            build_plan.await.with_context(|| match earlier_count {
+                0 => "nothing was applied".into(),
+                count => format!("{count} rows are applied, and nothing more was signed"),
+            })?;
         if let Some(last) = &run.last_applied {
             print_diagnostic!(
                 "Resuming an earlier command, which has applied {earlier_count} operations, up to {}",
@@ -172,19 +187,24 @@ impl Session {
             );
         }
         run.is_reported &= plan.is_empty();
-        self.apply_plan(&plan, scheme).await?;
-        Ok(collect_results(request, self.journal.get_newest_run(), earlier_count, existing_slots))
+        for step in add_customer_steps(request, plan, unlabeled_slots, next_sequence) {
+            self.apply_plan(&step, scheme).await?;
+        }
+        let run = self.journal.get_newest_run();
+        Ok(collect_results(request, run, earlier_count, existing_slots, refunded))
     }
 
     /// Records, signs and applies `plan` in batches, as part of the journal's newest run.
     pub async fn apply_plan(
         &mut self,
-        plan: &[PlannedOperation],
+        mut plan: &[PlannedOperation],
         scheme: Option<ProofScheme>,
     ) -> Result<()> {
-        for batch in plan.chunks(OPERATIONS_PER_BATCH) {
+        while let Some(batch) =
+            plan.split_off(..count_batch_operations(plan)).filter(|batch| !batch.is_empty())
+        {
             if let (MarketOperation::AssignSlot { .. }, Some(scheme)) =
-                (&batch[0].operation, scheme)
+                (&batch[batch.len() - 1].operation, scheme)
             {
                 self.check_scheme(scheme).await?;
             }
@@ -323,6 +343,17 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// Returns how many operations from the start of `plan` fit one request.
+fn count_batch_operations(plan: &[PlannedOperation]) -> usize {
+    /// The sequence number, the signature and the tags.
+    const ENVELOPE_BYTES: usize = 80;
+    let sizes = plan.iter().take(OPERATIONS_PER_BATCH).scan(0, |byte_count, planned| {
+        *byte_count += ENVELOPE_BYTES + encode(&planned.operation).len();
+        Some(*byte_count)
+    });
+    sizes.take_while(|&byte_count| byte_count <= MAX_SUBMIT_BYTES).count()
 }
 
 fn precedes_recovery(planned: &PlannedOperation, next_sequence: u64) -> bool {

@@ -1,0 +1,120 @@
+//! `market refund`. The ledger keeps no slashes, so the provider and the amount come from a certificate.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail, ensure};
+use clap::Args;
+use proofledger_types::{Checkpoint, MAX_REASON_BYTES, MarketOperation};
+
+use super::OperationOptions;
+use super::request::{Request, RequestRow};
+use crate::connection::Connection;
+use crate::refunds::RefundFinder;
+use crate::slashes::fetch_slashes;
+use crate::table::Row;
+
+#[derive(Args)]
+pub struct RefundSlash {
+    /// The sequence number of the slash, as `proofledger slashes` prints it
+    #[arg(long, value_name = "SEQUENCE")]
+    slash: u64,
+    /// Why it is refunded. The text is public and permanent
+    #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
+    reason: Option<String>,
+}
+
+fn parse_reason(text: &str) -> Result<String> {
+    ensure!(
+        text.len() <= MAX_REASON_BYTES,
+        "it has {} bytes, but the limit is {MAX_REASON_BYTES}",
+        text.len()
+    );
+    ensure!(
+        !text.contains(char::REPLACEMENT_CHARACTER),
+        "it is not valid UTF-8; save the file in that encoding"
+    );
+    Ok(text.into())
+}
+
+fn build_operation(slash_sequence: u64, reason: Option<String>) -> MarketOperation {
+    let (provider, amount) = Default::default();
+    MarketOperation::RefundSlash {
+        slash_sequence,
+        provider,
+        amount,
+        reason: reason.unwrap_or_default(),
+    }
+}
+
+/// Returns the index of each of `rows` that is a refund, by the sequence number of its slash.
+fn index_refunds(rows: &[RequestRow]) -> Result<BTreeMap<u64, usize>> {
+    let mut indexes = BTreeMap::new();
+    for (index, row) in rows.iter().enumerate() {
+        if let MarketOperation::RefundSlash { slash_sequence, .. } = row.operation
+            && let Some(first) = indexes.insert(slash_sequence, index)
+        {
+            let [first, second] =
+                [first, index].map(|index| rows[index].number.unwrap_or_default());
+            bail!("rows {first} and {second} both name slash {slash_sequence}");
+        }
+    }
+    Ok(indexes)
+}
+
+impl OperationOptions for RefundSlash {
+    const COLUMNS: &[&str] = &["slash"];
+    const RESULT_COLUMNS: &[&str] = &["slash", "provider", "amount"];
+
+    fn build_row(&self) -> RequestRow {
+        RequestRow::new(build_operation(self.slash, self.reason.clone()))
+    }
+
+    fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
+        let reason =
+            row.has_value("reason").then(|| row.parse_field("reason", parse_reason)).transpose()?;
+        Ok(RequestRow::from_csv(row, build_operation(row.parse_integer("slash")?, reason), true))
+    }
+
+    async fn complete_rows(connection: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
+        let indexes = index_refunds(rows)?;
+        let sequences = Vec::from_iter(indexes.keys().copied());
+        for slash in fetch_slashes(connection, &sequences, &Checkpoint::default()).await? {
+            if let MarketOperation::RefundSlash { provider, amount, .. } =
+                &mut rows[indexes[&slash.sequence]].operation
+            {
+                (*provider, *amount) = (slash.provider, slash.amount);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the indexes of the pending rows whose slash another command has refunded. Fails if such a
+/// refund has another provider or amount, because the ledger then allows no correct one.
+pub async fn find_refunded_rows(
+    connection: &Connection,
+    request: &Request,
+    is_pending: &[bool],
+) -> Result<Vec<usize>> {
+    let (mut finder, mut refunded) = (RefundFinder::new(connection), Vec::new());
+    for (slash_sequence, index) in index_refunds(&request.rows)? {
+        let row = &request.rows[index];
+        if let MarketOperation::RefundSlash { provider, amount, .. } = row.operation
+            && is_pending[index]
+            && let Some(refund) = finder.find_refund(slash_sequence).await?
+        {
+            ensure_coded!(
+                (refund.provider, refund.amount) == (provider, amount),
+                InvalidInput,
+                "{}slash {slash_sequence} took {amount} from provider {provider}, but event {} has \
+                 refunded {} to provider {} for it; use `proofledger market add-collateral` instead",
+                request.format_position(row),
+                refund.event_sequence,
+                refund.amount,
+                refund.provider
+            );
+            refunded.push(index);
+        }
+    }
+    Ok(refunded)
+}
