@@ -6,7 +6,7 @@ use proofledger_client::Client;
 use proofledger_types::{MissedChallenge, Period, SlotId};
 use serde::Serialize;
 
-use crate::listing::{ListOptions, list_fields, report_next_cursor};
+use crate::listing::{ListOptions, list_fields};
 use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_opening_checkpoint};
 

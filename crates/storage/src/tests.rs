@@ -7,4 +7,5 @@ mod fragments;
 mod history;
 mod latency;
 mod log;
+mod records;
 mod snapshots;

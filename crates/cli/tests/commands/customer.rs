@@ -36,7 +36,10 @@ fn evidence_and_history_tell_proved_released_and_missing_slots_apart() {
     }
     directory.assert_output("verify evidence-slot-3-period-1.json", "Provider 1 owed it.");
     assert_eq!(directory.query_json("quota --customer 0")["filed_count"], 0);
-    directory.assert_output("history --slot 0 --csv", "challenge,time,provider\n0,proved,,,,20");
+    directory.assert_output(
+        "history --slot 0 --csv",
+        "challenge,time,provider,customer\n0,proved,,,,20",
+    );
     assert_eq!(directory.query_json("history --slot 3 --cursor 1 --limit 1")["provider"], 1);
     for filter in ["--slot 2", "--customer 0", "--slot 2 --customer 0"] {
         let expected = "challenge,slot,customer,verdict,checkpoint,time\n0,2,0,answered,";

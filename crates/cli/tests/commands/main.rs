@@ -13,6 +13,7 @@ mod node;
 mod outages;
 mod provider;
 mod queries;
+mod records;
 mod recover;
 mod restart;
 mod rewriting_proxy;

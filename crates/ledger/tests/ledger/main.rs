@@ -20,6 +20,7 @@ mod periods;
 mod postponement;
 mod provider_limit;
 mod randomized;
+mod records;
 mod releases;
 mod restarts;
 mod scale;

@@ -21,7 +21,10 @@ const MARKET: Market = Market {
 static RECORDS: LazyLock<Vec<CheckpointRecord>> = LazyLock::new(|| MARKET.build_records(14));
 
 /// Archives each of `records`, and a certificate if its index is even.
-fn archive_records<'a>(storage: &Storage, records: impl IntoIterator<Item = &'a CheckpointRecord>) {
+pub fn archive_records<'a>(
+    storage: &Storage,
+    records: impl IntoIterator<Item = &'a CheckpointRecord>,
+) {
     for record in records {
         let mut commands = vec![build_record_command(record)];
         commands
@@ -30,7 +33,7 @@ fn archive_records<'a>(storage: &Storage, records: impl IntoIterator<Item = &'a 
     }
 }
 
-fn create_storage(records: &[CheckpointRecord]) -> (DataDirectory, Arc<Storage>) {
+pub fn create_storage(records: &[CheckpointRecord]) -> (DataDirectory, Arc<Storage>) {
     let directory = DataDirectory::new();
     let storage = directory.open_storage().unwrap().0;
     archive_records(&storage, records);
@@ -38,13 +41,13 @@ fn create_storage(records: &[CheckpointRecord]) -> (DataDirectory, Arc<Storage>)
 }
 
 /// Follows the cursors from 0. Returns the items, and the gap at which they end, if any.
-fn collect_pages<T>(
+pub fn collect_pages<T>(
     get_page: impl Fn(u64) -> Result<Page<T>, HistoryError>,
 ) -> (Vec<T>, Option<(u64, u64)>) {
     collect_pages_from(0, get_page)
 }
 
-fn collect_pages_from<T>(
+pub fn collect_pages_from<T>(
     first_cursor: u64,
     get_page: impl Fn(u64) -> Result<Page<T>, HistoryError>,
 ) -> (Vec<T>, Option<(u64, u64)>) {
@@ -61,7 +64,7 @@ fn collect_pages_from<T>(
     (items, None)
 }
 
-fn expect_gap<T>(outcome: Result<T, HistoryError>) -> (u64, u64) {
+pub fn expect_gap<T>(outcome: Result<T, HistoryError>) -> (u64, u64) {
     match outcome.map(drop) {
         Err(HistoryError::Gap { first, last }) => (first.0, last.0),
         other => panic!("expected a gap, got {other:?}"),
