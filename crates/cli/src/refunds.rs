@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use anyhow::Result;
 use proofledger_client::Client;
-use proofledger_types::Slash;
 use proofledger_types::api::Refund;
+use proofledger_types::{ProviderId, Slash};
 
 use crate::connection::Connection;
 
@@ -49,4 +49,35 @@ impl<'a> RefundFinder<'a> {
         });
         refund.filter(|refund| refund.matches_slash(slash))
     }
+}
+
+/// Returns the refunds that give a slash of `provider` back. After a failure it warns, and returns none.
+pub async fn fetch_matching_refunds(connection: &Connection, provider: ProviderId) -> Vec<Refund> {
+    let fetch = async |client: Client| {
+        let mut refunds = VecDeque::from(client.list_refunds().fetch_all().await?);
+        refunds.retain(|refund| refund.provider == provider);
+        let mut matching = Vec::new();
+        while let Some(first) = refunds.front() {
+            let page = client
+                .list_slashes(Some(provider))
+                .with_cursor(first.slash_sequence)
+                .fetch_page()
+                .await?;
+            let end = page.next_cursor.unwrap_or(u64::MAX);
+            while let Some(refund) = refunds.pop_front_if(|refund| refund.slash_sequence < end) {
+                let index =
+                    page.items.binary_search_by_key(&refund.slash_sequence, |slash| slash.sequence);
+                matching.extend(
+                    index
+                        .is_ok_and(|index| refund.matches_slash(&page.items[index]))
+                        .then_some(refund),
+                );
+            }
+        }
+        Ok(matching)
+    };
+    connection.fetch_confirmed(fetch).await.unwrap_or_else(|error| {
+        print_diagnostic!("warning: refunds are omitted: {error:#}");
+        Vec::new()
+    })
 }

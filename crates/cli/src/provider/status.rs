@@ -22,6 +22,9 @@ use super::operations::list_exit_fields;
 use crate::connection::{Connection, check_checkpoint_index};
 use crate::output::{format_duration, print_fields, print_json};
 use crate::query::QueryOptions;
+use crate::refunds::fetch_matching_refunds;
+use proofledger_types::Amount;
+use proofledger_types::api::Refund;
 
 const MAX_LISTED_CHALLENGES: usize = 20;
 
@@ -53,6 +56,8 @@ struct StatusReport<'a> {
     /// No certificate covers its debt and its pending deposit.
     balances: ProviderAccount,
     history: SlashHistory,
+    /// The refunds that match a slash of the provider.
+    refunds: Vec<Refund>,
     offers: Vec<ExplainedOffer>,
     collateral_risk: Option<String>,
     /// Rounds advance ahead of certificates, so the certified round would overstate the time left.
@@ -94,6 +99,10 @@ impl StatusArguments {
         };
         let fetch_slashes = async |client: Client| fetch_history(&client, &account).await;
         let history = connection.fetch_confirmed_by(is_equal, fetch_slashes).await?;
+        let refunds = match history.slash_count {
+            0 => Vec::new(),
+            _ => fetch_matching_refunds(&connection, provider).await,
+        };
         let Connection { client, stale_reason, .. } = &connection;
         let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);
         let funds = Funds::new(provider_status.collateral, &balances);
@@ -110,6 +119,7 @@ impl StatusArguments {
             collateral_risk: describe_collateral_risk(config, funds, provider_status.owed_count),
             parameters: client.chain().latest_epoch().parameters(),
             history,
+            refunds,
             round: connection
                 .fetch_status()
                 .await?
@@ -186,6 +196,8 @@ impl StatusReport<'_> {
             "unsupported_version": checkpoint.find_unsupported_version().map(|found| found.get_version()),
             "slash_count": history.slash_count,
             "slashed_amount": history.slashed_amount,
+            "refund_count": self.refunds.len(),
+            "refunded_amount": self.sum_refunds(),
             "last_slash": history.last_slash,
             "evicted_slots": history.evicted_slots,
             "period": checkpoint.period,
@@ -200,6 +212,10 @@ impl StatusReport<'_> {
             "checkpoint_round": checkpoint.round,
             "round": self.round,
         })
+    }
+
+    fn sum_refunds(&self) -> Amount {
+        self.refunds.iter().map(|refund| refund.amount).fold(Amount(0), Amount::saturating_add)
     }
 
     fn describe_slashes(&self) -> String {
@@ -249,6 +265,9 @@ impl StatusReport<'_> {
         let unsupported = checkpoint.find_unsupported_version();
         fields.extend(unsupported.map(|found| ("UPGRADE", describe_unsupported_version(found))));
         fields.push(("slashes", self.describe_slashes()));
+        if let count @ 1.. = self.refunds.len() {
+            fields.push(("refunds", format!("{count}, which gave back {}", self.sum_refunds())));
+        }
         if !history.evicted_slots.is_empty() {
             fields.push(("evicted slots", format_slots(history.evicted_slots.iter())));
         }
