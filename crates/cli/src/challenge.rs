@@ -1,5 +1,7 @@
 //! `proofledger challenge`.
 
+mod batch;
+
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -13,6 +15,7 @@ use crate::explain::report_verdict;
 use crate::network::NetworkOptions;
 use crate::output::format_duration;
 use crate::query::QueryOptions;
+use crate::rows::read_slots;
 
 /// File a retrieval challenge and follow it to its verified verdict
 ///
@@ -25,8 +28,14 @@ use crate::query::QueryOptions;
 )]
 pub struct ChallengeArguments {
     /// The slot to challenge
-    #[arg(long)]
-    slot: SlotId,
+    #[arg(long, required_unless_present = "from_csv")]
+    slot: Option<SlotId>,
+    /// Challenge each slot in the column `slot` of this file, and list the challenges and their verdicts
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["slot", "output"])]
+    from_csv: Option<PathBuf>,
+    /// Print that list as CSV
+    #[arg(long, requires = "from_csv", conflicts_with_all = ["json", "slot"])]
+    csv: bool,
     /// The customer whose quota the challenge uses
     #[arg(long)]
     customer: CustomerId,
@@ -45,12 +54,17 @@ pub struct ChallengeArguments {
 
 impl ChallengeArguments {
     pub async fn run(self) -> Result<()> {
-        let Self { slot, customer, .. } = self;
+        let (customer, slots) =
+            (self.customer, self.from_csv.as_deref().map(read_slots).transpose()?);
         let (client, status) = self.options.network.create_client_with_status().await?;
         if status.is_some_and(|status| status.ledger.grace_end_round.is_some()) {
             check_grace(&self.options.network).await?;
         }
         let key = files::read_key_file(&self.key)?.to_signing_key();
+        if let Some(slots) = slots {
+            return self.challenge_slots(&client, &key, slots).await;
+        }
+        let slot = self.slot.expect("clap requires the slot or the file");
         if fetch_maintenance_end(&client, slot).await.is_ok_and(|end| end.is_some()) {
             check_maintenance(&self.options.network, slot).await?;
         }

@@ -124,7 +124,9 @@ enum MarketCommand {
     /// Let deadlines pass again after `migrate` or `recover`, once the providers are ready
     EndGrace,
     /// Give a provider or customer the new key that its `key-rotation` file requests, at once
-    RotateKey { file: PathBuf },
+    RotateKey {
+        file: PathBuf,
+    },
     #[command(flatten)]
     Authority(authority::AuthorityCommand),
 }

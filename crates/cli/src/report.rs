@@ -1,7 +1,9 @@
 //! `proofledger report`.
 
 use std::collections::BTreeMap;
+use std::fs::Permissions;
 use std::io::{BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -10,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
 use proofledger_types::api::{MAX_SLOTS_PER_REQUEST, PeriodEvidence};
 use proofledger_types::{Digest, Period, SlotId};
+use tempfile::NamedTempFile;
 
 use crate::connection::Connection;
 use crate::error::ErrorCode;
@@ -90,10 +93,7 @@ impl ReportArguments {
             .clone()
             .unwrap_or_else(|| format!("report-{first_period}-to-{last_period}.jsonl").into());
         let describe_path = || format!("cannot write {}", path.display());
-        // An interrupted command leaves no file that could pass for the report.
-        let directory = path.parent().unwrap_or(Path::new("."));
-        let mut output =
-            BufWriter::new(tempfile::NamedTempFile::new_in(directory).with_context(describe_path)?);
+        let mut output = BufWriter::new(create_partial_file(&path).with_context(describe_path)?);
         write_line(&mut output, &header).with_context(describe_path)?;
 
         let mut summaries = Vec::from_iter(header.slots.iter().copied().map(SlotSummary::new));
@@ -108,7 +108,7 @@ impl ReportArguments {
             write_line(&mut output, &evidence).with_context(describe_path)?;
         }
         let file = output.into_inner().map_err(std::io::IntoInnerError::into_error);
-        file.and_then(|file| Ok(file.persist(&path)?.sync_all()?)).with_context(describe_path)?;
+        file.and_then(|file| file.persist(&path)?.sync_all()).with_context(describe_path)?;
         self.format.start_list().write_items(&summaries)?;
         print_diagnostic!("Check the report offline: proofledger verify {}", path.display());
         Ok(())
@@ -144,6 +144,18 @@ impl ReportArguments {
         }
         Ok(())
     }
+}
+
+/// Returns the file that replaces `path` once it is complete, so that a failure keeps an earlier report.
+fn create_partial_file(path: &Path) -> Result<NamedTempFile> {
+    ensure!(
+        path.symlink_metadata().map_or(true, |metadata| metadata.is_file()),
+        "it is not a regular file"
+    );
+    let directory = path.parent().unwrap_or(Path::new("."));
+    Ok(tempfile::Builder::new()
+        .permissions(Permissions::from_mode(0o666))
+        .tempfile_in(directory)?)
 }
 
 fn write_line(output: &mut impl Write, value: &impl serde::Serialize) -> std::io::Result<()> {

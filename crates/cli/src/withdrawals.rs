@@ -147,9 +147,9 @@ impl WithdrawalsArguments {
         }));
         let listed =
             &rows[rows.partition_point(|row| u64::from(row.provider.0) < self.list.cursor)..];
-        let (listed, omitted) =
-            listed.split_at(listed.len().min(self.list.get_row_limit(payments.is_some())));
-        self.list.start_list::<WithdrawalRow>()?.write_items(listed)?;
+        let mut writer = self.list.start_list(payments.is_some());
+        let (listed, omitted) = listed.split_at(listed.len().min(writer.remaining_count));
+        writer.write_items(listed)?;
         omitted.first().into_iter().for_each(|next| report_next_cursor(next.provider.0.into()));
 
         let mut excesses = rows.iter().filter(|row| row.paid_total > Some(row.withdrawn_total));

@@ -7,8 +7,7 @@ use proofledger_client::{Client, MarketStatus};
 use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, Digest, MAX_SUBMIT_BYTES, MarketOperation, Period, ProofScheme,
-    ProtocolVersion, SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, SlotId,
-    encode, files,
+    ProtocolVersion, SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, SlotId, encode, files,
 };
 
 use super::MarketArguments;

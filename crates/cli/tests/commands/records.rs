@@ -106,6 +106,25 @@ fn evidence_names_each_owner_of_a_moved_slot() {
         .output();
     assert_eq!(output.unwrap().status.code(), Some(3));
 
+    directory.write_file("slots.csv", "slot\n3\n99\n");
+    let output = directory
+        .build_command("challenge --customer 0 --key customer.key --from-csv slots.csv --csv")
+        .output()
+        .unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert_eq!(
+        String::from_utf8(output.stdout).unwrap(),
+        "slot,challenge,verdict,rejection\n3,1,answered,\n99,,,unknown_slot\n"
+    );
+    directory.write_file("slots.csv", "slot\n3\n5\n");
+    assert_eq!(network.list_rows("challenges --from-csv slots.csv").len(), 2);
+    directory.assert_output(
+        "explain --from-csv slots.csv --period 0",
+        "verify evidence-slot-5-period-0.json",
+    );
+    directory.run_command("provider release --provider 1 --key provider-1.key --slot 5");
+    directory.assert_output("slots --releasing --csv", "\n5,,1,");
+
     assert_report(&network, last);
 }
 

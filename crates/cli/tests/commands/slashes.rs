@@ -3,21 +3,20 @@
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
-use proofledger_types::api::{CheckpointInfo, Page};
-use proofledger_types::{Genesis, ProofScheme, ProviderId, Slash, encode, files};
+use proofledger_types::{Genesis, LogProof, ProofScheme, ProviderId, Slash, encode, files};
 use serde_json::json;
 
-use crate::harness::wait_until;
+use crate::harness::{WorkingDirectory, wait_until};
 use crate::network::Network;
 
 /// Writes a genesis file whose URLs all lead to validator 0, through a proxy that alters `pattern`.
-fn start_altering_proxy(network: &Network, genesis_name: &str, pattern: Vec<u8>) {
+pub fn start_altering_proxy(directory: &WorkingDirectory, genesis_name: &str, pattern: Vec<u8>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut genesis = network.devnet.chain().genesis().clone();
+    let mut genesis: Genesis = files::read_json(&directory.get_path("genesis.json")).unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let api_url = genesis.validators[0].api_url.clone();
     genesis.validators.iter_mut().for_each(|entry| entry.api_url.clone_from(&proxy_url));
-    files::write_json(&network.directory.get_path(genesis_name), &genesis).unwrap();
+    files::write_json(&directory.get_path(genesis_name), &genesis).unwrap();
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {
             let Ok(server) = TcpStream::connect(api_url.trim_start_matches("http://")) else {
@@ -136,12 +135,11 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     }
 
     let slash: Slash = serde_json::from_str(lines[2]).unwrap();
-    start_altering_proxy(&network, "altered-slash.json", encode(&slash));
+    start_altering_proxy(directory, "altered-slash.json", encode(&slash));
     let command = "slashes --json --genesis altered-slash.json";
     assert!(!directory.run_command(&format!("{command} --no-verify")).starts_with(&export));
     for options in ["", "--verify", "--limit 4", "--provider 1"] {
-        directory
-            .assert_error(&format!("{command} {options}"), "do not match certified checkpoint");
+        directory.assert_error(&format!("{command} {options}"), "do not match checkpoint");
     }
     let explain_slash = |genesis_name| {
         let command = format!("explain --slot {} --period 0 --validator 0", slash.slot);
@@ -149,11 +147,11 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     };
     assert_eq!(explain_slash("altered-slash.json"), json!(null));
     // The last byte of this pattern is part of `provider`, which the verdict does not determine.
-    start_altering_proxy(&network, "altered-provider.json", encode(&slash)[..17].to_vec());
+    start_altering_proxy(directory, "altered-provider.json", encode(&slash)[..17].to_vec());
     assert_eq!(explain_slash("altered-provider.json"), json!(null));
     // The empty Merkle path and the tag of the option precede the slash only in a verdict.
     let pattern = encode(&(0u32, Some(slash)))[..22].to_vec();
-    start_altering_proxy(&network, "altered-verdict.json", pattern);
+    start_altering_proxy(directory, "altered-verdict.json", pattern);
     assert_eq!(explain_slash("altered-verdict.json"), json!(null));
 
     let mut genesis: Genesis =
@@ -176,13 +174,11 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
         directory.assert_output("verify body", expected);
     }
 
-    // Only a page holds two checkpoints in a row. The pattern ends with the second one's round.
-    let response = network.fetch_response(0, "/v1/checkpoints");
-    let page: Page<CheckpointInfo> =
+    // The pattern ends with the round of the checkpoint that lists the slash.
+    let response = network.fetch_response(0, "/v1/slashes/proof?cursor=2&limit=1");
+    let proof: LogProof<Slash> =
         serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap();
-    let index = page.items.iter().position(|info| info.checkpoint.slash_count > 0).unwrap();
-    let pattern = [&encode(&page.items[index]), &encode(&page.items[index + 1])[..80]].concat();
-    start_altering_proxy(&network, "altered-checkpoint.json", pattern);
-    directory
-        .assert_error("slashes --verify --genesis altered-checkpoint.json", "false checkpoints");
+    let pattern = encode(&proof.certified.checkpoint)[..80].to_vec();
+    start_altering_proxy(directory, "altered-checkpoint.json", pattern);
+    assert_eq!(explain_slash("altered-checkpoint.json"), json!(null));
 }

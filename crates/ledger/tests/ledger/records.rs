@@ -23,10 +23,10 @@ fn build_refund(slash_sequence: u64, provider: u32) -> MarketOperation {
     }
 }
 
-/// Returns (period, slot, provider, customer, reason) of every reported change.
-fn list_changes(
-    harness: &Harness,
-) -> Vec<(Period, u32, Option<u32>, Option<u32>, SlotChangeReason)> {
+/// The period, the slot, the provider, the customer and the reason.
+type Change = (Period, u32, Option<u32>, Option<u32>, SlotChangeReason);
+
+fn list_changes(harness: &Harness) -> Vec<Change> {
     let events = harness.records.iter().flat_map(|record| &record.events);
     let changes = events.filter_map(|event| match event.body {
         EventBody::SlotChanged(SlotChange { slot, provider, customer, reason, .. }) => {

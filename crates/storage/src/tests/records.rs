@@ -19,7 +19,8 @@ static RECORDS: LazyLock<Vec<CheckpointRecord>> = LazyLock::new(|| build_records
 
 /// Period `p` adds 3 slots. Few slots change in an odd period, and many in an even one.
 fn get_state(slot: u32, period: Period) -> SlotState {
-    let has_changed = |period: &Period| slot % if period % 2 == 0 { 11 } else { 4001 } == *period;
+    let has_changed =
+        |period: &Period| slot % if period.is_multiple_of(2) { 11 } else { 4001 } == *period;
     let change = (1..=period).rfind(has_changed).unwrap_or(0);
     let is_initial = slot < SLOT_COUNT;
     SlotState {

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 
-use proofledger_types::{LATEST_PROTOCOL_VERSION, Period};
+use crate::slashes::start_altering_proxy;
+use proofledger_types::api::{CheckpointInfo, Page};
+use proofledger_types::{LATEST_PROTOCOL_VERSION, Period, encode};
 use rustix::process::Signal;
+use serde_json::json;
 
-use super::stored_network::StoredNetwork;
+use super::stored_network::{StoredNetwork, fetch_body};
 use super::{run_under_load, wait_for_slash, wait_for_version};
 use crate::harness::{BINARY, Process, assert_contains, wait_until};
 
@@ -128,6 +131,46 @@ impl StoredNetwork {
         let find_time = |line: &str| line.find("time").or_else(|| Some(line.find('-')? - 4));
         let time_offsets: BTreeSet<_> = history.lines().map(find_time).collect();
         assert_eq!(time_offsets.len(), 1, "the columns are misaligned:\n{history}");
+        self.assert_records_start_at(migrated_period);
+        self.assert_altered_checkpoints_are_refused();
+    }
+
+    fn assert_records_start_at(&self, migrated_period: Period) {
+        let directory = &self.directory;
+        assert_contains(
+            &directory.run_command("market log --csv"),
+            &format!("\n0,{migrated_period},,"),
+        );
+        directory.assert_error("market statement --period 0", "closed before protocol version 5");
+        let statement =
+            directory.run_command(&format!("market statement --period {migrated_period} --csv"));
+        // Provider 1 owes slots 3 and 4, and proves neither.
+        assert_contains(&statement, "\n1,2,0,2,0,2,");
+        let get_provider = |period| {
+            directory.query_json(&format!("history --slot 0 --period {period}"))["provider"].take()
+        };
+        assert_eq!([get_provider(0), get_provider(migrated_period)], [json!(null), json!(0)]);
+        let commitment = directory.query_json("slot 0")["content"]["commitment"].take();
+        directory.write_file("manifest.csv", "slot\n0\n");
+        directory.run_command("report --manifest manifest.csv --output report.jsonl");
+        directory.run_command("explain --period 0 --slot 0 --output old.json");
+        for name in ["report.jsonl", "old.json"] {
+            directory.run_command(&format!(
+                "verify {name} --commitment {}",
+                commitment.as_str().unwrap()
+            ));
+        }
+    }
+
+    /// The slashes of earlier versions are authenticated by a page of checkpoints.
+    fn assert_altered_checkpoints_are_refused(&self) {
+        let body = fetch_body(self.get_api_address(0), "/v1/checkpoints", "application/json");
+        let page: Page<CheckpointInfo> = serde_json::from_slice(&body).unwrap();
+        let index = page.items.iter().position(|info| info.checkpoint.slash_count > 0).unwrap();
+        // Only a page holds two checkpoints in a row. The pattern ends with the second one's round.
+        let pattern = [&encode(&page.items[index]), &encode(&page.items[index + 1])[..80]].concat();
+        start_altering_proxy(&self.directory, "altered.json", pattern);
+        self.directory.assert_error("slashes --verify --genesis altered.json", "false checkpoints");
     }
 
     fn assert_only_provider_1_is_slashed(&self, last_period: Period) {

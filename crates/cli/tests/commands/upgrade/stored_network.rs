@@ -70,7 +70,7 @@ impl StoredNetwork {
         [0, 1, 2, 3].map(|index| self.start_validator(binary, index))
     }
 
-    fn get_api_address(&self, validator: usize) -> SocketAddr {
+    pub fn get_api_address(&self, validator: usize) -> SocketAddr {
         get_api_address(
             &files::read_json(&self.directory.get_path("genesis.json")).unwrap(),
             validator,
