@@ -149,8 +149,8 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     // The last byte of this pattern is part of `provider`, which the verdict does not determine.
     start_altering_proxy(directory, "altered-provider.json", encode(&slash)[..17].to_vec());
     assert_eq!(explain_slash("altered-provider.json"), json!(null));
-    // The empty Merkle path and the tag of the option precede the slash only in a verdict.
-    let pattern = encode(&(0u32, Some(slash)))[..22].to_vec();
+    // The tag of the option precedes the slash only in a verdict.
+    let pattern = encode(&Some(slash))[..18].to_vec();
     start_altering_proxy(directory, "altered-verdict.json", pattern);
     assert_eq!(explain_slash("altered-verdict.json"), json!(null));
 
