@@ -3,7 +3,7 @@
 /** @import { ErrorBody } from "openapi-schema" */
 
 /** Amounts of collateral can exceed 2^53, so they are parsed exactly. They are only displayed. */
-const AMOUNT_KEYS = new Set(["amount", "collateral", "debt", "pending_deposit"]);
+const AMOUNT_KEYS = new Set(["amount", "collateral", "debt", "pending_deposit", "withdrawn_total"]);
 const REQUEST_TIMEOUT_MS = 5000;
 
 export class ApiError extends Error {

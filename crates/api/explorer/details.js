@@ -29,6 +29,13 @@ import {
   hasSigned,
 } from "./format.js";
 import { renderUnknownDeadline } from "./health.js";
+import {
+  renderMaintenance,
+  renderNotice,
+  renderPublicKey,
+  renderReleases,
+  renderWithdrawals,
+} from "./lifecycle.js";
 import { renderPagedPanel } from "./paging.js";
 
 const VERDICTS_PER_PAGE = 3;
@@ -90,7 +97,8 @@ export async function renderProvider(network, provider) {
   const { status } = network;
   /** @type {ProviderAccount} */
   const account = await fetchJson(`providers/${provider}`);
-  const [offers, slashes, slots, challenges] = await Promise.all([
+  const [releases, offers, slashes, slots, challenges] = await Promise.all([
+    renderReleases(account),
     account.offer_count
       ? renderPagedPanel({
           name: "offers",
@@ -141,6 +149,7 @@ export async function renderProvider(network, provider) {
         ? createBadge("bad", `debt of ${formatNumber(account.debt)}, which covers no slot`)
         : "",
     ),
+    renderWithdrawals(account),
     createStatistic(
       "Proofs counted",
       `${formatNumber(account.proved_count)} of ${formatNumber(account.owed_count)}`,
@@ -150,11 +159,13 @@ export async function renderProvider(network, provider) {
     createStatistic("Responses due", formatNumber(account.open_challenge_count)),
   );
   return [
-    createBlock("note", "Public key ", createCode(account.public_key)),
+    renderPublicKey(account.public_key, account.lifecycle?.rotated_key?.key_index),
+    renderMaintenance(network, account),
     account.owed_count === 0
       ? createBlock("message neutral", `This provider holds no slot in period ${account.period}.`)
       : "",
     statistics,
+    releases,
     offers,
     slashes,
     createBlock("columns", slots, challenges),
@@ -203,7 +214,7 @@ export async function renderCustomer(_network, customer) {
   );
   const filed = createStatistic("Challenges filed", formatNumber(account.filed_count));
   return [
-    createBlock("note", "Public key ", createCode(account.public_key)),
+    renderPublicKey(account.public_key, account.key_index),
     createBlock("statistics", quota, filed),
     await renderClosedChallenges(`customer=${customer}`),
   ];
@@ -240,6 +251,7 @@ export async function renderSlot(network, slot, lastPeriod) {
   return [
     renderSlashMessage(info),
     renderOwnershipMessage(network, info),
+    renderNotice(info),
     createPanel("State", fields),
     ...(await Promise.all(verdicts)),
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
@@ -515,7 +527,7 @@ function renderOwnershipMessage({ genesis }, info) {
   const eviction = missCount === 0 ? "" : `evicted after ${misses}, or `;
   return createBlock(
     "message bad",
-    `No provider holds this slot, so nobody proves its data. It was ${eviction}released by the market.`,
+    `No provider holds this slot, so nobody proves its data. It was ${eviction}released by the market or its provider.`,
   );
 }
 

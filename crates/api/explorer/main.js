@@ -9,6 +9,7 @@ import { createBadge, createBlock, createElement, createErrorMessage } from "./c
 import * as details from "./details.js";
 import { formatTime } from "./format.js";
 import { renderIdentity, renderPhaseAlerts } from "./health.js";
+import { renderMarket } from "./lifecycle.js";
 import { renderOverview } from "./overview.js";
 import { buildSearchFragment, isIdentifier, parseRoute } from "./route.js";
 import { isRefreshPaused, trackPointer, updateChildren } from "./update.js";
@@ -52,6 +53,10 @@ async function fetchNetwork() {
 async function renderRoute(network) {
   const { view, identifiers } = parseRoute();
   if (view === "") return renderOverview(network);
+  if (view === "market" && identifiers.length === 0) {
+    const content = await renderMarket().catch((error) => [createErrorMessage(error)]);
+    return [createElement("h1", {}, "market keys"), ...content];
+  }
   if (!Object.hasOwn(VIEWS, view) || identifiers.length > (view === "slot" ? 2 : 1)) {
     return [createBlock("message bad", "the explorer has no page at this URL")];
   }

@@ -33,6 +33,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("details.js", JAVASCRIPT),
     embed_asset!("format.js", JAVASCRIPT),
     embed_asset!("health.js", JAVASCRIPT),
+    embed_asset!("lifecycle.js", JAVASCRIPT),
     embed_asset!("main.js", JAVASCRIPT),
     embed_asset!("overview.js", JAVASCRIPT),
     embed_asset!("upgrade.js", JAVASCRIPT),
