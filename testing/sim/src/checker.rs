@@ -1,5 +1,6 @@
 //! Observes what validators send, store and answer, and checks it against the promises.
 
+mod amounts;
 mod announcements;
 mod blocks;
 mod epochs;
@@ -23,6 +24,7 @@ use proofledger_validator::{ArchiveCommand, CommitSummary};
 use crate::disk::ArchiveWrite;
 use crate::violation::Checked;
 use crate::{Counter, Report, Schedule};
+use amounts::Amounts;
 use blocks::BlockChecker;
 pub use evidence::{Admitted, EvidenceChecker};
 use finality::ItemKey;
@@ -41,6 +43,8 @@ pub struct Checker<'a> {
     pub incarnation: Incarnation,
     /// The state at genesis and after each record.
     savepoints: Vec<Rc<Savepoint>>,
+    /// The amounts at genesis and after each record.
+    amounts: Vec<Amounts>,
     /// The last checkpoint with a certificate.
     pub certified_index: CheckpointIndex,
     /// The base of the migration that has ended this history.
@@ -76,6 +80,7 @@ impl<'a> Checker<'a> {
             schedule,
             incarnation: Incarnation::from_chain_id(chain.id()),
             savepoints: Vec::new(),
+            amounts: vec![Amounts::new(registry)],
             certified_index: CheckpointIndex(0),
             last_certifiable_index: None,
             commits: BTreeMap::new(),
@@ -246,6 +251,7 @@ impl<'a> Checker<'a> {
         }
         let uncounted = self.ledger.check_record(&record)?;
         self.check_finality()?;
+        self.check_amounts(&record)?;
         for customer in self.ledger.limited_customers.drain(..) {
             let counter = match customer {
                 CustomerId(0) => Counter::LimitedChallenges,

@@ -1,5 +1,6 @@
 //! Providers, customers and the market operator.
 
+mod lifecycle;
 mod upgrades;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -43,6 +44,9 @@ pub struct Clients {
     customer_keys: Vec<SigningKey>,
     market_key: SigningKey,
     tasks: BTreeMap<Round, Vec<Task>>,
+    /// The action and the `expiry_period` of each authority operation, by sequence.
+    authority_actions: BTreeMap<u64, (AuthorityAction, Period)>,
+    provider_operations: BTreeMap<(ProviderId, u64), ProviderOperation>,
     round: Round,
     /// The `sequence` of the first opening that no validator has published.
     pub next_opening: u64,
@@ -65,6 +69,8 @@ impl Clients {
                 .collect(),
             market_key: seed.derive_market_seed().to_signing_key(),
             tasks: BTreeMap::new(),
+            authority_actions: BTreeMap::new(),
+            provider_operations: BTreeMap::new(),
             round: Round(0),
             next_opening: 0,
             cheated_obligations: BTreeSet::new(),
@@ -219,7 +225,8 @@ impl Clients {
         let key = match body {
             SubmissionBody::Proofs { provider, .. }
             | SubmissionBody::Response { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. } => {
+            | SubmissionBody::Acceptances { provider, .. }
+            | SubmissionBody::Provider(ProviderOperation { provider, .. }) => {
                 &self.provider_keys[provider.to_usize()]
             }
             SubmissionBody::Challenge { customer, .. }
@@ -264,6 +271,9 @@ impl Clients {
         if self.load.has_market_operations && self.random.random_bool(0.3) {
             self.plan_market_operation(ledger);
         }
+        if self.load.has_lifecycle_operations {
+            self.plan_lifecycle_operations(ledger);
+        }
         self.plan_acceptances(ledger);
         let later_tasks = self.tasks.split_off(&(round + 1));
         let mut requests = Vec::from_iter(self.take_deposits(ledger));
@@ -271,6 +281,7 @@ impl Clients {
             if get_view(task.target).is_some_and(|view| task.is_confirmed(view)) {
                 continue;
             }
+            self.renew_signature(&mut task.submission, ledger);
             self.append_submission(&mut requests, task.target, task.submission.clone());
             task.attempt_count -= 1;
             task.target.0 = (task.target.0 + 1) % self.count_targets(&task.submission);

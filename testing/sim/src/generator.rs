@@ -32,6 +32,8 @@ const VARIANT_STREAM: u64 = 1 << 63;
 const RESTART_STREAM: u64 = 1 << 62;
 /// Selects a fourth one, for the machines that lack CPU time or have uneven disks.
 const MACHINE_STREAM: u64 = 1 << 61;
+/// Selects a fifth one, for the rotations and exits.
+const LIFECYCLE_STREAM: u64 = 1 << 57;
 
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
@@ -95,6 +97,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     let mut generator = Generator(Random::seed_from_u64(seed ^ RESTART_STREAM));
     if generator.0.random_bool(0.3) {
         generator.add_restarts(&mut schedule);
+    }
+    if Random::seed_from_u64(seed ^ LIFECYCLE_STREAM).random_bool(0.3) {
+        schedule.add_lifecycle_operations();
     }
     schedule
 }

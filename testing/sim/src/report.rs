@@ -41,6 +41,15 @@ pub enum Counter {
     /// Certified receipts of `Attack::NonCoveringReceipts`.
     NonCoveringReceipts,
     Slashes,
+    Refunds,
+    /// Replaced keys of providers and customers.
+    Rotations,
+    MarketRotations,
+    /// Slots released after a notice.
+    EndedNotices,
+    Withdrawals,
+    /// Raised totals that the collateral did not cover.
+    WithdrawalsWithDebt,
     PostponedRounds,
     /// Blocks and fragments with an invalid payload in the agreed order.
     IgnoredBlocks,

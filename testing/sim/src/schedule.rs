@@ -90,6 +90,10 @@ pub struct Load {
     /// Each customer but the first files one challenge in every fourth round.
     pub customer_count: u32,
     pub has_market_operations: bool,
+    /// Keys rotate, the market refunds slashes, and the authority and the providers send their
+    /// operations. Providers that use the SDK take no part.
+    #[serde(default)]
+    pub has_lifecycle_operations: bool,
     /// The probability that a proof or response is omitted or has a wrong token.
     pub cheating_probability: f64,
     /// The probability that a submission is sent only once, within `late_rounds` of its deadline.
@@ -391,6 +395,13 @@ pub enum AnswerDefect {
 }
 
 impl Schedule {
+    /// Sets `has_lifecycle_operations`, with the shortest delays for releases and withdrawals.
+    pub fn add_lifecycle_operations(&mut self) {
+        self.load.has_lifecycle_operations = true;
+        self.parameters.exit_notice_periods = Some(0);
+        self.parameters.unbonding_periods = Some(1);
+    }
+
     /// Returns a fault-free schedule with equal stakes, a fast network and punctual clients.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         Self {
@@ -432,6 +443,7 @@ impl Schedule {
                 challenges_per_round: 1,
                 customer_count: 1,
                 has_market_operations: false,
+                has_lifecycle_operations: false,
                 cheating_probability: 0.1,
                 late_probability: 0.0,
                 late_rounds: 8,

@@ -11,7 +11,7 @@ pub enum Property {
     Admission,
     /// An admitted proof is proposed again until it is counted or too late.
     Resubmission,
-    /// No challenge, market operation or acceptance with an honest validator's final rejection takes effect.
+    /// No challenge, operation or acceptance with an honest validator's final rejection takes effect.
     Finality,
     /// Every ordered fragment is on the disk of each honest validator that voted for it.
     Availability,
@@ -25,6 +25,9 @@ pub enum Property {
     Verdict,
     /// Each certified miss, and nothing else, is slashed once per (slot, period).
     Slash,
+    /// The certified collateral and withdrawn totals equal those of the reference ledger, and their
+    /// sum follows from the events and the slashes.
+    Conservation,
     /// An epoch ends exactly when an upgrade is due, and nobody enters a version that it lacks.
     Epoch,
     /// A manifest continues the history that it closes, and a validator keeps to the history of the

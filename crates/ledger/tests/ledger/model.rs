@@ -2,6 +2,7 @@
 //! It keeps all history and has no index.
 
 mod challenges;
+mod lifecycle;
 mod offers;
 mod pause;
 
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use proofledger_types::*;
 
 use self::challenges::ModelChallenge;
+use self::lifecycle::ModelLifecycle;
 use self::pause::ModelPause;
 use crate::harness::{SEED, StreamState, derive_commit_digest};
 
@@ -28,7 +30,8 @@ struct ModelPeriod {
 /// One commit, without its ignored blocks.
 pub struct ModelCommit<'a> {
     pub round: Round,
-    pub bodies: &'a [SubmissionBody],
+    /// Each with the index of the key that has signed it.
+    pub bodies: &'a [(SubmissionBody, KeyIndex)],
     pub certified_index: CheckpointIndex,
     pub reveal: Option<BlsSignature>,
     pub streams: StreamState,
@@ -79,7 +82,7 @@ pub struct Model {
     chain_id: Digest,
     /// Every offer, by sequence.
     offers: Vec<offers::ModelOffer>,
-    provider_keys: Vec<PublicKey>,
+    pub lifecycle: ModelLifecycle,
     pub acceptance_count: usize,
     pub release_count: usize,
 }
@@ -98,7 +101,7 @@ impl Model {
             quotas: registry.customers.iter().map(|record| record.challenge_quota).collect(),
             slot_count: registry.slots.len(),
             chain_id: chain.id(),
-            provider_keys: registry.providers.iter().map(|record| record.public_key).collect(),
+            lifecycle: ModelLifecycle::new(chain.genesis().market_public_key, registry),
             pending_owners: registry
                 .slots
                 .iter()
@@ -119,7 +122,12 @@ impl Model {
         self.advance_seed_chain(reveal);
         self.start_pause_commit(previous_round, streams);
         self.postpone_deadline();
-        bodies.iter().for_each(|body| _ = self.apply_body(body));
+        for (body, key_index) in bodies {
+            match self.is_authorized(body, *key_index) {
+                true => _ = self.apply_body(body),
+                false => self.lifecycle.count_effect("replaced key"),
+            }
+        }
         self.finish_pause_commit();
         self.seed_challenges();
         self.apply_certificate(certified_index);
@@ -203,6 +211,10 @@ impl Model {
                 {
                     return None;
                 }
+                if self.lifecycle.is_in_maintenance(provider, self.round) {
+                    self.lifecycle.count_effect("maintenance");
+                    return None;
+                }
                 self.add_challenge(body, customer, (slot, open_period, provider))?;
                 self.periods.last_mut()?.quotas[customer.to_usize()] = quota;
             }
@@ -213,7 +225,8 @@ impl Model {
                 self.sequence +=
                     u64::from(sequence == self.sequence && self.apply_operation(operation));
             }
-            SubmissionBody::Provider(_) | SubmissionBody::Authority(_) => unreachable!(),
+            SubmissionBody::Provider(ref signed) => self.apply_provider_operation(signed),
+            SubmissionBody::Authority(ref signed) => self.apply_authority_operation(signed),
         }
         Some(())
     }
@@ -223,14 +236,15 @@ impl Model {
         let next_provider = ProviderId(self.collateral.len() as u32);
         let next_slot = SlotId(self.slot_count as u32);
         match *operation {
-            RegisterProvider { record, .. } if self.provider_keys.contains(&record.public_key) => {
+            RegisterProvider { record, .. } if self.lifecycle.has_key(record.public_key) => {
                 return false;
             }
             RegisterProvider { provider, record } if provider == next_provider => {
-                self.provider_keys.push(record.public_key);
+                self.lifecycle.register_key(Account::Provider(provider), record.public_key);
                 self.collateral.push(record.collateral);
             }
             RegisterCustomer { customer, record } if customer.to_usize() == self.quotas.len() => {
+                self.lifecycle.register_key(Account::Customer(customer), record.public_key);
                 self.quotas.push(record.challenge_quota);
             }
             AddCollateral { provider, amount } if provider < next_provider => {
@@ -247,6 +261,7 @@ impl Model {
                 self.remove_offer(slot);
                 self.pending_owners.insert(slot.to_usize(), None);
             }
+            RotateKey(ref rotation) => return self.rotate_key(rotation),
             _ => return false,
         }
         true
@@ -375,6 +390,7 @@ impl Model {
 
     fn open_period(&mut self, seed: Digest, opening_index: CheckpointIndex) {
         self.schedule_accepted_offers();
+        self.schedule_due_releases();
         for (provider, amount) in self.pending_deposits.drain(..) {
             self.collateral[provider.to_usize()] += amount;
         }
@@ -392,7 +408,10 @@ impl Model {
         });
         self.deadline_round += self.parameters.period_rounds;
         self.postpone_deadline();
+        self.raise_withdrawn_totals();
         self.release_uncovered_slots();
+        self.remove_ended_notices();
+        self.pay_withdrawals();
         self.open_pause_period();
     }
 
@@ -437,7 +456,7 @@ impl Model {
                 open_challenges,
                 offers: self.summarize_offers(provider),
                 is_heartbeat_required: self.is_heartbeat_required(provider),
-                lifecycle: Default::default(),
+                lifecycle: self.lifecycle.summarize_provider(provider),
             }
         };
         (0..).map(ProviderId).zip(&self.collateral).map(build_status).collect()

@@ -1,5 +1,7 @@
 //! Random histories with stalls, pauses, late certificates, replays, market operations and invalid blocks.
 
+mod lifecycle;
+
 use std::collections::BTreeMap;
 
 use proofledger_ledger::{CommitOutput, ItemCheck};
@@ -17,13 +19,15 @@ struct History {
     rng: ChaCha8Rng,
     harness: Harness,
     earlier_bodies: Vec<SubmissionBody>,
+    /// Whether the authority uses `set_withdrawn_total`.
+    sets_totals: bool,
 }
 
 struct RandomCommit {
     round: Round,
     payloads: Vec<Vec<u8>>,
-    /// The submissions of the valid block.
-    bodies: Vec<SubmissionBody>,
+    /// The submissions of the valid block, with the indexes of their keys.
+    bodies: Vec<(SubmissionBody, KeyIndex)>,
     /// The index of its certificate, or 0.
     certified_index: CheckpointIndex,
     reveal: Option<BlsSignature>,
@@ -43,13 +47,16 @@ impl History {
             eviction_miss_count: rng.random_range(0..4),
             max_pause_rounds: rng.random_bool(0.7).then(|| rng.random_range(0..200)),
             heartbeat_sample_size: rng.random_bool(0.8).then(|| rng.random_range(0..4)),
+            exit_notice_periods: Some(rng.random_range(0..2)),
+            unbonding_periods: Some(2),
             ..build_parameters()
         };
         let mut registry =
             SEED.build_registry(3, 2, (0..20).map(|_| ProviderId(rng.random_range(0..3))));
         registry.providers[0].collateral = Amount(1050);
         registry.customers[1].challenge_quota = 1;
-        Self { rng, harness: Harness::new(parameters, registry), earlier_bodies: Vec::new() }
+        let harness = Harness::new(parameters, registry);
+        Self { rng, harness, earlier_bodies: Vec::new(), sets_totals: seed.is_multiple_of(2) }
     }
 
     fn generate_operation(&mut self, slot: SlotId, provider: ProviderId) -> MarketOperation {
@@ -162,12 +169,16 @@ impl History {
             lag @ 0..3 => newest_index.saturating_sub(lag / 2),
             _ => 0,
         };
-        let bodies = [self.generate_bodies(), self.generate_burst(), last_bodies].concat();
+        let (lifecycle_bodies, burst) = (self.generate_lifecycle_bodies(), self.generate_burst());
+        let bodies = [lifecycle_bodies, self.generate_bodies(), burst, last_bodies].concat();
+        let key_indexes = Vec::from_iter(bodies.iter().map(|body| self.generate_key_index(body)));
         let certificate = (certified_index > 0)
             .then(|| self.harness.certify_checkpoint(CheckpointIndex(certified_index)));
-        let mut payloads = vec![self.harness.build_payload(certificate, &bodies)];
+        let mut payloads =
+            vec![self.harness.sign_payload(certificate, bodies.iter().zip(key_indexes.clone()))];
         if self.rng.random_ratio(1, 10) {
-            let ignored_bodies = self.generate_bodies();
+            let mut ignored_bodies = self.generate_bodies();
+            ignored_bodies.retain(|body| body.get_key_owner().is_some());
             let mut payload = self.harness.build_payload(None, &ignored_bodies);
             *payload.last_mut().unwrap() ^= 1;
             payloads.push(payload);
@@ -181,7 +192,7 @@ impl History {
             payloads,
             reveal,
             streams: self.harness.streams,
-            bodies,
+            bodies: bodies.into_iter().zip(key_indexes).collect(),
             certified_index: CheckpointIndex(certified_index),
             output,
         }
@@ -218,8 +229,8 @@ fn assert_queries_match(harness: &Harness, statuses: &[ProviderStatus]) {
     for expected in statuses {
         let account = ledger.get_provider(expected.provider).unwrap();
         assert_eq!(
-            (account.collateral, account.owed_count),
-            (expected.collateral, expected.owed_count)
+            (account.collateral, account.owed_count, account.lifecycle),
+            (expected.collateral, expected.owed_count, expected.lifecycle)
         );
         assert_eq!(account.proved_count as usize, expected.proved.iter_ones().count());
         let slots = ledger.iter_owed_slots(expected.provider, SlotId(0)).enumerate();
@@ -243,6 +254,7 @@ fn ledger_agrees_with_the_naive_model() {
     let (mut eviction_count, mut challenge_slash_count) = (0, 0);
     let (mut acceptance_count, mut release_count) = (0, 0);
     let (mut limited_count, mut backlog_rounds) = (0, 0);
+    let mut effect_counts = BTreeMap::<_, u32>::new();
     for seed in 0..SEED_COUNT {
         let mut history = History::new(seed);
         let mut model = Model::new(&history.harness.chain, &history.harness.registry);
@@ -259,6 +271,11 @@ fn ledger_agrees_with_the_naive_model() {
                 records.map(|record| summarize_record(parameters, record)).collect();
             assert_eq!(records, model.records[record_count..], "seed {seed}");
             assert_queries_match(&history.harness, &model.list_statuses());
+            let sequence = history.harness.read_ledger().get_authority_status().next_sequence;
+            assert_eq!(sequence, model.lifecycle.authority_sequence, "seed {seed}");
+        }
+        for (rule, count) in &model.lifecycle.effect_counts {
+            *effect_counts.entry(*rule).or_default() += count;
         }
         let slashes = model.records.iter().flat_map(|record| &record.slashes);
         challenge_slash_count += slashes.filter(|slash| slash.challenge.is_some()).count();
@@ -268,6 +285,11 @@ fn ledger_agrees_with_the_naive_model() {
         limited_count += model.pause.limited_count;
         backlog_rounds += model.pause.backlog_fraction >> 16;
     }
+    assert_eq!(
+        effect_counts.values().filter(|&&count| count > 10).count(),
+        10,
+        "{effect_counts:?}"
+    );
     assert!(limited_count > 20 && backlog_rounds > 20, "{limited_count}, {backlog_rounds}");
     assert!(acceptance_count > 100 && release_count > 100, "the histories must have offers");
     assert!(eviction_count > 100 && challenge_slash_count > 100, "the histories must be eventful");

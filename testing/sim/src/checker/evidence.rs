@@ -68,6 +68,8 @@ struct PromisedFragment {
 #[derive(Clone)]
 pub struct EvidenceChecker {
     chain: Arc<Chain>,
+    seed: TestnetSeed,
+    /// The keys with index 0.
     provider_keys: Vec<PublicKey>,
     /// The validators that are Byzantine or rolled back, whose promises mean nothing.
     unreliable: BTreeSet<ValidatorId>,
@@ -98,6 +100,7 @@ impl EvidenceChecker {
             |index| seed.derive_provider_seed(ProviderId(index)).to_signing_key().public_key();
         let validators = chain.genesis_epoch().roster().iter_validators();
         Self {
+            seed,
             provider_keys: (0..=schedule.load.provider_count).map(derive_key).collect(),
             unreliable: validators.filter(|&each| !schedule.keeps_promises(each)).collect(),
             start_counts: vec![0; validator_count],
@@ -169,14 +172,19 @@ impl EvidenceChecker {
     }
 
     /// Only the signatures of evidence are ever forged.
-    fn is_authentic(&self, OrderedSubmission { body, signature, .. }: &OrderedSubmission) -> bool {
+    fn is_authentic(&self, submission: &OrderedSubmission) -> bool {
+        let OrderedSubmission { body, signature, key_index } = submission;
         let (SubmissionBody::Proofs { provider, .. } | SubmissionBody::Response { provider, .. }) =
             body
         else {
             return true;
         };
         signature.is_some_and(|signature| {
-            let public_key = self.provider_keys[provider.to_usize()];
+            let owner = KeyOwner::Account(Account::Provider(*provider));
+            let public_key = match *key_index {
+                0 => self.provider_keys[provider.to_usize()],
+                index => self.seed.derive_key_seed(owner, index).to_signing_key().public_key(),
+            };
             let signed = SignedMessage { public_key, message: &encode(body), signature };
             self.chain.identity().verify_signature(Domain::Submission, &signed)
         })

@@ -1,17 +1,29 @@
 //! No item with an honest validator's final rejection takes effect.
 
+use proofledger_types::Rejection::{InvalidSignature, MissingApproval, UnauthorizedKey};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::*;
 
 use super::Checker;
 use crate::violation::Checked;
 
-/// What identifies a challenge, a market operation or an acceptance.
+/// What identifies a challenge, an operation or an acceptance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ItemKey {
-    Challenge { customer: CustomerId, nonce: u64 },
-    Operation { sequence: u64, digest: Digest },
-    Acceptance { period: Period, digest: Digest },
+    Challenge {
+        customer: CustomerId,
+        nonce: u64,
+    },
+    Operation {
+        sequence: u64,
+        digest: Digest,
+    },
+    Acceptance {
+        period: Period,
+        digest: Digest,
+    },
+    /// An operation of the authority or of a provider.
+    SignedOperation(Digest),
 }
 
 impl ItemKey {
@@ -38,6 +50,8 @@ impl Checker<'_> {
         for ((body, index), &result) in items.zip(results) {
             if let ItemResult::Rejected { reason } = result
                 && !reason.is_retryable()
+                // The same item can count with other signatures.
+                && ![UnauthorizedKey, InvalidSignature, MissingApproval].contains(&reason)
                 && self.schedule.is_honest(validator)
                 && let Some(key) = self.find_retained_key(body, index)
             {
@@ -52,6 +66,12 @@ impl Checker<'_> {
         match *body {
             SubmissionBody::Market { sequence, ref operation } => {
                 Some(ItemKey::from_operation(sequence, operation))
+            }
+            SubmissionBody::Authority(ref signed) => {
+                Some(ItemKey::SignedOperation(signed.compute_digest()))
+            }
+            SubmissionBody::Provider(ref signed) => {
+                Some(ItemKey::SignedOperation(signed.compute_digest()))
             }
             SubmissionBody::Acceptances { period, ref acceptances, .. } => (self.ledger.period
                 <= period + 1)

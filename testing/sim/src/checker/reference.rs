@@ -3,6 +3,7 @@
 
 mod challenges;
 mod details;
+mod lifecycle;
 mod market;
 mod offers;
 mod overload;
@@ -20,6 +21,7 @@ use proofledger_ledger::split_payload;
 use proofledger_types::*;
 
 use self::challenges::Challenge;
+use self::lifecycle::Lifecycle;
 use self::market::Slot;
 use self::overload::Overload;
 pub use self::restart::RestartInputs;
@@ -48,6 +50,7 @@ pub struct ReferenceLedger {
     customer_keys: Vec<PublicKey>,
     slots: Vec<Slot>,
     market: offers::Market,
+    pub lifecycle: Lifecycle,
     challenges: Vec<Challenge>,
     pub filed_nonces: BTreeSet<(CustomerId, u64)>,
     /// The customer of each ordered challenge that the limit under overload rejected.
@@ -82,7 +85,7 @@ pub struct ReferenceLedger {
     pub period: Period,
     pub period_seed: Digest,
     pub market_sequence: u64,
-    /// The applied market operations, and the acceptances that have given a slot a new owner.
+    /// The applied operations, and the acceptances that have given a slot a new owner.
     pub effective_items: std::collections::BTreeSet<ItemKey>,
     /// The operation that has used each sequence number.
     pub used_operations: BTreeMap<u64, MarketOperation>,
@@ -94,6 +97,7 @@ impl ReferenceLedger {
         let slots = registry.slots.iter().map(|slot| Slot::new(slot.content, Some(slot.provider)));
         let mut ledger = Self {
             market: offers::Market::new(registry),
+            lifecycle: Lifecycle::new(chain.genesis().market_public_key),
             provider_keys: registry.providers.iter().map(|record| record.public_key).collect(),
             customer_keys: registry.customers.iter().map(|record| record.public_key).collect(),
             slots: slots.collect(),
@@ -272,15 +276,15 @@ impl ReferenceLedger {
             }
         }
         for fragment in &payload.fragments {
-            let bodies = self.authenticate_fragment(fragment);
-            if bodies.is_none() {
+            let submissions = self.authenticate_fragment(fragment);
+            if submissions.is_none() {
                 self.announcements.record_offense(ValidatorId(fragment.author.0), leader_round);
             }
-            groups.push((bodies, fragment.is_delayed));
+            groups.push((submissions, fragment.is_delayed));
         }
         self.seeds.finish_commit(&self.epoch, commit);
-        for (bodies, is_delayed) in groups {
-            bodies.into_iter().flatten().for_each(|body| self.apply_submission(body, is_delayed));
+        for (submissions, is_delayed) in groups {
+            submissions.iter().flatten().for_each(|each| self.apply_submission(each, is_delayed));
         }
         self.apply_overload(previous_round);
         self.seed_challenges(covering_index);

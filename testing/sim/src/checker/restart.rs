@@ -11,7 +11,7 @@ use proofledger_types::*;
 use proofledger_validator::ArchiveCommand;
 
 use super::penalties::PenaltyChecker;
-use super::{Checker, ReferenceLedger, RestartInputs};
+use super::{Checker, ItemKey, ReferenceLedger, RestartInputs};
 use crate::Counter;
 use crate::disk::Disk;
 use crate::violation::Checked;
@@ -99,6 +99,7 @@ impl<'a> Checker<'a> {
         fork.evidence.restart_history(chain, &fork.ledger, &fork.penalties);
         fork.lag.restart_history(&record.checkpoint, self.blocks.get_epoch_round(epoch));
         fork.blocks.forget_later_epochs(epoch);
+        fork.check_amounts(record)?;
         fork.report.records.truncate(kept_count);
         fork.report.counted_proofs.truncate(kept_count);
         fork.report.records.push(Arc::new(record.clone()));
@@ -122,6 +123,13 @@ impl<'a> Checker<'a> {
             ReceiptBeforeMigrationPreventsSlash,
             lost.is_none(),
             "a migration loses the committed (sequence, operation) {lost:?}"
+        );
+        let is_signed = |key: &&ItemKey| matches!(key, ItemKey::SignedOperation(_));
+        let lost = self.ledger.effective_items.difference(&ledger.effective_items).find(is_signed);
+        ensure!(
+            ReceiptBeforeMigrationPreventsSlash,
+            lost.is_none(),
+            "a migration loses the committed {lost:?}"
         );
         let receipted = self.penalties.receipt_signers.keys().copied();
         let mut receipted = Vec::from_iter(receipted.chain(self.evidence.iter_covered()));

@@ -261,6 +261,7 @@ impl Simulation<'_> {
             }
             EvaluatorEffect::PublishView(view) => {
                 self.checker.check_view(&view.certified)?;
+                self.checker.check_balances(&view)?;
                 self.record_view(&view);
                 process.view = Some(view);
             }

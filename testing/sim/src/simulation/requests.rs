@@ -6,7 +6,9 @@ use std::time::Duration;
 use proofledger_types::api::{
     CertifiedResponse, ItemResult, Rejection, SubmitOptions, SubmitRequest,
 };
-use proofledger_types::{Obligation, OrderedSubmission, Round, SubmissionBody, ValidatorId};
+use proofledger_types::{
+    KeyIndex, Obligation, OrderedSubmission, Round, SubmissionBody, ValidatorId,
+};
 use proofledger_validator::{BatchOutcome, PendingRequest};
 use tracing::debug;
 
@@ -244,8 +246,13 @@ impl Simulation<'_> {
         for receipt in &answer.certified_receipts {
             let epoch = self.chain.get_epoch(receipt.header.epoch.index());
             let has_submissions = receipt.submission_paths.iter().all(|path| {
-                let submission = request.submissions[path.request_index as usize].clone();
-                receipt.contains_submission(path, &OrderedSubmission::from(submission))
+                let submission = &request.submissions[path.request_index as usize];
+                (0..=KeyIndex::MAX).any(|key_index| {
+                    receipt.contains_submission(
+                        path,
+                        &OrderedSubmission::new(submission.clone(), key_index),
+                    )
+                })
             });
             ensure!(
                 Coverage,

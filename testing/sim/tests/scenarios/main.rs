@@ -6,6 +6,7 @@ mod catch_up;
 mod certificates;
 mod epochs;
 mod latency;
+mod lifecycle;
 mod manifests;
 mod outages;
 mod overload;

@@ -113,6 +113,26 @@ fn power_loss_between_the_snapshot_and_the_handover_abandons_no_data() {
     assert_eq!(sum_counter(&reports, Counter::MissedRestarts), 0);
 }
 
+/// Only the manifest can apply what was admitted while the votes were split.
+#[test]
+fn restarts_carry_keys_and_exits() {
+    let reports = run_variants(read_seed_count(12), |schedule| {
+        schedule.add_lifecycle_operations();
+        schedule.load.has_market_operations = true;
+        schedule.load.period_count = 4;
+        let plan = match schedule.seed % 3 {
+            0 => plan_recovery(20),
+            _ => RestartPlan::new(RestartKind::Migration, 0..4),
+        };
+        let stall = Fault::new(FaultKind::SplitVotes, 0..4, Round(50)).with_duration_ms(4000);
+        schedule.faults = vec![stall, build_restart(plan, Round(70))];
+    });
+    use Counter::*;
+    for counter in [Migrations, Recoveries, Rotations, MarketRotations, Withdrawals] {
+        assert!(sum_counter(&reports, counter) > 0, "no run had any {counter:?}");
+    }
+}
+
 /// The absent validator holds certified checkpoints beyond the base, and with odd seeds a later epoch.
 #[test]
 fn validator_that_misses_a_recovery_abandons_its_history() {

@@ -29,7 +29,7 @@ impl Model {
         offers.filter_map(|offer| offer.is_accepted.then_some(offer.slot)).collect()
     }
 
-    fn list_owed_slots(&self, provider: ProviderId) -> Vec<usize> {
+    pub(super) fn list_owed_slots(&self, provider: ProviderId) -> Vec<usize> {
         let owners = self.periods.last().map_or(&[][..], |open| &open.owners);
         (0..owners.len()).filter(|&slot| owners[slot] == Some(provider)).collect()
     }
@@ -38,14 +38,21 @@ impl Model {
         self.pending_deposits.iter().filter(|entry| entry.0 == provider).map(|entry| entry.1).sum()
     }
 
-    fn sum_debts(&self, provider: ProviderId, slashes: &[Slash]) -> Amount {
+    pub(super) fn sum_debts(&self, provider: ProviderId, slashes: &[Slash]) -> Amount {
         let own = slashes.iter().filter(|slash| slash.provider == provider);
-        own.map(|slash| self.parameters.slash_amount - slash.amount).sum()
+        let shortfalls = own.map(|slash| self.parameters.slash_amount - slash.amount);
+        self.lifecycle.sum_added_debts(provider) + shortfalls.sum()
     }
 
-    /// Returns whether `provider` can pay `slash_count` slashes.
-    fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
-        self.collateral[provider.to_usize()] + self.sum_deposits(provider)
+    /// Returns whether `provider` can pay `slash_count` slashes without `excluded_amount`.
+    fn can_pay_slashes(
+        &self,
+        provider: ProviderId,
+        slash_count: usize,
+        excluded_amount: Amount,
+    ) -> bool {
+        (self.collateral[provider.to_usize()] + self.sum_deposits(provider))
+            .saturating_sub(excluded_amount)
             >= self.parameters.slash_amount * slash_count as u64
                 + self.sum_debts(provider, &self.slashes)
     }
@@ -108,7 +115,8 @@ impl Model {
             self.collateral[provider.to_usize()] + unreported.map(|slash| slash.amount).sum();
         if period as usize == self.periods.len() - 1
             && super::is_valid_token(Obligation::Proof { slot, period }, seed, slot, evidence)
-            && collateral + self.sum_deposits(provider)
+            && (collateral + self.sum_deposits(provider))
+                .saturating_sub(self.lifecycle.get_requested_amount(provider))
                 >= self.parameters.slash_amount * (slot_count as u64 + 1)
                     + self.sum_debts(provider, &self.slashes[..reported_count])
             && let Some(entry) = self.find_offer(slot)
@@ -125,7 +133,8 @@ impl Model {
                 self.list_owed_slots(provider).len() + self.count_due_slashes(provider);
             for (slot, count) in self.list_accepted_slots(provider).into_iter().zip(1..) {
                 self.find_offer(slot).unwrap().offer.is_accepted = false;
-                if self.can_pay_slashes(provider, used_count + count) {
+                let requested_amount = self.lifecycle.get_requested_amount(provider);
+                if self.can_pay_slashes(provider, used_count + count, requested_amount) {
                     self.remove_offer(slot);
                     self.pending_owners.insert(slot.to_usize(), Some(provider));
                     self.acceptance_count += 1;
@@ -140,8 +149,11 @@ impl Model {
         for provider in (0..self.collateral.len() as u32).map(ProviderId) {
             let mut slots = self.list_owed_slots(provider);
             slots.sort_by_key(|slot| !previous.is_some_and(|period| period.proved.contains(slot)));
-            while !self.can_pay_slashes(provider, slots.len() + self.count_due_slashes(provider))
-                && let Some(slot) = slots.pop()
+            while !self.can_pay_slashes(
+                provider,
+                slots.len() + self.count_due_slashes(provider),
+                Amount(0),
+            ) && let Some(slot) = slots.pop()
             {
                 released.push((slot, provider));
             }
@@ -151,7 +163,7 @@ impl Model {
             let slot = SlotId(index as u32);
             self.periods.last_mut().unwrap().owners[index] = None;
             self.release_count += 1;
-            if self.find_offer(slot).is_none() {
+            if self.find_offer(slot).is_none() && !self.lifecycle.has_notice(provider, index) {
                 self.add_offer(slot, provider, OfferOrigin::InsufficientCollateral);
             }
         }

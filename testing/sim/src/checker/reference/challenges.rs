@@ -65,6 +65,7 @@ impl ReferenceLedger {
         });
         if self.is_in_grace()
             || self.is_waived(slot)
+            || self.lifecycle.is_in_maintenance(provider, leader_round)
             || !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer)
             || (joined.is_none() && !self.has_provider_capacity(customer, provider))

@@ -53,6 +53,13 @@ impl ReferenceLedger {
             MarketOperation::AddCollateral { provider, amount } => {
                 self.market.add_deposit(provider, amount)
             }
+            MarketOperation::RefundSlash { slash_sequence, provider, amount, .. } => {
+                self.market.refunded_slashes.insert(slash_sequence);
+                self.market.add_deposit(provider, amount)
+            }
+            MarketOperation::RotateKey(rotation) => {
+                self.append_key(KeyOwner::Account(rotation.account), rotation.public_key)
+            }
             MarketOperation::AssignSlot { slot, record } => {
                 self.slots.push(Slot::new(record.content, None));
                 if !self.assign_slot(slot, Some(record.provider)) {
@@ -66,10 +73,8 @@ impl ReferenceLedger {
             }
             MarketOperation::AdoptCompactScheme(_)
             | MarketOperation::Deposit { .. }
-            | MarketOperation::RotateKey(_)
             | MarketOperation::SetSlotCustomer { .. }
             | MarketOperation::SetQuota { .. }
-            | MarketOperation::RefundSlash { .. }
             | MarketOperation::EndGrace => {
                 unreachable!("no simulated client sends it")
             }

@@ -13,7 +13,8 @@ struct Account {
     deposit: Amount,
     debt: Amount,
     misses: BTreeSet<(SlotId, Period)>,
-    slash_count: usize,
+    slashed: BTreeSet<(SlotId, Period)>,
+    withdrawn_total: Amount,
 }
 
 #[derive(Clone, Default)]
@@ -21,6 +22,8 @@ pub struct Market {
     accounts: Vec<Account>,
     offers: BTreeMap<SlotId, Offer>,
     offer_count: u64,
+    slashes: Vec<Slash>,
+    pub refunded_slashes: BTreeSet<u64>,
 }
 
 impl Market {
@@ -38,6 +41,21 @@ impl Market {
         self.accounts[provider.to_usize()].deposit += amount;
     }
 
+    pub fn get_collateral(&self, provider: ProviderId) -> Amount {
+        self.accounts[provider.to_usize()].collateral
+    }
+
+    pub fn get_withdrawn_total(&self, provider: ProviderId) -> Amount {
+        self.accounts[provider.to_usize()].withdrawn_total
+    }
+
+    pub fn add_withdrawal(&mut self, provider: ProviderId, amount: Amount) {
+        let account = &mut self.accounts[provider.to_usize()];
+        account.withdrawn_total += amount;
+        account.debt += amount.saturating_sub(account.collateral);
+        account.collateral = account.collateral.saturating_sub(amount);
+    }
+
     pub fn add_miss(&mut self, (slot, period, provider): (SlotId, Period, ProviderId)) {
         self.accounts[provider.to_usize()].misses.insert((slot, period));
     }
@@ -46,6 +64,11 @@ impl Market {
 impl ReferenceLedger {
     pub fn iter_offers(&self) -> impl Iterator<Item = &Offer> + Clone {
         self.market.offers.values()
+    }
+
+    pub fn iter_unrefunded_slashes(&self) -> impl Iterator<Item = &Slash> {
+        let Market { slashes, refunded_slashes, .. } = &self.market;
+        slashes.iter().filter(|slash| !refunded_slashes.contains(&slash.sequence))
     }
 
     pub fn build_acceptance(
@@ -58,13 +81,35 @@ impl ReferenceLedger {
         SlotAcceptance { slot, sequence, evidence: self.build_evidence(obligation, slot, seed) }
     }
 
-    fn list_owed_slots(&self, provider: ProviderId) -> Vec<SlotId> {
+    pub(super) fn list_owed_slots(&self, provider: ProviderId) -> Vec<SlotId> {
         self.iter_owed_slots().filter(|owed| owed.1 == provider).map(|owed| owed.0).collect()
     }
 
-    fn can_pay_slashes(&self, provider: ProviderId, slash_count: usize) -> bool {
+    /// Returns the collateral that is left after the debt, the misses and a slash for each of `pairs`.
+    pub(super) fn compute_free_amount(
+        &self,
+        provider: ProviderId,
+        pairs: BTreeSet<(SlotId, Period)>,
+    ) -> Amount {
         let account = &self.market.accounts[provider.to_usize()];
-        account.collateral + account.deposit
+        let exposed = pairs.union(&account.misses).filter(|pair| !account.slashed.contains(pair));
+        let reserved_amount = self.epoch.parameters().slash_amount * exposed.count() as u64;
+        account.collateral.saturating_sub(reserved_amount + account.debt)
+    }
+
+    /// A requested withdrawal covers no further slot.
+    fn can_gain_slot(&self, provider: ProviderId, slash_count: usize) -> bool {
+        self.can_pay_slashes(provider, slash_count, self.lifecycle.get_requested_amount(provider))
+    }
+
+    fn can_pay_slashes(
+        &self,
+        provider: ProviderId,
+        slash_count: usize,
+        excluded_amount: Amount,
+    ) -> bool {
+        let account = &self.market.accounts[provider.to_usize()];
+        (account.collateral + account.deposit).saturating_sub(excluded_amount)
             >= self.epoch.config().parameters.slash_amount * slash_count as u64 + account.debt
     }
 
@@ -75,7 +120,7 @@ impl ReferenceLedger {
 
     fn count_unslashed_misses(&self, provider: ProviderId) -> usize {
         let account = &self.market.accounts[provider.to_usize()];
-        account.misses.len().saturating_sub(account.slash_count)
+        account.misses.difference(&account.slashed).count()
     }
 
     /// Checks the amounts of `slashes`, and takes them. `PenaltyChecker` checks the other fields.
@@ -87,7 +132,8 @@ impl ReferenceLedger {
             ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
             account.collateral -= slash.amount;
             account.debt += epoch.parameters().slash_amount - slash.amount;
-            account.slash_count += 1;
+            account.slashed.insert((slash.slot, slash.period));
+            self.market.slashes.push(*slash);
         }
         Ok(())
     }
@@ -134,7 +180,7 @@ impl ReferenceLedger {
         let slot_count = self.list_owed_slots(offer.provider).len()
             + self.iter_offers().filter(is_accepted).count();
         if *acceptance == self.build_acceptance(&offer)
-            && self.can_pay_slashes(offer.provider, slot_count + 1)
+            && self.can_gain_slot(offer.provider, slot_count + 1)
         {
             self.market.offers.insert(offer.slot, Offer { is_accepted: true, ..offer });
         }
@@ -146,7 +192,7 @@ impl ReferenceLedger {
         for (slot, offer @ Offer { provider, .. }) in std::mem::take(&mut self.market.offers) {
             let gained_count = gained_counts.entry(provider).or_default();
             let slash_count = self.count_liabilities(provider) + *gained_count + 1;
-            if offer.is_accepted && self.can_pay_slashes(provider, slash_count) {
+            if offer.is_accepted && self.can_gain_slot(provider, slash_count) {
                 *gained_count += 1;
                 if self.slots[slot.to_usize()].owner != Some(provider) {
                     let key = super::ItemKey::from_acceptance(
@@ -176,7 +222,7 @@ impl ReferenceLedger {
         for (provider, mut slots) in owed_slots {
             slots.sort_by_key(|slot| unproved.contains(slot));
             let unslashed_count = self.count_unslashed_misses(provider);
-            while !self.can_pay_slashes(provider, slots.len() + unslashed_count)
+            while !self.can_pay_slashes(provider, slots.len() + unslashed_count, Amount(0))
                 && let Some(slot) = slots.pop()
             {
                 let state = &mut self.slots[slot.to_usize()];
@@ -185,7 +231,8 @@ impl ReferenceLedger {
             }
         }
         for (slot, provider) in released {
-            if !self.market.offers.contains_key(&slot) {
+            if !self.market.offers.contains_key(&slot) && !self.lifecycle.has_notice(provider, slot)
+            {
                 self.add_offer(slot, provider, OfferOrigin::InsufficientCollateral);
             }
         }

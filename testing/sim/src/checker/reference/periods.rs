@@ -70,6 +70,9 @@ impl ReferenceLedger {
         unproved.iter().for_each(|&miss| self.market.add_miss(miss));
         let eviction_miss_count = parameters.eviction_miss_count;
         self.schedule_accepted_offers();
+        for slot in self.list_due_releases() {
+            self.slots[slot.to_usize()].next_owner.get_or_insert(None);
+        }
         for slot in &mut self.slots {
             let is_proved = std::mem::take(&mut slot.is_proved);
             slot.consecutive_miss_count =
@@ -83,6 +86,7 @@ impl ReferenceLedger {
                 *slot = Slot::new(slot.content, owner);
             }
         }
+        self.raise_withdrawn_totals();
         self.release_uncovered_slots(&unproved);
         let seed =
             self.seeds.next_period_seed.expect("no period closes without its successor's seed");
@@ -91,6 +95,7 @@ impl ReferenceLedger {
         ensure!(Verdict, actual == seed, "checkpoint {index} has seed {actual}, expected {seed}");
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
+        self.settle_exits();
         self.overload.reset_period();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
         self.postpone_unannounced_period();

@@ -69,12 +69,14 @@ impl ReferenceLedger {
         self.apply_unordered(inputs);
         if inputs.restart.kind == RestartKind::Recovery {
             self.market_sequence = u64::from(inputs.restart.incarnation.generation) << 32;
+            self.lifecycle.raise_sequences(self.market_sequence);
         }
         if inputs.restart.kind == RestartKind::Recovery && !inputs.has_voted_periods {
             let accepted = self.iter_offers().filter(|offer| offer.is_accepted);
             let slots = (0..).map(SlotId).zip(&self.slots);
             let leaving = slots.filter_map(|(id, slot)| slot.next_owner.map(|_| id));
-            let waived = Vec::from_iter(accepted.map(|offer| offer.slot).chain(leaving));
+            let mut waived = self.list_due_releases();
+            waived.extend(accepted.map(|offer| offer.slot).chain(leaving));
             self.waived_slots.get_or_insert_default().extend(waived);
         }
         let round = self.last_commit.2;
@@ -116,22 +118,63 @@ impl ReferenceLedger {
         Ok(())
     }
 
+    fn apply_if_authentic(&mut self, submission: &OrderedSubmission) {
+        if self.is_authentic(submission) {
+            self.apply_submission(submission, false);
+        }
+    }
+
+    /// Applies the market's `operations` up to the first rotation that could count, and returns that.
+    fn apply_until_rotation<'a>(
+        &mut self,
+        operations: &[&'a OrderedSubmission],
+    ) -> Option<&'a OrderedSubmission> {
+        operations.iter().copied().find(|submission| match submission.body {
+            SubmissionBody::Market { sequence, operation: MarketOperation::RotateKey(_) } => {
+                sequence == self.market_sequence
+                    && self.is_authentic(submission)
+                    && self.is_authorized(submission)
+            }
+            _ => {
+                self.apply_if_authentic(submission);
+                false
+            }
+        })
+    }
+
     fn apply_unordered(&mut self, inputs: &RestartInputs) {
-        let submissions = inputs.submissions.iter().cloned();
-        let bodies = submissions.filter_map(|each| self.authenticate_submissions(vec![each]));
-        let mut operations = Vec::from_iter(bodies.flatten());
-        operations.retain(|body| matches!(body, SubmissionBody::Market { .. }));
-        operations.sort_by_key(|body| {
-            let SubmissionBody::Market { sequence, .. } = *body else { unreachable!() };
-            (sequence, !inputs.selected_operations.contains(&hash_operation(body)))
-        });
-        operations.into_iter().for_each(|body| self.apply_submission(body, false));
-        // An operation can register the signer of a later submission.
-        for submission in inputs.submissions.iter().cloned() {
-            for body in self.authenticate_submissions(vec![submission]).into_iter().flatten() {
-                if body.get_customer().is_none() && !matches!(body, SubmissionBody::Market { .. }) {
-                    self.apply_submission(body, false);
+        let is_selected = |body| inputs.selected_operations.contains(&hash_operation(body));
+        let (mut market, mut authority, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        let mut selected_sequences = Vec::new();
+        for submission @ OrderedSubmission { body, .. } in &inputs.submissions {
+            match *body {
+                SubmissionBody::Market { sequence, .. } => {
+                    market.push((sequence, submission));
+                    selected_sequences.extend(is_selected(body).then_some(sequence));
                 }
+                SubmissionBody::Authority(_) => authority.push(submission),
+                SubmissionBody::Provider(ref signed) => others.push((signed.sequence, submission)),
+                SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {}
+                _ => others.push((u64::MAX, submission)),
+            }
+        }
+        market.retain(|(sequence, each)| {
+            !selected_sequences.contains(sequence) || is_selected(&each.body)
+        });
+        let [market, others] = [market, others].map(|mut entries| {
+            entries.sort_by_key(|entry| entry.0);
+            Vec::from_iter(entries.into_iter().map(|entry| entry.1))
+        });
+        loop {
+            let rotation = self.apply_until_rotation(&market);
+            others.iter().for_each(|submission| self.apply_if_authentic(submission));
+            let sequences = (self.market_sequence, self.lifecycle.authority_sequence);
+            let has_counted = rotation.iter().chain(&authority).any(|submission| {
+                self.apply_if_authentic(submission);
+                sequences != (self.market_sequence, self.lifecycle.authority_sequence)
+            });
+            if !has_counted {
+                break;
             }
         }
         let proof_count = std::mem::take(&mut self.overload.counted_proofs).len();

@@ -6,11 +6,19 @@ use super::ReferenceLedger;
 use crate::slots::is_forged;
 
 impl ReferenceLedger {
-    /// Returns the bodies in `fragment`, unless it is ignored.
-    pub(super) fn authenticate_fragment(&self, fragment: &Fragment) -> Option<Vec<SubmissionBody>> {
+    /// Returns the submissions in `fragment`, unless it is ignored.
+    pub(super) fn authenticate_fragment(
+        &self,
+        fragment: &Fragment,
+    ) -> Option<Vec<OrderedSubmission>> {
         let submissions = fragment.submissions.iter().map(|bytes| decode(bytes).ok());
-        let bodies = self.authenticate_submissions(submissions.collect::<Option<_>>()?)?;
-        (!bodies.iter().any(|body| self.has_forged_evidence(body))).then_some(bodies)
+        let submissions: Vec<OrderedSubmission> = submissions.collect::<Option<_>>()?;
+        let item_count: usize = submissions.iter().map(|each| each.body.count_items()).sum();
+        let is_valid = item_count <= self.epoch.limits().block_items
+            && submissions
+                .iter()
+                .all(|each| self.is_authentic(each) && !self.has_forged_evidence(&each.body));
+        is_valid.then_some(submissions)
     }
 
     /// Returns whether an item of `body` could count but for the signature of its key proof.
@@ -47,41 +55,31 @@ impl ReferenceLedger {
         }
     }
 
-    pub(super) fn authenticate_submissions(
-        &self,
-        submissions: Vec<OrderedSubmission>,
-    ) -> Option<Vec<SubmissionBody>> {
-        let item_count: usize = submissions.iter().map(|each| each.body.count_items()).sum();
-        let is_authentic = |OrderedSubmission { body, signature, .. }: &OrderedSubmission| {
-            let Some(signature) = *signature else { return body.is_self_authenticating() };
-            self.find_signer_key(body).is_some_and(|&public_key| {
-                let signed = SignedMessage { public_key, message: &encode(body), signature };
-                self.chain.identity().verify_signature(Domain::Submission, &signed)
-            })
-        };
-        (item_count <= self.epoch.limits().block_items && submissions.iter().all(is_authentic))
-            .then(|| submissions.into_iter().map(|each| each.body).collect())
+    /// No simulated participant forges an approval.
+    pub(super) fn is_authentic(&self, submission: &OrderedSubmission) -> bool {
+        let &OrderedSubmission { ref body, signature, key_index } = submission;
+        let Some(signature) = signature else { return body.is_self_authenticating() };
+        let key = body.get_key_owner().and_then(|owner| self.find_key(owner, key_index));
+        key.is_some_and(|public_key| {
+            let signed = SignedMessage { public_key, message: &encode(body), signature };
+            self.chain.identity().verify_signature(Domain::Submission, &signed)
+        })
     }
 
-    fn find_signer_key(&self, body: &SubmissionBody) -> Option<&PublicKey> {
-        match *body {
-            SubmissionBody::Proofs { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. }
-            | SubmissionBody::Response { provider, .. } => {
-                self.provider_keys.get(provider.to_usize())
-            }
-            SubmissionBody::Challenge { customer, .. }
-            | SubmissionBody::Challenges { customer, .. } => {
-                self.customer_keys.get(customer.to_usize())
-            }
-            SubmissionBody::Market { .. } => Some(&self.chain.genesis().market_public_key),
-            SubmissionBody::Provider(_) | SubmissionBody::Authority(_) => None,
-        }
+    /// Only evidence counts under a replaced key.
+    pub(super) fn is_authorized(&self, submission: &OrderedSubmission) -> bool {
+        let OrderedSubmission { body, key_index, .. } = submission;
+        let is_current = |owner| self.lifecycle.get_key_index(owner) == *key_index;
+        matches!(body, SubmissionBody::Proofs { .. } | SubmissionBody::Response { .. })
+            || body.get_key_owner().is_none_or(is_current)
     }
 
     /// The clients sign only for their own obligations, so ownership needs no check.
-    pub(super) fn apply_submission(&mut self, body: SubmissionBody, is_delayed: bool) {
-        match body {
+    pub(super) fn apply_submission(&mut self, submission: &OrderedSubmission, is_delayed: bool) {
+        if !self.is_authorized(submission) {
+            return;
+        }
+        match submission.body.clone() {
             SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
                 self.apply_proofs(period, proofs, is_delayed)
             }
@@ -103,6 +101,8 @@ impl ReferenceLedger {
             SubmissionBody::Acceptances { period, acceptances, .. } if period == self.period => {
                 acceptances.iter().for_each(|acceptance| self.apply_acceptance(acceptance));
             }
+            SubmissionBody::Provider(signed) => self.apply_provider_operation(&signed),
+            SubmissionBody::Authority(signed) => self.apply_authority_operation(&signed),
             _ => {}
         }
     }
