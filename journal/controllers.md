@@ -23,7 +23,7 @@ Nobody had listed them, so this is the list, as of release 0.4.0.
 | Stalled ordering | A list unordered for 16 rounds | Sends nothing that will expire | No |
 | Listing delay | One tick, or a quorum's sync under load | The fragment arrives before its block | No |
 | Lead of a retry | Expiries | A very slow link delivers in time | No |
-| Suspension | Forwarded or forged bytes | Bounds what a faulty author costs | Yes, after a pause of an honest author |
+| Suspension | Forwarded or forged bytes | Bounds what a faulty author costs | Yes, after a pause of an honest author ([fixed](returning-validators.md)) |
 | Input interval | Evaluation delay; late timers | Fewer wake-ups | No: at most 12 ms |
 | Peer budget | Estimated CPU time | Bounds what a faulty peer costs | No |
 

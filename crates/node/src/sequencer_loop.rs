@@ -107,7 +107,7 @@ impl<E: Extension> SequencerLoop<E> {
                 Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
                     self.serving_bytes[peer.to_usize()] -=
                         estimate_answer_bytes(self.epoch.limits(), &request);
-                    self.sequencer.charge_served(peer, &request, cpu_time);
+                    self.sequencer.charge_served(peer, &request, answer.count_bytes(), cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
                 Completion::Api(observation) => self.sequencer.handle_api_observation(observation),

@@ -99,6 +99,10 @@ impl Frame {
         }
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
     pub fn with_priority(self, priority: Priority) -> Self {
         Self { priority, ..self }
     }

@@ -148,6 +148,11 @@ impl<Ticket> Mempool<Ticket> {
         self.rations.repay_debts(&self.epoch);
     }
 
+    /// Returns the own round at the admission of the oldest entry.
+    pub fn get_oldest_admitted_round(&self) -> Option<Round> {
+        self.entries.values().next().map(|entry| entry.admitted_round)
+    }
+
     /// Returns an entry until it is ordered or obsolete.
     pub fn get_entry(&self, id: BatchId) -> Option<&Entry<Ticket>> {
         self.entries.get(&id)

@@ -3,21 +3,24 @@
 //! Each peer has a token bucket of estimated CPU time. It is filled at a guaranteed rate, by the
 //! cost of a full block in each round, and from a pool that the peers in need share equally. The
 //! messages of a peer with an empty bucket wait in order, and the host stops reading more.
-//! Requests also wait until the earlier answers have been sent.
+//! Requests also wait until the earlier answers have been sent, and those of a catch-up for spare
+//! capacity of the uplink.
 
 mod account;
+mod bulk;
 pub(crate) mod cost;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{Epoch, Round, ValidatorId};
+use proofledger_types::{CommitIndex, Epoch, Round, ValidatorId};
 use tracing::warn;
 
-use crate::PeerEnvelope;
+use crate::{PeerEnvelope, PeerMessage};
 use account::Account;
 pub use account::PeerUsage;
+use bulk::{BulkRate, is_bulk_request};
 use cost::Cost;
 
 const REFILL_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,6 +36,9 @@ pub(crate) struct PeerBudgets {
     accounts: BTreeMap<ValidatorId, Account>,
     /// Includes every peer that is throttled or has queued requests.
     backlogged: BTreeSet<ValidatorId>,
+    bulk_rate: BulkRate,
+    /// The own last commit, as of the last refill.
+    commit_index: CommitIndex,
     refilled_at: Duration,
     refilled_round: Round,
     next_log_at: Duration,
@@ -46,6 +52,8 @@ impl PeerBudgets {
             capacity,
             accounts: members.map(|peer| (peer, Account::new(capacity))).collect(),
             backlogged: BTreeSet::new(),
+            bulk_rate: BulkRate::new(&epoch),
+            commit_index: CommitIndex(0),
             refilled_at: now,
             refilled_round: epoch.descriptor().first_round - 1,
             next_log_at: now + LOG_INTERVAL,
@@ -111,15 +119,16 @@ impl PeerBudgets {
             return Some(envelope);
         }
         let max_bytes = self.epoch.limits().peer_request_bytes;
-        let account = self.edit_account(peer);
-        account.usage.dropped_count +=
-            account.requests.push_message(envelope, byte_count, max_bytes);
+        let is_bulk = is_bulk_request(&envelope.message, self.commit_index);
+        let Account { requests, bulk_requests, usage, .. } = self.edit_account(peer);
+        let queue = if is_bulk { bulk_requests } else { requests };
+        usage.dropped_count += queue.push_message(envelope, byte_count, max_bytes);
         self.backlogged.insert(peer);
         None
     }
 
     /// Returns the next queued message or request that `peer` can afford.
-    pub fn poll_message(&mut self, peer: ValidatorId) -> Option<PeerEnvelope> {
+    pub fn poll_message(&mut self, now: Duration, peer: ValidatorId) -> Option<PeerEnvelope> {
         while self.edit_account(peer).message_balance > 0
             && let Some((envelope, byte_count)) = self.edit_account(peer).deferred.pop_message()
         {
@@ -127,16 +136,24 @@ impl PeerBudgets {
                 return Some(envelope);
             }
         }
-        let max_unsent_bytes = self.epoch.limits().peer_unsent_bytes;
+        let limits = *self.epoch.limits();
         let account = self.edit_account(peer);
         if account.answer_balance > 0
-            && account.unsent_bytes + account.new_answer_bytes < max_unsent_bytes
-            && let Some((request, _)) = account.requests.pop_message()
+            && account.unsent_bytes + account.new_answer_bytes < limits.peer_unsent_bytes
         {
-            return Some(request);
+            if let Some((envelope, _)) = account.requests.pop_message() {
+                return Some(envelope);
+            }
+            if account.bulk_debt.allows_answer(now)
+                && let Some((envelope, _)) = account.bulk_requests.pop_message()
+                && let PeerMessage::CatchUpRequest(request) = &envelope.message
+            {
+                account.bulk_debt.add_answer(now, cost::estimate_answer_bytes(&limits, request));
+                return Some(envelope);
+            }
         }
         account.new_answer_bytes = 0;
-        if !account.is_throttled() && account.requests.is_empty() {
+        if !account.is_throttled() && !account.has_requests() {
             self.backlogged.remove(&peer);
         }
         None
@@ -145,7 +162,7 @@ impl PeerBudgets {
     /// Messages never outlive their connection. A debt does.
     pub fn clear_queues(&mut self, peer: ValidatorId) {
         let account = self.edit_account(peer);
-        (account.deferred, account.requests) = Default::default();
+        (account.deferred, account.requests, account.bulk_requests) = Default::default();
     }
 
     pub fn charge_input(&mut self, peer: ValidatorId, cost: Cost) {
@@ -165,6 +182,17 @@ impl PeerBudgets {
         self.backlogged.insert(peer);
     }
 
+    /// Notes the size of the fragments that a live commit orders.
+    pub fn record_payload(&mut self, byte_count: usize) {
+        self.bulk_rate.record_payload(byte_count);
+    }
+
+    /// Replaces the estimated size of the last chunk in the bulk debt of `peer`.
+    pub fn correct_chunk_size(&mut self, peer: ValidatorId, byte_count: usize) {
+        let estimated_bytes = self.epoch.limits().blob_chunk_bytes;
+        self.edit_account(peer).bulk_debt.correct_answer(estimated_bytes, byte_count);
+    }
+
     /// Returns to `peer` the cost of data that this validator needed.
     pub fn refund_cost(&mut self, peer: ValidatorId, cost: Cost) {
         let capacity = self.capacity;
@@ -178,8 +206,15 @@ impl PeerBudgets {
         }
     }
 
-    /// Adds the credit for the time and the rounds since the last refill.
-    pub fn refill_balances(&mut self, now: Duration, round: Round) {
+    /// Adds the credit for the time and the rounds since the last refill. `get_queue_delay` measures
+    /// the uplink.
+    pub fn refill_balances(
+        &mut self,
+        now: Duration,
+        round: Round,
+        commit_index: CommitIndex,
+        get_queue_delay: impl FnOnce() -> Option<Duration>,
+    ) {
         let elapsed = now.saturating_sub(self.refilled_at);
         if elapsed < REFILL_INTERVAL {
             return;
@@ -191,10 +226,13 @@ impl PeerBudgets {
         let guaranteed_credit =
             compute_credit(limits.peer_us_per_second + cost::estimate_stream_rate(&self.epoch))
                 + round_count * cost::estimate_round(&self.epoch);
-        (self.refilled_at, self.refilled_round) = (now, round);
+        (self.refilled_at, self.refilled_round, self.commit_index) = (now, round, commit_index);
+        let debts = self.accounts.values_mut().map(|account| &mut account.bulk_debt);
+        let debts = Vec::from_iter(debts.filter(|debt| debt.count_bytes(now) > 0));
+        let queue_delay = (!debts.is_empty()).then(get_queue_delay).flatten();
+        self.bulk_rate.repay_debts(elapsed, queue_delay, debts);
         for account in self.accounts.values_mut() {
-            if account.is_throttled() || account.answer_balance <= 0 && !account.requests.is_empty()
-            {
+            if account.is_throttled() || account.answer_balance <= 0 && account.has_requests() {
                 account.usage.throttled_time += elapsed;
             }
             account.add_credit(guaranteed_credit, capacity);

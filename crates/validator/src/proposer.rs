@@ -290,6 +290,11 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
+    /// Returns the standing queue of the uplink, while own fragments measure it.
+    pub fn get_uplink_queue_delay(&self, now: Duration) -> Option<Duration> {
+        self.sender.get_uplink_queue_delay(now)
+    }
+
     pub fn is_lagging(&self) -> bool {
         self.lag.is_lagging()
     }
@@ -303,6 +308,10 @@ impl<Ticket> Proposer<Ticket> {
             leader_round: state.leader_round(),
             epoch_first_round: self.epoch.descriptor().first_round,
             round_duration: self.pacing.round_duration(),
+            oldest_admitted_round: self.mempool.get_oldest_admitted_round(),
+            // The first rounds of a chain follow no absence.
+            is_absent: state.index() > 0
+                && (follower.is_behind() || self.pacing.is_stalled(now, self.epoch.parameters())),
         };
         let was_lagging = self.lag.is_lagging();
         let is_lagging = self.lag.observe_sample(now, sample);

@@ -24,6 +24,8 @@ pub enum Counter {
     HostilePromises,
     /// The steps' messages, of which those for one peer count once.
     SocketWrites,
+    /// The size of all chunks and fragments that were fetched.
+    AnswerBytes,
     /// Requests for ordered fragments.
     FragmentRequests,
     /// Batches that were refused as `overloaded`, by admission or by the sequencer. A request counts once.
@@ -148,6 +150,8 @@ pub struct Report {
     /// For each of `records`, when it was first computed and the proofs that had counted since genesis.
     pub counted_proofs: Vec<(Duration, u64)>,
     pub timed_requests: Vec<TimedRequest>,
+    /// When each fault with a duration has ended, in ascending order.
+    pub fault_end_times: Vec<Duration>,
     /// The obligations for which the clients chose to send no valid evidence.
     pub cheated_obligations: BTreeSet<Obligation>,
     /// For each checkpoint round, the round of the block that completed its first certificate.

@@ -62,10 +62,15 @@ impl Follower {
             || self.config.chain.latest_epoch().descriptor().first_round > round
     }
 
+    /// Returns whether the DAG or the ledger is so far behind that an own block would be of no use.
+    pub fn is_behind(&self) -> bool {
+        self.evaluation.len() >= BEHIND_COMMITS || self.is_dag_behind()
+    }
+
     /// Returns whether the node is catching up. That ends with the evaluation of the commit that was
     /// the last one when the node stopped being behind.
     pub fn update_catch_up_target(&mut self) -> bool {
-        let is_behind = self.is_dag_behind() || self.evaluation.len() >= BEHIND_COMMITS;
+        let is_behind = self.is_behind();
         let commit_index = self.core.consensus.commit_state().index();
         self.catch_up_target = (!is_behind).then(|| self.catch_up_target.unwrap_or(commit_index));
         self.catch_up_target.is_none_or(|index| !self.evaluation.is_evaluated(index))

@@ -81,9 +81,12 @@ impl Follower {
         source: CommitSource,
         cache: &impl FragmentCache,
     ) {
-        let EpochCore { epoch, order, assembler, catch_up, .. } = &mut self.core;
+        let EpochCore { epoch, order, assembler, catch_up, budgets, .. } = &mut self.core;
         let (payload, leader_round) = (order.apply_commit(epoch, &commit), commit.leader().round());
         catch_up.record_payload(payload.count_bytes());
+        if let CommitSource::Decided { .. } = source {
+            budgets.record_payload(payload.count_bytes());
+        }
         let crossed_rounds = self.evaluation.leader_round() + 1..=leader_round;
         let regular_round = epoch.parameters().round_up_to_checkpoint(*crossed_rounds.start());
         let rounds = [regular_round, self.deadline_clock.period_deadline].into_iter();

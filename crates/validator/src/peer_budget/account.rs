@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use super::bulk::BulkDebt;
 use super::cost::Cost;
 use crate::PeerEnvelope;
 
@@ -25,6 +26,9 @@ pub(super) struct Account {
     pub answer_balance: Cost,
     pub deferred: MessageQueue,
     pub requests: MessageQueue,
+    /// The requests that also wait for `bulk_debt`. The others overtake them.
+    pub bulk_requests: MessageQueue,
+    pub bulk_debt: BulkDebt,
     /// What the host last reported as unsent.
     pub unsent_bytes: usize,
     /// The answers that the host has not seen yet.
@@ -47,6 +51,10 @@ impl Account {
 
     pub fn get_deficit(&self, capacity: Cost) -> Cost {
         2 * capacity - self.message_balance - self.answer_balance
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty() || !self.bulk_requests.is_empty()
     }
 
     pub fn is_throttled(&self) -> bool {

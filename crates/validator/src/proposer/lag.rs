@@ -1,8 +1,13 @@
-//! Detects that the validator sees the network late, without comparing clocks.
+//! Decides whether the validator can give clients timely receipts, without comparing clocks.
 //!
 //! Behind a slow link, rounds and commits arrive at the usual rate, so nothing in them looks old.
 //! But the peers receive the own blocks long after they have passed those rounds, and the commits
 //! show that distance.
+//!
+//! After an absence, the messages that waited look like progress, so only the commit of a new own
+//! block shows that the validator is back. If the network has continued meanwhile, the submissions
+//! from before must be ordered too: witnesses promise nothing while one of their fragments is
+//! overdue, and new clients would wait behind them.
 
 use std::time::Duration;
 
@@ -11,8 +16,11 @@ use proofledger_types::Round;
 /// Own blocks are late if they are committed this many rounds and this long after their round.
 const MAX_LAG_ROUNDS: u64 = 16;
 const MAX_LAG: Duration = Duration::from_secs(2);
+/// An overload can keep old submissions queued, so they prolong the lag by at most this many rounds.
+/// Every fragment from before the absence has expired by then.
+const MAX_DRAINING_ROUNDS: u64 = 64;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct LagSample {
     pub own_round: Round,
     /// The highest committed own block, or 0 if the epoch has none.
@@ -20,6 +28,10 @@ pub(super) struct LagSample {
     pub leader_round: Round,
     pub epoch_first_round: Round,
     pub round_duration: Duration,
+    /// The own round at the admission of the oldest submission in the mempool.
+    pub oldest_admitted_round: Option<Round>,
+    /// The validator is catching up, or no round has begun for a while.
+    pub is_absent: bool,
 }
 
 impl LagSample {
@@ -34,26 +46,36 @@ pub(super) struct LagDetector {
     sampled_at: Option<Duration>,
     /// The validator lags until an own block of this round or a later one is committed.
     required_round: Option<Round>,
+    /// It also lags while it holds a submission from the first of these rounds or earlier, until a
+    /// leader of the second is committed.
+    draining: Option<(Round, Round)>,
 }
 
 impl LagDetector {
     /// Returns whether the validator lags. A gap between two calls counts as a pause of the process.
     pub fn observe_sample(&mut self, now: Duration, sample: LagSample) -> bool {
-        let LagSample { own_round, committed_round, .. } = sample;
+        let LagSample { own_round, committed_round, leader_round, .. } = sample;
         let round_count = sample.count_lag_rounds();
         let lag = sample.round_duration.saturating_mul(round_count.try_into().unwrap_or(u32::MAX));
-        if self.sampled_at.replace(now).is_some_and(|sampled_at| now > sampled_at + MAX_LAG) {
-            // The messages that waited during the pause look like progress.
+        let was_paused = self.sampled_at.replace(now).is_some_and(|time| now > time + MAX_LAG);
+        if was_paused || sample.is_absent {
             self.required_round = Some(own_round + 1);
         } else if round_count > MAX_LAG_ROUNDS && lag > MAX_LAG {
             self.required_round = self.required_round.max(Some(committed_round + 1));
         }
+        if self.required_round.is_some() && round_count > MAX_LAG_ROUNDS {
+            self.draining = Some((own_round, leader_round + MAX_DRAINING_ROUNDS));
+        }
         self.required_round.take_if(|required_round| committed_round >= *required_round);
+        self.draining.take_if(|&mut (last_round, end_round)| {
+            leader_round >= end_round
+                || sample.oldest_admitted_round.is_none_or(|round| round > last_round)
+        });
         self.is_lagging()
     }
 
     pub fn is_lagging(&self) -> bool {
-        self.required_round.is_some()
+        self.required_round.is_some() || self.draining.is_some()
     }
 }
 
@@ -71,6 +93,7 @@ mod tests {
                 leader_round: Round(leader),
                 epoch_first_round: Round(first),
                 round_duration: Duration::from_millis(round_ms),
+                ..LagSample::default()
             };
             detector.observe_sample(Duration::from_secs(seconds), sample)
         })
@@ -96,5 +119,35 @@ mod tests {
     fn pause_is_a_lag_until_a_later_own_block_is_committed() {
         let steps = [[0, 12, 9, 10, 1], [9, 13, 10, 11, 1], [9, 16, 13, 14, 1], [9, 17, 14, 15, 1]];
         assert_eq!(observe_steps(50, steps), [false, true, true, false]);
+    }
+
+    #[test]
+    fn old_submissions_prolong_the_lag_for_a_limited_time_if_the_network_has_continued() {
+        for (leader_round, admitted_round, round, expected) in [
+            (50, 10, 53, true),
+            (50, 11, 53, false),
+            (50, 10, 50 + MAX_DRAINING_ROUNDS, false),
+            (8, 10, 53, false),
+        ] {
+            let mut detector = LagDetector::default();
+            let oldest_admitted_round = Some(Round(admitted_round));
+            let [own_round, leader_round, round] = [10, leader_round, round].map(Round);
+            let sample = LagSample {
+                own_round,
+                leader_round,
+                oldest_admitted_round,
+                ..LagSample::default()
+            };
+            assert!(
+                detector.observe_sample(Duration::ZERO, LagSample { is_absent: true, ..sample })
+            );
+            let sample = LagSample {
+                own_round: round,
+                committed_round: round,
+                leader_round: round,
+                ..sample
+            };
+            assert_eq!(detector.observe_sample(Duration::ZERO, sample), expected, "round {round}");
+        }
     }
 }

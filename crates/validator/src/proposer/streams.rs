@@ -61,8 +61,9 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     fn send_stream_messages(&mut self, follower: &mut Follower, now: Duration, is_tick: bool) {
-        if is_tick {
-            self.stream_clock.is_send_due = false;
+        self.stream_clock.is_send_due &= !is_tick;
+        // An author that is behind could not list a fragment, so its witnesses would forward it.
+        if is_tick && !follower.is_behind() {
             let tick = Tick {
                 now,
                 interval: self.get_stream_tick_interval(),

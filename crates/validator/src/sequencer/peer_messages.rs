@@ -68,14 +68,18 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.budgets_mut().charge_input(peer, read_cost);
     }
 
-    /// Charges `peer` for the measured `cpu_time` of an [`crate::Effect::Serve`] beyond its estimate.
-    /// The size of a stored item, which is read whole, is not known in advance.
+    /// Charges `peer` for the measured `cpu_time` of an [`crate::Effect::Serve`] beyond its estimate,
+    /// and for the `answer_bytes` of a chunk. The size of a stored item is not known in advance.
     pub fn charge_served(
         &mut self,
         peer: ValidatorId,
         request: &CatchUpRequest,
+        answer_bytes: usize,
         cpu_time: Duration,
     ) {
+        if let CatchUpRequest::Chunk { .. } = request {
+            self.follower.budgets_mut().correct_chunk_size(peer, answer_bytes);
+        }
         let byte_count = cost::estimate_answer_bytes(self.epoch().limits(), request);
         let excess = cpu_time.as_nanos() as cost::Cost - cost::estimate_answer(byte_count);
         self.follower.budgets_mut().charge_answer(peer, excess.max(0), 0);
@@ -101,9 +105,11 @@ impl<Ticket> Sequencer<Ticket> {
     /// Handles the queued messages that their senders can afford.
     pub(super) fn route_deferred_messages(&mut self, now: Duration) {
         let round = self.follower.consensus().highest_round();
-        self.follower.budgets_mut().refill_balances(now, round);
+        let commit_index = self.follower.consensus().commit_state().index();
+        let get_queue_delay = || self.proposer.as_ref()?.get_uplink_queue_delay(now);
+        self.follower.budgets_mut().refill_balances(now, round, commit_index, get_queue_delay);
         for peer in Vec::from_iter(self.follower.budgets().iter_backlogged_peers()) {
-            while let Some(message) = self.follower.budgets_mut().poll_message(peer) {
+            while let Some(message) = self.follower.budgets_mut().poll_message(now, peer) {
                 self.route_message(now, peer, message);
             }
         }

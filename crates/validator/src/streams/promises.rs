@@ -13,9 +13,11 @@ use crate::Batch;
 
 /// A promised fragment's `round` is at most this far above the witness's DAG.
 const MAX_ROUNDS_AHEAD: u64 = 4;
-/// An author is suspended for one round for this many bytes that were forwarded or forged.
+/// An author is suspended for one round for this many forged bytes.
 const BYTES_PER_SUSPENDED_ROUND: usize = 256;
-/// Forwarding suspends an author for at most this long, because an honest one causes it by a crash.
+/// Forwarding a whole receive window suspends its author for this long, and less in proportion. That
+/// bounds the rate at which a faulty author causes forwarding. A crash leaves only the fragments of
+/// one round trip unordered, so an honest author's suspension ends before it is back.
 const MAX_FORWARDING_SUSPENSION_ROUNDS: u64 = 1024;
 /// The memory of a pending submission beside its encoding, with its entry in the mempool.
 const PENDING_BATCH_BYTES: usize = 1024;
@@ -55,16 +57,23 @@ struct Author {
 }
 
 impl Author {
-    fn suspend(&mut self, leader_round: Round, byte_count: usize) {
+    fn suspend_for_forgery(&mut self, leader_round: Round, byte_count: usize) {
         let round_count = byte_count.div_ceil(BYTES_PER_SUSPENDED_ROUND) as u64;
         self.suspended_until_round = self.suspended_until_round.max(leader_round) + round_count;
     }
 
-    fn suspend_for_forwarding(&mut self, leader_round: Round, byte_count: usize) {
-        let last_round =
-            self.suspended_until_round.max(leader_round + MAX_FORWARDING_SUSPENSION_ROUNDS);
-        self.suspend(leader_round, byte_count);
-        self.suspended_until_round = self.suspended_until_round.min(last_round);
+    fn suspend_for_forwarding(
+        &mut self,
+        leader_round: Round,
+        byte_count: usize,
+        window_bytes: usize,
+    ) {
+        let bytes_per_round = (window_bytes / MAX_FORWARDING_SUSPENSION_ROUNDS as usize)
+            .max(BYTES_PER_SUSPENDED_ROUND);
+        let end_round = self.suspended_until_round.max(leader_round)
+            + byte_count.div_ceil(bytes_per_round) as u64;
+        let max_round = leader_round + MAX_FORWARDING_SUSPENSION_ROUNDS;
+        self.suspended_until_round = self.suspended_until_round.max(end_round.min(max_round));
     }
 }
 
@@ -205,7 +214,7 @@ impl Promises {
                 continue;
             };
             let author = &mut self.authors[fragment.author.to_usize()];
-            author.suspend(self.leader_round, pending.forged_bytes);
+            author.suspend_for_forgery(self.leader_round, pending.forged_bytes);
             for (batch, index) in pending.batches.iter_mut().zip(0..) {
                 batch.queue_round =
                     Some(draw_queue_round(&self.forwarding_secret, fragment, index));
@@ -241,6 +250,7 @@ impl Promises {
                     author.suspend_for_forwarding(
                         self.leader_round,
                         batches.iter().map(Batch::count_bytes).sum(),
+                        get_window_bytes(&self.epoch),
                     );
                     forwarded.extend_from_slice(batches);
                 }
@@ -260,9 +270,22 @@ impl Promises {
 #[test]
 fn only_forgery_suspends_an_author_for_more_than_1024_rounds() {
     let mut author = Author::default();
-    (0..10).for_each(|_| author.suspend_for_forwarding(Round(100), 2 << 20));
+    (0..10).for_each(|_| author.suspend_for_forwarding(Round(100), 2 << 20, 2 << 20));
     assert_eq!(author.suspended_until_round, 100 + 1024);
-    author.suspend(Round(100), 1 << 20);
-    author.suspend_for_forwarding(Round(100), 1);
+    author.suspend_for_forgery(Round(100), 1 << 20);
+    author.suspend_for_forwarding(Round(100), 1, 2 << 20);
     assert_eq!(author.suspended_until_round, 100 + 1024 + 4096);
+}
+
+#[test]
+fn author_has_at_most_one_window_forwarded_per_1024_rounds() {
+    const WINDOW_BYTES: usize = 2 << 20;
+    for byte_count in [1, 2049, 50_000, WINDOW_BYTES] {
+        let (mut author, mut total_bytes) = (Author::default(), 0);
+        while author.suspended_until_round < 10 * 1024 {
+            author.suspend_for_forwarding(author.suspended_until_round, byte_count, WINDOW_BYTES);
+            total_bytes += byte_count;
+        }
+        assert!(total_bytes < 10 * WINDOW_BYTES + byte_count, "{total_bytes} in {byte_count}s");
+    }
 }

@@ -68,7 +68,8 @@ struct OwnFragment {
     listable_at: Duration,
     /// The round of the first block that listed it.
     listed_round: Option<Round>,
-    is_relisted: bool,
+    /// The round of the block that listed it again.
+    relisted_round: Option<Round>,
 }
 
 impl OwnFragment {
@@ -141,15 +142,14 @@ impl Sender {
     }
 
     /// Returns the queue that the paths to the best third of the witnesses have in common, which is
-    /// that of the own uplink. It is zero while no own fragment measures it.
-    #[expect(dead_code, reason = "catch-up will yield to it")]
-    pub fn get_uplink_queue_delay(&self, now: Duration) -> Duration {
+    /// that of the own uplink. It is `None` while no own fragment measures it.
+    pub fn get_uplink_queue_delay(&self, now: Duration) -> Option<Duration> {
         let peers = self.peers.iter().filter(|&(&index, _)| index != self.own_index);
         let mut delays: Vec<_> = peers
             .filter_map(|(&index, peer)| Some((peer.window.get_queue_delay(now)?, index)))
             .collect();
         let committee = self.epoch.committee();
-        committee.find_threshold(&mut delays, Committee::exceeds_one_third).unwrap_or_default()
+        committee.find_threshold(&mut delays, Committee::exceeds_one_third)
     }
 
     /// Opens as many fragments as the windows hold. Returns the messages to send, distant peers first.
@@ -261,11 +261,11 @@ impl Sender {
         let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
         let stalled = self.fragments.values_mut().filter(|own| {
             own.is_stalled(self.evaluated_round)
-                && !own.is_relisted
+                && own.relisted_round.is_none()
                 && block_round <= own.fragment.round + lifetime_rounds
         });
         let relist_fragment = |own: &mut OwnFragment| {
-            own.is_relisted = true;
+            own.relisted_round = Some(block_round);
             own.fragment.reference()
         };
         stalled.take(MAX_LISTED_FRAGMENTS).map(relist_fragment).collect()
@@ -275,12 +275,13 @@ impl Sender {
     /// own block is above `passed_round`.
     fn expire_fragments<Ticket>(&mut self, passed_round: Round, mempool: &mut Mempool<Ticket>) {
         let config = self.epoch.config();
-        let is_expired = |_: &u64, own: &mut OwnFragment| match own.listed_round {
-            None => passed_round >= own.fragment.round + config.payload_lifetime_rounds,
-            Some(_) => {
-                self.evaluated_round > own.fragment.round + config.get_fragment_expiry_rounds()
-            }
-        };
+        let is_expired =
+            |_: &u64, own: &mut OwnFragment| match own.relisted_round.or(own.listed_round) {
+                None => passed_round >= own.fragment.round + config.payload_lifetime_rounds,
+                Some(listed_round) => {
+                    self.evaluated_round > listed_round + config.payload_lifetime_rounds
+                }
+            };
         for (_, own) in self.fragments.extract_if(.., is_expired) {
             let (round, listed_round) = (own.fragment.round, own.listed_round);
             debug!(%round, ?listed_round, "an own fragment expired");
@@ -404,7 +405,7 @@ impl Sender {
             synced: StakeTally::new(epoch.committee()),
             listable_at: Duration::MAX,
             listed_round: None,
-            is_relisted: false,
+            relisted_round: None,
         });
         own.batch_ids.extend(batch_ids);
     }

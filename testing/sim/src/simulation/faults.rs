@@ -155,6 +155,7 @@ impl<'a> Simulation<'a> {
         let fault = &self.schedule.faults[index];
         info!(?fault.kind, ?fault.validators, round = self.checker.blocks.get_round().0, "a fault ends");
         self.fault_states[index] = FaultState::Ended;
+        self.checker.report.fault_end_times.push(self.now);
         if let FaultKind::Byzantine(Attack::Coalition(_)) = fault.kind {
             self.stop_coalition()?;
         }

@@ -168,7 +168,9 @@ impl Simulation<'_> {
     /// Its client knows which validators are silent, so its latency has no failover.
     pub(super) fn submit_timed_request(&mut self, request: SubmitRequest) {
         let running = self.hosts.iter().filter(|host| !host.impairments.is_paused);
-        let ready = running.flat_map(|host| &host.process).filter(|process| process.is_ready());
+        let ready = running
+            .flat_map(|host| &host.process)
+            .filter(|process| process.sequencer.get_serving_status().phase == NodePhase::Ready);
         let id = ready.choose(&mut self.random).expect("a timed load has a ready validator").id;
         self.push_input(id, Input::Request(Call { timed_at: Some(self.now), ..request.into() }));
     }

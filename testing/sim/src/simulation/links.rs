@@ -5,6 +5,7 @@ use proofledger_validator::SendClass;
 use rand::RngExt;
 
 use super::{Event, Simulation};
+use crate::Counter;
 use crate::network::{CHUNK_BYTES, Chunk, Packet};
 use crate::time::{compute_service_time, draw_delay};
 
@@ -83,6 +84,7 @@ impl Simulation<'_> {
             self.record_queueing(packet);
             // The sequencer answers the next request only when the queue has room.
             if packet.class == SendClass::Response {
+                self.checker.report.counters.add(Counter::AnswerBytes, packet.bytes.len() as u64);
                 self.schedule_wake(packet.from, self.now);
             }
         }

@@ -210,6 +210,8 @@ impl Simulation<'_> {
                 let limits = *self.chain.genesis_epoch().limits();
                 let answer = serve_request(&self.get_host(id).disk, peer, &request, &limits)
                     .map_err(Violation::from_error)?;
+                let answer_bytes = borsh::object_length(&answer).expect("an answer has a length");
+                process.sequencer.charge_served(peer, &request, answer_bytes, Duration::ZERO);
                 self.send_message(
                     process,
                     Some(peer),

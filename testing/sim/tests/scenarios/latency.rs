@@ -20,12 +20,12 @@ const ROUND_TRIPS_MS: [[u64; 5]; 5] = [
 const PEAK_PROOFS_PER_SECOND: u32 = 770;
 const LOAD_SECONDS: u32 = 12;
 /// The load has run for a second by then.
-const FAULT_ROUND: Round = Round(30);
+pub const FAULT_ROUND: Round = Round(30);
 /// These hold 30% of stake, so every quorum without them needs all others.
 const PAUSED: [u16; 3] = [1, 3, 8];
 
 /// Returns a healthy network with Zipf stake and `load_factor` times the peak load.
-fn build_schedule(seed: u64, validator_count: u32, load_factor: f64) -> Schedule {
+pub fn build_schedule(seed: u64, validator_count: u32, load_factor: f64) -> Schedule {
     let mut schedule = Schedule::new(seed, validator_count as usize);
     let compute_stake = |rank| Stake((1000.0 * f64::from(rank).powf(-0.7)) as u64);
     schedule.stakes = (1..=validator_count).map(compute_stake).collect();

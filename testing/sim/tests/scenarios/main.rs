@@ -16,6 +16,7 @@ mod random;
 mod receipts;
 mod regressions;
 mod restart;
+mod returning;
 mod rollback;
 mod seeds;
 mod settlement;

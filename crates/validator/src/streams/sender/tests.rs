@@ -391,16 +391,16 @@ fn unordered_fragment_stalls_the_author_and_is_retried_alone_without_a_promise()
     assert!(!network.sender.is_stalled());
     network.evaluate_commit(18, &[]);
     assert!(network.sender.is_stalled());
-    network.evaluate_commit(65, &[]);
+    network.evaluate_commit(34, &[]);
     network.author.submit_proofs(0, [1]);
     assert!(network.run_tick().is_empty());
 
-    network.evaluate_commit(66, &[]);
+    network.evaluate_commit(35, &[]);
     let [fresh, retry] = &network.run_tick()[..] else { panic!("two fragments") };
-    assert_eq!((fresh.due_round, retry.round, retry.due_round), (Round(131), Round(67), Round(0)));
+    assert_eq!((fresh.due_round, retry.round, retry.due_round), (Round(100), Round(36), Round(0)));
     assert_eq!(retry.submissions, first.submissions);
     network.run_tick();
-    assert_eq!(network.take_list(67), [fresh.reference()], "a retry waits for a quorum's sync");
+    assert_eq!(network.take_list(36), [fresh.reference()], "a retry waits for a quorum's sync");
 }
 
 #[test]

@@ -1,0 +1,56 @@
+# Validators that return were a second fault
+
+**Problem.** On 100 machines, the worst seconds of a pause of 32% of stake came after its end. `scenarios/returning.rs` reproduces that in the simulator, with ten validators, the traffic and the
+receive window per connection of 100, and clients that go to any validator that says it is ready. On the scale model it needs 30 validators: with ten, the p99 after the return was only 353 ms.
+
+## Receipts from the returning validator
+
+Cells are the worst p99 of one second after the return in ms, and the answers without a certified receipt. The simulator is deterministic, so each is one run of seed 0. Each row adds to the one above.
+
+| Change | Pause, 2.5 s | Pause, 4 s | Pause, 15 s | Partition, 3 s | Partition, 15 s |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.4.0's rules | 287; 1,142 | 3,429; 276 | 1,648; 0 | 1,709; 822 | 601; 1,258 |
+| Suspension in proportion to the window | 1,616; 109 | 4,020; 0 | 1,648; 0 | 1,709; 26 | 601; 456 |
+| The [new congestion signal](congestion-signal.md), and paced answers | 349; 18 | 289; 0 | 302; 0 | 1,776; 7 | 451; 74 |
+| No fragment while behind, early expiry, and ready only after old fragments have ended | 289; 0 | 297; 0 | 304; 0 | 1,667; 0 | 1,677; 0 |
+| Ready only after old submissions have left the mempool, in place of the last condition | 295; 0 | 297; 0 | 304; 0 | 299; 0 | 304; 0 |
+
+- **Suspension.** Its documented bound was one window per 1,024 rounds, but it charged a round per 256 bytes, so a tenth of a window cost as much as a whole one. An attacker sends whole windows, and a crash leaves a tenth. Charging in proportion keeps the bound,
+  and ends an honest author's suspension before it is back.
+- **Fragments during the catch-up.** The DAG is current seconds before the ledger. The author then sent its old backlog in fresh fragments, got promises, and could not list them. So it was forwarded and suspended a second time.
+- **A dead list.** A block that was signed just before the pause is never committed. Its fragment kept the author stalled until 64 rounds after its `round`, although no commit can order a list after 32.
+- **The backlog.** An isolated validator keeps evidence, and is saturated while it sends that.
+
+| Rejected | Why |
+| --- | --- |
+| No suspension for forwarding | A Byzantine author has a window forwarded every 25 rounds |
+| Ending it when the author's fragments are ordered again | A Byzantine author lists one fragment between its attacks |
+| One free incident per author | It doubles the burst, and a flapping region has several |
+| Witnesses tell the author whether they would promise | It needs a message, and Byzantine witnesses together with one honest one could make any author unready. The author knows the causes itself |
+| Waiting for the mempool after any stall | After a partition without a quorum, all validators would be unready until the whole backlog has drained |
+
+We first took a constant latency of 1.6 s for slow start. It was the 12 rounds for which a saturated author holds back copies, of which the simulator's equal files produce many.
+
+## The uplinks of the others
+
+A returning validator drew its sources by stake and fetched until its downlink was full. With Zipf stake the largest survivor then gets 14% of the requests of all 32: 440 MB/s for a link of 125 (computed). Only the server can know that, so it paces.
+
+| Option | Result |
+| --- | --- |
+| A fixed share of the link at the requester | It knows neither the link nor the other requesters |
+| Strict priority in the transport | The queue is in the router, behind the sockets |
+| Refusing with a time to retry | It needs a message, and a second meaning of a refusal, which now marks a faulty peer |
+| **A shared rate that yields to the queue which own fragments measure, and one answer a second whatever the rate** | Chosen. The floor bounds the catch-up under overload, and keeps every request within its timeout |
+
+The scale model had 30 validators on 293 Mbit/s, with 32% of stake absent for 20 s, in the dev profile. Both builds have all the other changes. They alternated, with a pause and a kill side by side on 32 cores.
+Cells are the worst p99 of 5 s after the return in ms, the refused challenges of the whole run, and its paused rounds.
+
+| CPU time that the host withheld, s | Pause, unpaced | Pause, paced | Kill, unpaced | Kill, paced |
+| --- | --- | --- | --- | --- |
+| 1 | 1,270; 1,013; 0 | 582; 888; 0 | 2,198; 12,801; 97 | 710; 971; 0 |
+| 119 | 805; 1,052; 0 | 1,630; 9,619; 98 | 3,588; 27,454; 206 | 2,533; 25,328; 197 |
+| 189 to 239 | 2,470; 29,828; 153 | 2,621; 15,844; 97 | 3,529; 26,528; 148 | 3,895; 28,361; 201 |
+
+**Only the first pair is clean, so the gain rests on one run of each.** The others lacked CPU time from the start of the load, and the generator lagged by 43 to 194 ms in all. Pacing made the last validator ready about a second later.
+
+Those runs let the rate grow by e in 2 s. A model of the link with the signal's delay of 0.7 s then showed queues of 279 ms, so it is now 5 s. A first version allowed one answer per refill of 10 ms, however small, which limited a replay to 100 commits a second per peer.
