@@ -4,18 +4,19 @@
 //!
 //! The executor's threads are named `executor`, which `perf report --comms` can select.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use clap::Parser;
 use proofledger_bench::SlotFiles;
-use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader};
+use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader, SnapshotBytes};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::prelude::*;
 use rand_distr::Zipf;
-use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use rustix::time::{ClockId, clock_gettime};
 
 #[global_allocator]
@@ -34,6 +35,9 @@ struct Arguments {
     providers: u32,
     #[arg(long, default_value_t = 2_000_000)]
     slots: u32,
+    /// The last slots, which operations add and their providers accept in earlier periods.
+    #[arg(long, default_value_t = 0)]
+    added_slots: u32,
     /// The length of the one period that is measured. Each round has one commit.
     #[arg(long, default_value_t = 3000)]
     rounds: u64,
@@ -56,6 +60,9 @@ struct Arguments {
     /// Verify the client signatures, as a live validator does, instead of replaying.
     #[arg(long)]
     verify_signatures: bool,
+    /// With `--verify-signatures`: treat every fragment as attested, as a small validator does.
+    #[arg(long)]
+    attested: bool,
     /// Use Ed25519 and BLS instead of simulated signatures.
     #[arg(long)]
     real_signatures: bool,
@@ -69,6 +76,8 @@ struct Generator {
     chain: Arc<Chain>,
     registry: Arc<Registry>,
     files: SlotFiles,
+    /// Of every slot, also of the added ones.
+    owners: Vec<ProviderId>,
     provider_keys: Vec<SigningKey>,
     customer_keys: Vec<SigningKey>,
     rng: StdRng,
@@ -81,7 +90,10 @@ impl Generator {
             true => ProviderId(slot),
             false => ProviderId(sample_zipf(&mut rng, arguments.providers, 0.9)),
         });
-        let mut registry = SEED.build_registry(arguments.providers, CUSTOMER_COUNT, owners);
+        let owners = Vec::from_iter(owners);
+        let genesis_owners =
+            owners[..(arguments.slots - arguments.added_slots) as usize].iter().copied();
+        let mut registry = SEED.build_registry(arguments.providers, CUSTOMER_COUNT, genesis_owners);
         let scheme = if arguments.token { ProofScheme::Token } else { ProofScheme::Compact };
         let defaults = Parameters::default().with_scheme(scheme);
         let parameters = Parameters {
@@ -107,23 +119,26 @@ impl Generator {
             (0..CUSTOMER_COUNT).map(|id| SEED.derive_customer_seed(CustomerId(id)));
         let provider_keys = provider_seeds.map(|seed| seed.to_signing_key()).collect();
         let customer_keys = customer_seeds.map(|seed| seed.to_signing_key()).collect();
-        Self { arguments, chain, registry, files, provider_keys, customer_keys, rng }
+        Self { arguments, chain, registry, files, owners, provider_keys, customer_keys, rng }
     }
 
-    /// Returns the proofs and challenges of `round`, and responses to the `previous` challenges.
+    /// Returns the proofs and challenges of the period's commit `step`, and responses to the `previous` challenges.
     /// One obligation in 1,000 is left unfulfilled.
-    fn build_submissions(&mut self, round: Round, previous: &CommitOutput) -> Vec<Submission> {
+    fn build_submissions(
+        &mut self,
+        status: &api::LedgerStatus,
+        step: u64,
+        previous: &CommitOutput,
+    ) -> Vec<Submission> {
+        let (round, period) = (status.commit_round + 1, status.period);
         let (chain, slot_count) = (&self.chain, u64::from(self.arguments.slots));
-        let count_proofs = |round: Round| round.0 * slot_count / self.arguments.rounds;
-        let indexes = (count_proofs(round - 1)..count_proofs(round)).into_par_iter();
+        let count_proofs = |step: u64| step * slot_count / self.arguments.rounds;
+        let indexes = (count_proofs(step - 1)..count_proofs(step)).into_par_iter();
         let proofs = indexes.filter(|index| index % 1000 > 0).map(|index| {
             let slot = SlotId((index * SLOT_STRIDE % slot_count) as u32);
-            let SlotRecord { provider, content } = self.registry.slots[slot.to_usize()];
-            let obligation = Obligation::Proof { slot, period: 0 };
-            let statement = Statement::new(obligation, chain.id(), content, self.files.scheme());
-            let evidence = self.files.build_evidence(slot, &statement);
-            let proofs = vec![SlotProof { slot, evidence }];
-            let body = SubmissionBody::Proofs { provider, period: 0, proofs };
+            let (provider, proofs) =
+                (self.owners[slot.to_usize()], vec![self.build_proof(status, slot)]);
+            let body = SubmissionBody::Proofs { provider, period, proofs };
             body.sign(chain, &self.provider_keys[provider.to_usize()])
         });
         let mut submissions: Vec<_> = proofs.collect();
@@ -154,6 +169,107 @@ impl Generator {
         }));
         submissions.shuffle(&mut self.rng);
         submissions
+    }
+
+    fn build_proof(&self, status: &api::LedgerStatus, slot: SlotId) -> SlotProof {
+        let (obligation, content) =
+            (Obligation::Proof { slot, period: status.period }, self.files.get_content(slot));
+        let statement =
+            Statement::new(obligation, status.period_seed, content, self.files.scheme());
+        SlotProof { slot, evidence: self.files.build_evidence(slot, &statement) }
+    }
+
+    /// Commits `submissions` in the round after the last commit, and returns how long that took.
+    fn execute_commit(
+        &self,
+        (executor, pool): (&mut Executor, &ThreadPool),
+        submissions: &[Submission],
+        output: &mut CommitOutput,
+    ) -> (Duration, Duration) {
+        let round = executor.ledger().read().get_status().commit_round + 1;
+        let (header, fragments) =
+            (self.build_header(round, output), self.build_fragments(submissions));
+        let commit = OrderedCommit {
+            index: CommitIndex(round.0),
+            digest: Digest::hash_value("commit", &round),
+            leader_round: round,
+            time_ms: 0,
+            is_first_rank: true,
+            blocks: vec![(ValidatorIndex(0), &header)],
+            fragments: &fragments,
+            verified_fragments: &vec![self.arguments.attested; fragments.len()],
+            settled_round: round,
+            saturated_stake: Stake(0),
+        };
+        let known_ignored = (!self.arguments.verify_signatures).then_some(&[][..]);
+        let start_cpu_time = read_cpu_time();
+        let duration;
+        (*output, duration) = pool.install(|| {
+            time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap())
+        });
+        assert!(output.ignored_blocks.is_empty());
+        (duration, read_cpu_time() - start_cpu_time)
+    }
+
+    /// Returns the submissions of commit `step` of a period in which the market adds `new_slots`. Each is
+    /// accepted one commit later, and every earlier slot is proved.
+    fn build_growth(
+        &self,
+        status: &api::LedgerStatus,
+        step: u64,
+        new_slots: &Range<u32>,
+    ) -> Vec<Submission> {
+        let get_share = |slots: &Range<u32>, step: u64| {
+            let step_count = self.arguments.rounds * 3 / 4;
+            let get_end = |step: u64| {
+                slots.start + (step.min(step_count) * slots.len() as u64 / step_count) as u32
+            };
+            (get_end(step.saturating_sub(1))..get_end(step)).into_par_iter().map(SlotId)
+        };
+        let (period, first_added) = (status.period, self.registry.slots.len() as u32);
+        let build_offer = |slot: SlotId| Offer {
+            slot,
+            content: self.files.get_content(slot),
+            provider: self.owners[slot.to_usize()],
+            sequence: (slot.0 - first_added).into(),
+            origin: OfferOrigin::Market,
+            is_accepted: false,
+        };
+        let market_key = SEED.derive_market_seed().to_signing_key();
+        let assignments = get_share(new_slots, step).map(build_offer).map(|offer| {
+            let Offer { slot, content, provider, sequence, .. } = offer;
+            let operation =
+                MarketOperation::AssignSlot { slot, record: SlotRecord { provider, content } };
+            SubmissionBody::Market { sequence, operation }.sign(&self.chain, &market_key)
+        });
+        let acceptances = get_share(new_slots, step - 1).map(build_offer).map(|offer| {
+            let Offer { slot, provider, sequence, .. } = offer;
+            let evidence = self
+                .files
+                .build_evidence(slot, &offer.to_statement(self.chain.latest_epoch(), period));
+            let acceptances = vec![SlotAcceptance { slot, sequence, evidence }];
+            (provider, SubmissionBody::Acceptances { provider, period, acceptances })
+        });
+        let proofs = get_share(&(0..new_slots.start), step).map(|slot| {
+            let (provider, proofs) =
+                (self.owners[slot.to_usize()], vec![self.build_proof(status, slot)]);
+            (provider, SubmissionBody::Proofs { provider, period, proofs })
+        });
+        let evidence = acceptances.chain(proofs);
+        let signed = evidence.map(|(provider, body)| {
+            body.sign(&self.chain, &self.provider_keys[provider.to_usize()])
+        });
+        assignments.chain(signed).collect()
+    }
+
+    /// Returns the slots from `start` on that the limits on offers let one period add.
+    fn find_new_slots(&self, start: u32) -> Range<u32> {
+        let (limits, mut counts) = (Limits::default(), vec![0; self.arguments.providers as usize]);
+        let owners = self.owners[start as usize..].iter().take(limits.offers).take_while(|owner| {
+            counts[owner.to_usize()] += 1;
+            counts[owner.to_usize()] <= limits.offers_per_provider
+        });
+        start..start + owners.count() as u32
     }
 
     fn build_fragments(&self, submissions: &[Submission]) -> Vec<Arc<Fragment>> {
@@ -208,47 +324,44 @@ fn print_resident_memory(label: &str) {
     println!("{label}: {}", lines.flat_map(str::split_whitespace).collect::<Vec<_>>().join(" "));
 }
 
-/// Executes one period, prints its timings and returns the last snapshot.
-fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Checkpoint, Vec<u8>)> {
-    let (mut output, mut last_snapshot) = (CommitOutput::default(), None);
+/// Executes one period, prints its timings and returns the last snapshot. It adds `new_slots`, if there are
+/// any, and otherwise has the measured load.
+fn run_period(
+    generator: &mut Generator,
+    executor: &mut Executor,
+    output: &mut CommitOutput,
+    new_slots: Range<u32>,
+) -> Option<(Checkpoint, SnapshotBytes)> {
     let (mut total_time, mut cpu_time, mut item_count) = (Duration::ZERO, Duration::ZERO, 0);
     let mut durations: [Vec<Duration>; 4] = Default::default();
-    let known_ignored = (!generator.arguments.verify_signatures).then_some(&[][..]);
+    let (mut last_snapshot, mut max_changed_bytes) = (None::<(_, SnapshotBytes)>, 0);
     let pool_builder = ThreadPoolBuilder::new()
         .num_threads(generator.arguments.threads)
         .thread_name(|_| "executor".into());
     let pool = pool_builder.build().unwrap();
-    for round in 1..=generator.arguments.rounds {
-        let submissions = generator.build_submissions(Round(round), &output);
-        let header = generator.build_header(Round(round), &output);
-        let fragments = generator.build_fragments(&submissions);
-        let digest = Digest::hash_value("commit", &round);
-        let commit = OrderedCommit {
-            index: CommitIndex(round),
-            digest,
-            leader_round: Round(round),
-            time_ms: 0,
-            is_first_rank: true,
-            blocks: vec![(ValidatorIndex(0), &header)],
-            fragments: &fragments,
-            verified_fragments: &[],
-            settled_round: Round(round),
-            saturated_stake: Stake(0),
+    for step in 1..=generator.arguments.rounds {
+        let status = executor.ledger().read().get_status();
+        let submissions = match new_slots.is_empty() {
+            true => generator.build_submissions(&status, step, output),
+            false => generator.build_growth(&status, step, &new_slots),
         };
-        let duration;
-        let start_cpu_time = read_cpu_time();
-        (output, duration) = pool.install(|| {
-            time_call(|| executor.execute_commit(&commit, known_ignored, Vec::new).unwrap())
-        });
-        cpu_time += read_cpu_time() - start_cpu_time;
-        assert!(output.ignored_blocks.is_empty());
+        let (duration, commit_cpu_time) =
+            generator.execute_commit((executor, &pool), &submissions, output);
+        cpu_time += commit_cpu_time;
         let [plain, checkpoints, snapshots, closes] = &mut durations;
         match output.records.last().map(|record| &record.checkpoint) {
             None => plain.push(duration),
             Some(checkpoint) if checkpoint.closed_period.is_some() => closes.push(duration),
             Some(checkpoint) if checkpoint.snapshot.is_some() => {
                 snapshots.push(duration);
-                last_snapshot = Some(checkpoint.clone()).zip(output.snapshot.take());
+                let bytes = output.snapshot.take().unwrap();
+                if let Some((_, previous)) = &last_snapshot {
+                    let (latest, previous) = (bytes.list_segments(), previous.list_segments());
+                    let changed = latest.iter().filter(|segment| !previous.contains(segment));
+                    max_changed_bytes =
+                        max_changed_bytes.max(changed.map(|segment| segment.byte_count).sum());
+                }
+                last_snapshot = Some((checkpoint.clone(), bytes));
             }
             Some(_) => checkpoints.push(duration),
         }
@@ -258,7 +371,7 @@ fn run_period(generator: &mut Generator, executor: &mut Executor) -> Option<(Che
     println!("{item_count} items in {total_time:.2?}, or {:?} each", total_time / item_count);
     let [plain, checkpoint, snapshot, _] =
         durations.each_ref().map(|durations| durations.iter().copied().max().unwrap_or_default());
-    println!("CPU time: {cpu_time:.2?}");
+    println!("CPU time: {cpu_time:.2?}; most new bytes in a snapshot: {max_changed_bytes}");
     println!(
         "longest commit: plain {plain:.1?}, checkpoint {checkpoint:.1?}, snapshot {snapshot:.1?}"
     );
@@ -283,7 +396,16 @@ fn main() {
         Executor::new(generator.chain.latest_epoch().clone(), generator.registry.clone())
     });
     print_resident_memory(&format!("genesis state in {duration:.2?}"));
-    let snapshot = run_period(&mut generator, &mut executor);
+    let (mut output, mut new_slots) =
+        (CommitOutput::default(), generator.find_new_slots(generator.registry.slots.len() as u32));
+    while !new_slots.is_empty() {
+        run_period(&mut generator, &mut executor, &mut output, new_slots.clone());
+        print_resident_memory(&format!("after adding the slots {new_slots:?}"));
+        let last_slot = executor.ledger().read().get_slot(SlotId(new_slots.end - 1));
+        assert!(last_slot.is_some_and(|slot| slot.provider.is_some()), "the slots are not owed");
+        new_slots = generator.find_new_slots(new_slots.end);
+    }
+    let snapshot = run_period(&mut generator, &mut executor, &mut output, new_slots);
     print_resident_memory("after the period");
     if let Some((checkpoint, bytes)) = snapshot {
         let ((_, view), duration) = time_call(|| {
@@ -291,7 +413,7 @@ fn main() {
                 .install_snapshot(generator.chain.latest_epoch().clone(), &checkpoint, &bytes)
                 .unwrap()
         });
-        println!("installed a snapshot of {} bytes in {duration:.2?}", bytes.len());
+        println!("installed a snapshot of {} bytes in {duration:.2?}", bytes.count_bytes());
         println!("its checkpoint has the digest {}", checkpoint.compute_digest());
         let providers = (0..generator.arguments.providers).map(ProviderId);
         let (count, duration) =

@@ -7,7 +7,7 @@ use std::sync::OnceLock;
 use proofledger_types::{Amount, Bitmap, Digest, ProviderId, SlotId};
 
 use crate::key_index::KeyRegistrations;
-use crate::market::{Market, SlotOwners};
+use crate::market::{Market, OwnerList, SlotOwners};
 
 /// The number of consecutive providers that share one word of [`ChangedProviders`].
 pub const PAGE_SIZE: usize = u64::BITS as usize;
@@ -50,10 +50,10 @@ pub struct Accounts {
 }
 
 impl Accounts {
-    /// Indexes the current owners of `market`, with registered collateral and no counted proof.
-    pub fn new(market: &Market) -> Self {
+    /// Indexes the current `owners` of `market`, with registered collateral and no counted proof.
+    pub fn new(market: &Market, owners: OwnerList) -> Self {
         let mut owed_slots = vec![Vec::new(); market.count_providers() as usize];
-        let placements = market.iter_owners().zip(0..).map(|(owner, slot)| {
+        let placements = owners.into_iter().zip(0..).map(|(owner, slot)| {
             owner.map_or(UNOWNED, |owner| {
                 let slots = &mut owed_slots[owner.to_usize()];
                 slots.push(SlotId(slot));

@@ -26,6 +26,7 @@ use self::replay_set::ReplaySet;
 use crate::accounts::Accounts;
 use crate::ledger::CommitSummary;
 use crate::seed_chain::SeedChain;
+use crate::segment_writer::PartCache;
 
 /// What all challenges of one commit share.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -71,6 +72,8 @@ pub struct Challenge {
 #[derive(Default)]
 pub struct ChallengeQueue {
     members: VecDeque<Member>,
+    /// By identifier. A member never changes.
+    member_parts: PartCache,
     first_id: ChallengeId,
     /// Every challenge below it has passed its deadline.
     closed_end: ChallengeId,

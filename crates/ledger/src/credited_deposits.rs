@@ -2,20 +2,21 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use indexmap::IndexMap;
 use proofledger_types::Digest;
 use proofledger_types::api::{DepositQuery, DepositState};
 
 use crate::Ledger;
 use crate::deposit_references::{DepositReferences, ReferenceHash, hash_reference};
+use crate::segment_writer::{PartCache, SegmentWriter, append_items, split_range};
 
 /// A truncated hash of a deposit's provider and amount.
 type TermsHash = [u8; 8];
 
 /// In the order of their sequence numbers, which is also that of their encoding.
 #[derive(Default)]
-pub struct CreditedDeposits(IndexMap<ReferenceHash, TermsHash>);
+pub struct CreditedDeposits(IndexMap<ReferenceHash, TermsHash>, PartCache);
 
 fn hash_terms(deposit: DepositQuery) -> TermsHash {
     let terms = (deposit.provider, deposit.amount);
@@ -49,17 +50,20 @@ impl CreditedDeposits {
     }
 }
 
-impl BorshSerialize for CreditedDeposits {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.0.len() as u32).serialize(writer)?;
-        self.0.iter().try_for_each(|entry| entry.serialize(writer))
+impl CreditedDeposits {
+    pub fn append_encoding(&self, writer: &mut SegmentWriter) {
+        writer.pending.extend((self.0.len() as u32).to_le_bytes());
+        let ranges = split_range(0..self.0.len() as u64, writer.get_span(1));
+        writer.append_parts(&self.1, ranges, |range, bytes| {
+            append_items(bytes, &self.0[range.start as usize..range.end as usize]);
+        });
     }
 }
 
 impl BorshDeserialize for CreditedDeposits {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let entries = Vec::<(ReferenceHash, TermsHash)>::deserialize_reader(reader)?;
-        Ok(Self(entries.into_iter().collect()))
+        Ok(Self(entries.into_iter().collect(), PartCache::default()))
     }
 }
 

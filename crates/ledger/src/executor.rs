@@ -15,9 +15,10 @@ use crate::checkpoint_log::CheckpointLog;
 use crate::parallel::map_items;
 use crate::payload::{ParsedPayload, PayloadSource, parse_payloads};
 use crate::prefetch::PREFETCH_GROUP_SIZE;
+use crate::segments::SnapshotBytes;
 use crate::signatures::{BlockSignatures, verify_blocks};
 use crate::slot_states::StatesRoots;
-use crate::snapshot::{decode_snapshot, encode_snapshot, summarize_snapshot};
+use crate::snapshot::{decode_snapshot, encode_snapshot};
 use crate::{Divergence, Ledger, SharedLedger, SnapshotError, StatusView};
 
 /// Commits with fewer payload bytes are parsed on the calling thread.
@@ -96,7 +97,7 @@ pub struct CommitOutput {
     /// The provider statuses at the last record that opens a period or is the first, if any.
     pub opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
     /// The snapshot that the last record authenticates, if it has one.
-    pub snapshot: Option<Vec<u8>>,
+    pub snapshot: Option<SnapshotBytes>,
     /// Present if the last record closes the epoch. That record always has a snapshot.
     pub next_epoch: Option<EpochDescriptor>,
 }
@@ -196,11 +197,11 @@ impl Executor {
         restart: Restart,
         terms: crate::RestartTerms,
         consensus_state: &[u8],
-    ) -> (CheckpointRecord, Vec<u8>) {
+    ) -> (CheckpointRecord, SnapshotBytes) {
         assert!(!self.ledger.read().is_closed(), "epoch {} has closed", self.epoch.index());
         let mut record = self.build_record(|ledger| ledger.close_for_restart(restart, terms));
         let bytes = encode_snapshot(&self.ledger.read(), &self.log, consensus_state);
-        record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
+        record.checkpoint.snapshot = Some(bytes.summarize(&record.checkpoint));
         self.append_checkpoint(&record.checkpoint);
         (record, bytes)
     }
@@ -211,7 +212,7 @@ impl Executor {
         &mut self,
         epoch: Arc<Epoch>,
         checkpoint: &Checkpoint,
-        bytes: &[u8],
+        bytes: &SnapshotBytes,
     ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
         let registry = self.ledger.read().state.market.registry.clone();
         let (mut ledger, log, consensus_state) =
@@ -329,7 +330,7 @@ impl Executor {
                 && let Some(encode) = encode_consensus_state.take()
             {
                 let bytes = encode_snapshot(&ledger, &self.log, &encode());
-                record.checkpoint.snapshot = Some(summarize_snapshot(&bytes));
+                record.checkpoint.snapshot = Some(bytes.summarize(&record.checkpoint));
                 output.snapshot = Some(bytes);
             }
             if record.checkpoint.closed_period.is_some() || record.checkpoint.index == 1 {

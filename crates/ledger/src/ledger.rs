@@ -16,12 +16,13 @@ use crate::accounts::Accounts;
 use crate::challenges::{ChallengeClock, ChallengeQueue, Target};
 use crate::deadlines::Closure;
 use crate::events::describe_operation;
-use crate::market::Market;
+use crate::market::{Market, OwnerList};
 use crate::overload::{CountedEvidence, Overload};
 use crate::payload::{Item, ParsedPayload};
 use crate::period::PeriodState;
 use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::seed_chain::{SeedChain, SeedSchedule};
+use crate::segment_writer::SegmentWriter;
 use crate::slashing::{PendingMisses, Slasher};
 use crate::snapshot_extension::Version5State;
 use crate::upgrades::Upgrades;
@@ -68,11 +69,16 @@ pub struct State {
 
 impl State {
     /// Appends the fields that `BorshDeserialize` reads.
-    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> std::io::Result<()> {
-        (&self.commit, self.checkpoint_index, self.next_checkpoint_round).serialize(bytes)?;
-        (&self.open_period, &self.previous_period, &self.market).serialize(bytes)?;
-        self.challenges.append_encoding(bytes)?;
-        self.slasher.serialize(bytes)
+    pub fn append_encoding(
+        &self,
+        accounts: &Accounts,
+        writer: &mut SegmentWriter,
+    ) -> std::io::Result<()> {
+        (&self.commit, self.checkpoint_index, self.next_checkpoint_round).serialize(writer)?;
+        (&self.open_period, &self.previous_period).serialize(writer)?;
+        self.market.append_encoding(accounts, writer)?;
+        self.challenges.append_encoding(writer)?;
+        self.slasher.serialize(writer)
     }
 }
 
@@ -87,7 +93,8 @@ pub struct CommitSummary {
 
 impl Ledger {
     pub(crate) fn new(epoch: Arc<Epoch>, registry: Arc<Registry>) -> Self {
-        let market = Market::new(registry);
+        let mut market = Market::new(registry);
+        let owners = market.take_owners();
         // A provider learns what it owes from a certified status, and genesis has none.
         let opening_index = CheckpointIndex(epoch.config().postpones_deadlines.into());
         let state = State {
@@ -108,7 +115,7 @@ impl Ledger {
             recovery_points: Vec::new(),
             version5: Version5State::default(),
         };
-        let mut ledger = Self::from_state(epoch, state);
+        let mut ledger = Self::from_state(epoch, state, owners);
         if ledger.epoch.config().uses_streams {
             ledger.start_streams();
         }
@@ -119,8 +126,8 @@ impl Ledger {
     }
 
     /// Rebuilds the indexes over `state`. Every provider has its registered collateral.
-    pub(crate) fn from_state(epoch: Arc<Epoch>, mut state: State) -> Self {
-        let mut accounts = Accounts::new(&state.market);
+    pub(crate) fn from_state(epoch: Arc<Epoch>, mut state: State, owners: OwnerList) -> Self {
+        let mut accounts = Accounts::new(&state.market, owners);
         for index in state.open_period.proved.iter_ones() {
             let placement = accounts.get_placement(SlotId(index as u32));
             accounts.mark_proved(placement.expect("a proved slot has an owner"));

@@ -1,17 +1,23 @@
 //! The genesis registry plus the changes that market operations and evictions have made to it.
 
+mod added_slots;
+mod encoding;
+
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshDeserialize;
 use proofledger_types::api::{DepositQuery, DepositState, ItemResult, Rejection};
 use proofledger_types::{
-    Amount, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin, ProtocolConfig,
-    ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
+    Amount, Bitmap, CustomerId, CustomerRecord, Limits, MarketOperation, OfferOrigin,
+    ProtocolConfig, ProviderId, ProviderRecord, Registry, SlotContent, SlotId,
 };
 
+use self::added_slots::AddedSlots;
+use self::encoding::MarketParts;
+pub use self::encoding::OwnerList;
 use crate::accounts::Accounts;
 use crate::checks::require;
 use crate::credited_deposits::CreditedDeposits;
@@ -24,15 +30,20 @@ pub type SlotOwners = BTreeMap<SlotId, Option<ProviderId>>;
 pub type RecentRejections = BTreeMap<u64, Rejection>;
 
 /// Keys and slot contents are append-only. Owners and collateral change when a period opens.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct Market {
     #[borsh(skip)]
     pub registry: Arc<Registry>,
     added_providers: Vec<ProviderRecord>,
     added_customers: Vec<CustomerRecord>,
-    added_slots: Vec<SlotContent>,
-    /// The current owner of every slot that has changed owner since genesis.
-    reassigned_owners: SlotOwners,
+    added_slots: AddedSlots,
+    /// The owners of `reassigned_slots`, only until [`Self::take_owners`].
+    decoded_owners: SlotOwners,
+    /// The slots that have changed owner since genesis. [`Accounts`] has their owners.
+    #[borsh(skip)]
+    reassigned_slots: Bitmap,
+    #[borsh(skip)]
+    parts: MarketParts,
     /// The previous owner of every slot that changed owner when this period opened.
     previous_owners: SlotOwners,
     pending_owners: SlotOwners,
@@ -94,7 +105,7 @@ impl Market {
     }
 
     pub fn count_slots(&self) -> u32 {
-        (self.registry.slots.len() + self.added_slots.len()) as u32
+        (self.registry.slots.len() + self.added_slots.count_slots()) as u32
     }
 
     pub fn get_provider(&self, provider: ProviderId) -> Option<&ProviderRecord> {
@@ -109,23 +120,11 @@ impl Market {
     pub fn get_content(&self, slot: SlotId) -> SlotContent {
         match self.registry.slots.get(slot.to_usize()) {
             Some(record) => record.content,
-            None => self.added_slots[slot.to_usize() - self.registry.slots.len()],
+            None => self.added_slots.get_content(slot.to_usize() - self.registry.slots.len()),
         }
     }
 
-    /// Iterates over the current owner of every slot. A genesis slot that names no genesis provider
-    /// has no owner.
-    pub fn iter_owners(&self) -> impl Iterator<Item = Option<ProviderId>> {
-        let mut reassigned = self.reassigned_owners.iter().peekable();
-        (0..self.count_slots()).map(SlotId).map(move |slot| {
-            match reassigned.next_if(|&(&reassigned_slot, _)| reassigned_slot == slot) {
-                Some((_, &owner)) => owner,
-                None => self.get_registry_owner(slot),
-            }
-        })
-    }
-
-    /// Returns the owner of `slot` at genesis.
+    /// Returns the owner of `slot` at genesis. A slot that names no genesis provider has none.
     pub fn get_registry_owner(&self, slot: SlotId) -> Option<ProviderId> {
         let Registry { providers, slots, .. } = &*self.registry;
         Some(slots.get(slot.to_usize())?.provider).filter(|id| id.to_usize() < providers.len())
@@ -160,6 +159,7 @@ impl Market {
         if sequence > self.next_sequence {
             self.skipped_sequences.push(self.next_sequence..sequence);
             self.next_sequence = sequence;
+            self.parts.operations.clear();
         }
     }
 
@@ -295,7 +295,7 @@ impl Market {
                 }
             }
             MarketOperation::AssignSlot { slot, record } => {
-                self.added_slots.push(record.content);
+                self.added_slots.push_content(record.content);
                 self.assign_slot(config, accounts, slot, record.provider);
             }
             MarketOperation::MoveSlot { slot, provider } => {
@@ -445,7 +445,9 @@ impl Market {
         }
         let mut owners = take(&mut self.pending_owners);
         owners.retain(|&slot, owner| *owner != accounts.get_owner(slot));
-        self.previous_owners.clear();
+        if !take(&mut self.previous_owners).is_empty() {
+            self.parts.previous_owners.clear();
+        }
         self.set_owners(accounts, owners);
     }
 
@@ -477,11 +479,14 @@ impl Market {
     }
 
     fn set_owners(&mut self, accounts: &mut Accounts, owners: SlotOwners) {
+        self.reassigned_slots.0.resize((self.count_slots() as usize).div_ceil(8), 0);
         for &slot in owners.keys() {
             self.previous_owners.entry(slot).or_insert(accounts.get_owner(slot));
+            self.reassigned_slots.insert(slot.to_usize());
+            self.parts.owners.invalidate(slot.0);
+            self.parts.previous_owners.invalidate(slot.0);
         }
         self.miss_counts.retain(|(slot, _)| !owners.contains_key(slot));
         accounts.reassign_slots(&owners, self.count_slots());
-        self.reassigned_owners.extend(owners);
     }
 }

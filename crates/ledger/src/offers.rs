@@ -1,6 +1,7 @@
 //! The offers that wait for their acceptance, or for the next period.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read};
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -10,6 +11,11 @@ use proofledger_types::{
 };
 
 use crate::accounts::Accounts;
+use crate::packing::{append_records, read_records};
+use crate::segment_writer::{PartCache, SegmentWriter, split_range};
+
+/// The offers that a provider counts for, where a snapshot divides the providers into parts.
+const TYPICAL_OFFER_COUNT: usize = 32;
 
 /// At most one offer per slot. Each change marks the status of its provider as changed.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -17,6 +23,9 @@ pub struct OfferTable {
     by_provider: BTreeMap<ProviderId, ProviderOffers>,
     providers: BTreeMap<SlotId, ProviderId>,
     next_sequence: u64,
+    /// By provider.
+    #[borsh(skip)]
+    parts: PartCache,
 }
 
 /// The offers of one provider. It is never empty.
@@ -39,6 +48,56 @@ impl ProviderOffers {
 }
 
 impl OfferTable {
+    /// Appends the encoding of snapshot format 5, which omits the contents and the index by slot.
+    pub fn append_packed(&self, writer: &mut SegmentWriter, provider_count: u32) {
+        let (provider_count, span) =
+            (u64::from(provider_count), writer.get_span(TYPICAL_OFFER_COUNT));
+        writer.pending.extend(self.next_sequence.to_le_bytes());
+        writer.pending.extend((provider_count.div_ceil(span) as u32).to_le_bytes());
+        writer.append_parts(&self.parts, split_range(0..provider_count, span), |range, bytes| {
+            let providers = self.iter_providers(range.start as u32..range.end as u32);
+            let records =
+                Vec::from_iter(providers.flat_map(|(_, own)| own.offers.values()).map(|offer| {
+                    let is_released = offer.origin == OfferOrigin::InsufficientCollateral;
+                    let flags = u64::from(offer.is_accepted) | u64::from(is_released) << 1;
+                    [offer.provider.0.into(), offer.slot.0.into(), offer.sequence, flags]
+                }));
+            append_records(bytes, records.len(), |index| records[index]);
+        });
+    }
+
+    pub fn read_packed(
+        reader: &mut impl Read,
+        get_content: impl Fn(SlotId) -> SlotContent,
+    ) -> io::Result<Self> {
+        let (next_sequence, part_count) = <(u64, u32)>::deserialize_reader(reader)?;
+        let build_offer = |[provider, slot, sequence, flags]: [u64; 4]| {
+            let (slot, provider) = (SlotId(slot as u32), ProviderId(provider as u32));
+            let origin =
+                [OfferOrigin::Market, OfferOrigin::InsufficientCollateral][flags as usize >> 1];
+            Offer {
+                slot,
+                content: get_content(slot),
+                provider,
+                sequence,
+                origin,
+                is_accepted: flags & 1 == 1,
+            }
+        };
+        let (mut table, mut providers) = (Self { next_sequence, ..Self::default() }, Vec::new());
+        for _ in 0..part_count {
+            let offers = read_records(reader, build_offer)?;
+            providers.extend(offers.iter().map(|offer| (offer.slot, offer.provider)));
+            for own in offers.chunk_by(|first, second| first.provider == second.provider) {
+                let accepted_count = own.iter().filter(|offer| offer.is_accepted).count() as u32;
+                let offers = own.iter().map(|offer| (offer.slot, *offer)).collect();
+                let entry = ProviderOffers { offers, accepted_count, ..Default::default() };
+                table.by_provider.insert(own[0].provider, entry);
+            }
+        }
+        Ok(Self { providers: providers.into_iter().collect(), ..table })
+    }
+
     pub fn get_offer(&self, slot: SlotId) -> Option<&Offer> {
         self.by_provider[self.providers.get(&slot)?].offers.get(&slot)
     }
@@ -120,6 +179,7 @@ impl OfferTable {
         provider: ProviderId,
     ) -> &mut ProviderOffers {
         accounts.edit_account(provider);
+        self.parts.invalidate(provider.0);
         let own = self.by_provider.entry(provider).or_default();
         own.hashed_list.take();
         own

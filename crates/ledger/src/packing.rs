@@ -3,11 +3,13 @@
 //! A sequence is its `u32` length and its chunks. For each field, a chunk has the lowest value as a
 //! `u64`, a width of 0 to 8 bytes as a `u8`, and each record's excess over that value in that width.
 
+use std::collections::VecDeque;
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 
 use crate::parallel::append_parts;
+use crate::segment_writer::{PartCache, SegmentWriter, split_range};
 
 const RECORDS_PER_CHUNK: usize = 2048;
 const WORD_BYTES: usize = size_of::<u64>();
@@ -68,6 +70,40 @@ pub fn read_records<T, const FIELD_COUNT: usize>(
             }
         }
         records.extend(chunk.into_iter().map(&build_record));
+    }
+    Ok(records)
+}
+
+/// Appends the `record_count` records with the keys from `first_key` on. Format 5 has the number of its
+/// parts and a sequence for each, because one sequence would shift its chunks with its first key.
+pub fn append_queue<const FIELD_COUNT: usize>(
+    writer: &mut SegmentWriter,
+    cache: &PartCache,
+    (first_key, record_count): (u64, usize),
+    get_record: impl Fn(usize) -> [u64; FIELD_COUNT] + Sync,
+) {
+    if !writer.is_segmented() {
+        return append_records(&mut writer.pending, record_count, get_record);
+    }
+    let ranges =
+        Vec::from_iter(split_range(first_key..first_key + record_count as u64, writer.get_span(1)));
+    writer.pending.extend((ranges.len() as u32).to_le_bytes());
+    writer.append_parts(cache, ranges.into_iter(), |keys, bytes| {
+        let start = (keys.start - first_key) as usize;
+        append_records(bytes, (keys.end - keys.start) as usize, |index| get_record(start + index));
+    });
+}
+
+/// Reads what [`append_queue`] has written.
+pub fn read_queue<T, const FIELD_COUNT: usize>(
+    reader: &mut impl Read,
+    is_segmented: bool,
+    build_record: impl Fn([u64; FIELD_COUNT]) -> T,
+) -> io::Result<VecDeque<T>> {
+    let (part_count, mut records) =
+        (if is_segmented { u32::deserialize_reader(reader)? } else { 1 }, VecDeque::new());
+    for _ in 0..part_count {
+        records.extend(read_records(reader, &build_record)?);
     }
     Ok(records)
 }

@@ -78,6 +78,8 @@ impl Ledger {
     }
 
     fn prefetch_content(&self, slot: SlotId) {
-        black_box(self.state.market.registry.slots.get(slot.to_usize()).copied());
+        if slot.0 < self.state.market.count_slots() {
+            black_box(self.state.market.get_content(slot));
+        }
     }
 }

@@ -8,6 +8,7 @@ use proofledger_types::{CustomerId, MAX_SLOTS_PER_OPERATION, Rejection, SLOTS_PE
 
 use crate::Ledger;
 use crate::checks::require;
+use crate::segment_writer::{PartCache, SegmentWriter};
 
 /// A sentinel, because an `Option` would add 4 bytes to every slot.
 const NO_CUSTOMER: CustomerId = CustomerId(u32::MAX);
@@ -23,13 +24,16 @@ impl CustomerChunk {
 }
 
 /// Chunks are copied on write, so any number of changes takes at most 12 bytes per slot.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshDeserialize)]
 pub struct SlotCustomers {
     current: Vec<CustomerChunk>,
     /// The chunks that the next opening replaces, by index.
     next: BTreeMap<u32, CustomerChunk>,
     /// The chunks that the last opening replaced, by index.
     previous: BTreeMap<u32, CustomerChunk>,
+    /// Those of `current`, `next` and `previous`, by index.
+    #[borsh(skip)]
+    parts: [PartCache; 3],
 }
 
 fn split_slot(slot: SlotId) -> (u32, usize) {
@@ -37,6 +41,12 @@ fn split_slot(slot: SlotId) -> (u32, usize) {
 }
 
 impl SlotCustomers {
+    pub fn append_encoding(&self, writer: &mut SegmentWriter) {
+        writer.append_list(&self.parts[0], &self.current, SLOTS_PER_CHUNK);
+        writer.append_map(&self.parts[1], &self.next, SLOTS_PER_CHUNK);
+        writer.append_map(&self.parts[2], &self.previous, SLOTS_PER_CHUNK);
+    }
+
     pub fn get_customer(&self, slot: SlotId) -> Option<CustomerId> {
         let (index, offset) = split_slot(slot);
         self.current.get(index as usize)?.get_customer(offset)
@@ -61,6 +71,7 @@ impl SlotCustomers {
 
     pub fn schedule_customer(&mut self, slot: SlotId, customer: Option<CustomerId>) {
         let (index, offset) = split_slot(slot);
+        self.parts[1].invalidate(index);
         let copy_chunk = || self.current.get(index as usize).cloned().unwrap_or_default();
         let CustomerChunk(customers) = self.next.entry(index).or_insert_with(copy_chunk);
         customers.resize(customers.len().max(offset + 1), NO_CUSTOMER);
@@ -70,7 +81,9 @@ impl SlotCustomers {
     /// Makes the scheduled customers effective, between two periods.
     pub fn apply_schedule(&mut self) {
         self.previous = take(&mut self.next);
+        self.parts[1..].iter_mut().for_each(PartCache::clear);
         for (&index, chunk) in &mut self.previous {
+            self.parts[0].invalidate(index);
             let index = index as usize;
             self.current.resize_with(self.current.len().max(index + 1), CustomerChunk::default);
             chunk.0.shrink_to_fit();

@@ -1,17 +1,18 @@
 //! The canonical encoding of the replicated state. It omits the genesis registry and all indexes.
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
     Amount, Checkpoint, CheckpointIndex, DecodeError, Digest, Epoch, ProviderId, Registry,
-    SnapshotSummary, decode, encode,
 };
 
 use crate::Ledger;
 use crate::checkpoint_log::CheckpointLog;
 use crate::ledger::State;
-use crate::parallel::hash_bytes;
+use crate::segment_writer::SegmentWriter;
+use crate::segments::{SegmentReader, SnapshotBytes};
 use crate::snapshot_extension::{
     StreamExtension, Version4Extension, decode_extension, encode_extension, is_extension_empty,
 };
@@ -43,11 +44,19 @@ pub enum SnapshotError {
 /// The providers whose collateral differs from their registered amount.
 type ChangedCollateral = Vec<(ProviderId, Amount)>;
 
-pub fn summarize_snapshot(bytes: &[u8]) -> SnapshotSummary {
-    SnapshotSummary { state_digest: hash_bytes(bytes), byte_count: bytes.len() as u64 }
+pub fn encode_snapshot(
+    ledger: &Ledger,
+    log: &CheckpointLog,
+    consensus_state: &[u8],
+) -> SnapshotBytes {
+    write_snapshot(ledger, log, consensus_state).expect("a SegmentWriter accepts every write")
 }
 
-pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[u8]) -> Vec<u8> {
+fn write_snapshot(
+    ledger: &Ledger,
+    log: &CheckpointLog,
+    consensus_state: &[u8],
+) -> io::Result<SnapshotBytes> {
     let market = &ledger.state.market;
     let changed_collateral: ChangedCollateral = (0..market.count_providers())
         .map(ProviderId)
@@ -61,45 +70,42 @@ pub fn encode_snapshot(ledger: &Ledger, log: &CheckpointLog, consensus_state: &[
     let has_extension = ledger.accepts_upgrades() || is_restart;
     let min_version = if is_restart { HEADERS.len() } else { 1 + usize::from(has_extension) };
     let format_version = (ledger.epoch.config().version as usize).clamp(min_version, HEADERS.len());
-    let header = HEADERS[format_version - 1];
-    // A buffer that doubles would copy the snapshot, and touch twice its size in new memory.
-    let mut bytes = Vec::with_capacity(estimate_bytes(ledger) + consensus_state.len());
-    (header, consensus_state, log)
-        .serialize(&mut bytes)
-        .and_then(|()| ledger.state.append_encoding(&mut bytes))
-        .and_then(|()| changed_collateral.serialize(&mut bytes))
-        .expect("a Vec accepts every write");
+    let (state, mut writer) =
+        (&ledger.state, SegmentWriter::new(ledger.epoch.limits(), format_version >= 5));
+    (HEADERS[format_version - 1], consensus_state, log).serialize(&mut writer)?;
+    state.append_encoding(&ledger.accounts, &mut writer)?;
+    changed_collateral.serialize(&mut writer)?;
     match has_extension {
-        true => encode_extension(&ledger.state, &mut bytes),
-        false => debug_assert!(is_extension_empty(&ledger.state)),
+        true => encode_extension(state, &mut writer)?,
+        false => debug_assert!(is_extension_empty(state)),
     }
     if format_version >= 3 {
-        bytes.extend(encode(&StreamExtension::new(&ledger.state)));
+        StreamExtension::new(state).serialize(&mut writer)?;
     }
     if format_version >= 4 {
-        bytes.extend(encode(&Version4Extension::new(&ledger.state)));
+        Version4Extension::new(state).serialize(&mut writer)?;
     }
     if format_version >= 5 {
-        let extension = (&ledger.state.version5, &market.skipped_sequences);
-        extension.serialize(&mut bytes).expect("a Vec accepts every write");
+        (&state.version5, &market.skipped_sequences).serialize(&mut writer)?;
+        state.version5.deposits.append_encoding(&mut writer);
+        state.version5.slot_customers.append_encoding(&mut writer);
+        market.append_slots(&ledger.accounts, &mut writer);
     }
-    bytes
+    Ok(writer.finish())
 }
 
-/// Returns the size of the largest parts of a snapshot: the challenges and two bitmaps of slots.
-fn estimate_bytes(ledger: &Ledger) -> usize {
-    ledger.state.challenges.estimate_bytes() + ledger.state.market.count_slots() as usize / 4
-}
-
-/// Returns the format version of a snapshot, and the bytes after its header.
-fn split_header(bytes: &[u8]) -> Option<(usize, &[u8])> {
-    let (header, body) = bytes.split_first_chunk()?;
-    Some((HEADERS.iter().position(|&known| known == header)? + 1, body))
+/// Reads the header of a snapshot, and returns its format version.
+fn read_header(reader: &mut SegmentReader) -> Option<usize> {
+    let mut header = [0; 24];
+    reader.read_exact(&mut header).ok()?;
+    Some(HEADERS.iter().position(|&known| *known == header)? + 1)
 }
 
 /// Returns the consensus state in a snapshot, without authenticating or decoding the rest.
-pub fn read_consensus_state(snapshot_bytes: &[u8]) -> Option<Vec<u8>> {
-    Vec::deserialize(&mut split_header(snapshot_bytes)?.1).ok()
+pub fn read_consensus_state(bytes: &SnapshotBytes) -> Option<Vec<u8>> {
+    let mut reader = bytes.open_reader();
+    read_header(&mut reader)?;
+    Vec::deserialize_reader(&mut reader).ok()
 }
 
 /// Returns the ledger, the log without the digest of `checkpoint`, and the consensus state.
@@ -109,7 +115,7 @@ pub fn decode_snapshot(
     epoch: Arc<Epoch>,
     registry: Arc<Registry>,
     checkpoint: &Checkpoint,
-    bytes: &[u8],
+    bytes: &SnapshotBytes,
 ) -> Result<(Ledger, CheckpointLog, Vec<u8>), SnapshotError> {
     if checkpoint.chain_id != epoch.chain_id() {
         return Err(SnapshotError::WrongChain {
@@ -117,30 +123,45 @@ pub fn decode_snapshot(
             actual: checkpoint.chain_id,
         });
     }
-    if checkpoint.snapshot != Some(summarize_snapshot(bytes)) {
+    if checkpoint.snapshot != Some(bytes.summarize(checkpoint)) {
         return Err(SnapshotError::DigestMismatch(checkpoint.index));
     }
-    let (format_version, mut unread) =
-        split_header(bytes).ok_or(SnapshotError::UnsupportedVersion)?;
+    let mut reader = bytes.open_reader();
+    let format_version = read_header(&mut reader).ok_or(SnapshotError::UnsupportedVersion)?;
+    Ok(read_state(epoch, registry, format_version, &mut reader).map_err(DecodeError::from)?)
+}
+
+fn read_state(
+    epoch: Arc<Epoch>,
+    registry: Arc<Registry>,
+    format_version: usize,
+    reader: &mut SegmentReader,
+) -> io::Result<(Ledger, CheckpointLog, Vec<u8>)> {
     let (consensus_state, log, mut state, changed_collateral): (_, _, State, ChangedCollateral) =
-        BorshDeserialize::deserialize(&mut unread).map_err(DecodeError::from)?;
+        BorshDeserialize::deserialize_reader(reader)?;
+    state.market.registry = registry;
     if format_version >= 2 {
-        decode_extension(&mut state, &mut unread).map_err(DecodeError::from)?;
+        decode_extension(&mut state, reader)?;
     }
     if format_version >= 3 {
-        let extension = StreamExtension::deserialize(&mut unread).map_err(DecodeError::from)?;
-        extension.restore_state(&mut state);
+        StreamExtension::deserialize_reader(reader)?.restore_state(&mut state);
     }
     if format_version >= 4 {
-        let extension = Version4Extension::deserialize(&mut unread).map_err(DecodeError::from)?;
-        extension.restore_state(&mut state);
+        Version4Extension::deserialize_reader(reader)?.restore_state(&mut state);
     }
-    match format_version >= 5 {
-        true => (state.version5, state.market.skipped_sequences) = decode(unread)?,
-        false => decode::<()>(unread)?,
+    let State { version5, market, .. } = &mut state;
+    let owners = if format_version >= 5 {
+        (*version5, market.skipped_sequences) = BorshDeserialize::deserialize_reader(reader)?;
+        (version5.deposits, version5.slot_customers) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        market.read_slots(reader)?
+    } else {
+        market.take_owners()
+    };
+    if !reader.is_finished() {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "bytes follow the state"));
     }
-    state.market.registry = registry;
-    let mut ledger = Ledger::from_state(epoch, state);
+    let mut ledger = Ledger::from_state(epoch, state, owners);
     for (provider, collateral) in changed_collateral {
         ledger.accounts.edit_account(provider).collateral = collateral;
     }

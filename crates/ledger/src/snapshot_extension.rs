@@ -16,41 +16,43 @@ use crate::events::EventLog;
 use crate::heartbeat_samples::HeartbeatSamples;
 use crate::ledger::State;
 use crate::market::RecentRejections;
+use crate::offers::OfferTable;
 use crate::overload::{AddedRounds, DelayedCounts, Overload, PeriodExtension, ResponseBacklog};
 use crate::provider_operations::ProviderOperations;
 use crate::quotas::Quotas;
 use crate::releases::ScheduledReleases;
 use crate::seed_chain::SeedSchedule;
+use crate::segment_writer::SegmentWriter;
 use crate::signing_keys::RotatedKeys;
 use crate::slot_customers::SlotCustomers;
 use crate::withdrawals::Withdrawals;
 
-/// Defines the encoding of the given paths from [`State`], each a field with `#[borsh(skip)]`.
-macro_rules! extension_fields {
-    ($($($name:ident).+,)*) => {
-        pub fn encode_extension(state: &State, bytes: &mut Vec<u8>) {
-            $(state$(.$name)+.serialize(bytes).expect("a Vec accepts every write");)*
-        }
-
-        pub fn decode_extension(state: &mut State, unread: &mut &[u8]) -> io::Result<()> {
-            $(state$(.$name)+ = BorshDeserialize::deserialize(unread)?;)*
-            Ok(())
-        }
-
-        /// Returns whether format 1 loses nothing of `state`.
-        pub fn is_extension_empty(state: &State) -> bool {
-            $(is_default(&state$(.$name)+))&&*
-        }
-    };
+/// Appends what format 2 adds to format 1. Format 5 has the offers elsewhere.
+pub fn encode_extension(state: &State, writer: &mut SegmentWriter) -> io::Result<()> {
+    let no_offers = OfferTable::default();
+    let offers = if writer.is_segmented() { &no_offers } else { &state.market.offers };
+    let State { upgrades, postponed_rounds, slasher, seeds, .. } = state;
+    (upgrades, postponed_rounds, &slasher.earlier_amounts, seeds, offers, &slasher.debts)
+        .serialize(writer)
 }
 
-extension_fields! {
-    upgrades,
-    postponed_rounds,
-    slasher.earlier_amounts,
-    seeds,
-    market.offers,
-    slasher.debts,
+pub fn decode_extension(state: &mut State, reader: &mut impl io::Read) -> io::Result<()> {
+    let State { upgrades, postponed_rounds, slasher, seeds, market, .. } = state;
+    (*upgrades, *postponed_rounds, slasher.earlier_amounts, *seeds, market.offers, slasher.debts) =
+        BorshDeserialize::deserialize_reader(reader)?;
+    Ok(())
+}
+
+/// Returns whether format 1 loses nothing of `state`.
+pub fn is_extension_empty(
+    State { upgrades, postponed_rounds, slasher, seeds, market, .. }: &State,
+) -> bool {
+    is_default(upgrades)
+        && is_default(postponed_rounds)
+        && is_default(&slasher.earlier_amounts)
+        && is_default(seeds)
+        && is_default(&market.offers)
+        && is_default(&slasher.debts)
 }
 
 fn is_default<T: BorshSerialize + Default>(value: &T) -> bool {
@@ -123,6 +125,8 @@ impl Version4Extension {
 /// The state that exists from protocol version 5 on. Format 5 appends it to format 4.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Version5State {
+    /// It follows the other fields, in parts.
+    #[borsh(skip)]
     pub deposits: CreditedDeposits,
     pub period_extension: PeriodExtension,
     pub heartbeat_samples: Arc<HeartbeatSamples>,
@@ -142,6 +146,8 @@ pub struct Version5State {
     pub releases: ScheduledReleases,
     pub withdrawals: Withdrawals,
     pub events: EventLog,
+    /// It follows `deposits`.
+    #[borsh(skip)]
     pub slot_customers: SlotCustomers,
     pub quotas: Quotas,
     /// The sequence numbers of the refunded slashes.

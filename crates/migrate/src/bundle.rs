@@ -25,7 +25,7 @@ pub struct Bundle {
     /// Those of protocol version 4. They can only make a validator refuse.
     pub cutoffs: Vec<Cutoff>,
     /// A certified snapshot, unless the replay starts at genesis.
-    pub snapshot: Option<(CertifiedCheckpoint, Vec<u8>)>,
+    pub snapshot: Option<(CertifiedCheckpoint, proofledger_ledger::SnapshotBytes)>,
     /// The commits from the snapshot through that of `certified`, which authenticates them.
     pub commits: Vec<Arc<Commit>>,
     pub certified: Option<CertifiedCheckpoint>,

@@ -27,7 +27,7 @@ pub struct ClosedPeriod {
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct SnapshotSummary {
-    /// BLAKE3 of the snapshot bytes.
+    /// The Merkle root of the snapshot's segments. Before protocol version 5, BLAKE3 of its bytes.
     pub state_digest: Digest,
     pub byte_count: u64,
 }

@@ -79,6 +79,8 @@ define_limits! {
     offers: offers_per_provider..=1 << 22,
     /// The slashes of one record. Further certified misses are slashed after the next checkpoint.
     slashes_per_checkpoint: 1..=1 << 20,
+    /// The slots or challenges in one part of a snapshot, and the bytes from which a part is a segment.
+    segment_items: 16..=1 << 15,
     /// The uncertified own checkpoints, and the votes of one author. A later certificate covers a
     /// dropped one. The minimum exceeds the checkpoints that close while one is being certified.
     pending_checkpoints: 32..=256,

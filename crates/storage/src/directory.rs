@@ -31,6 +31,8 @@ pub const RESTART_EXTENSION: &str = "restart";
 pub const SEGMENT_EXTENSION: &str = "segment";
 pub const SYNCED_END_EXTENSION: &str = "synced";
 pub const SNAPSHOT_EXTENSION: &str = "snapshot";
+/// That of a snapshot's segment.
+pub const STATE_EXTENSION: &str = "state";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
 const PARTIAL_EXTENSION: &str = "partial";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
@@ -268,6 +270,7 @@ impl Directory {
             SEGMENT_EXTENSION,
             SYNCED_END_EXTENSION,
             SNAPSHOT_EXTENSION,
+            STATE_EXTENSION,
             HANDOVER_EXTENSION,
             CUTOFFS_EXTENSION,
             RESTART_EXTENSION,

@@ -1,25 +1,25 @@
-//! Snapshot files: a header record, then the state in records of equal length.
+//! Snapshot files. One lists the segments of a snapshot, and each segment has a file of its own, which all
+//! snapshots with that segment share.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
-use proofledger_types::{CertifiedCheckpoint, CheckpointIndex};
-use proofledger_validator::{Snapshot, SnapshotPins};
+use proofledger_types::{CertifiedCheckpoint, CheckpointIndex, decode};
+use proofledger_validator::{Segment, SegmentRef, Snapshot, SnapshotBytes, SnapshotPins};
 
-use crate::directory::{Directory, SNAPSHOT_EXTENSION};
-use crate::error::Result;
+use crate::directory::{Directory, SNAPSHOT_EXTENSION, STATE_EXTENSION};
+use crate::error::{Result, access_path};
 use crate::pacing::Pacing;
-use crate::record_file::{HEADER_BYTES, RecordWriter};
+use crate::record_file::RecordWriter;
 
 /// The previous snapshot is kept too, so that a download can start after its checkpoint was sent.
 const RETAINED_COUNT: usize = 2;
 /// One save removes at most this many snapshots, and later saves the rest. Each removal can take
 /// seconds, and faulty peers can release all their pins at once.
 const MAX_REMOVAL_COUNT: usize = 5;
-const CHUNK_BYTES: usize = 256 << 10;
-/// A chunk is encoded with its length.
-const CHUNK_RECORD_BYTES: usize = HEADER_BYTES + size_of::<u32>() + CHUNK_BYTES;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Priority {
@@ -29,116 +29,201 @@ pub enum Priority {
     Background,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+/// The first record of a snapshot file.
+#[derive(BorshSerialize)]
 struct Header {
     certified: CertifiedCheckpoint,
     byte_count: u64,
+    /// Each segment with the number of its file. The directories of earlier releases lack this field, and
+    /// have the state in the following records.
+    segments: Vec<(SegmentRef, u64)>,
+}
+
+impl BorshDeserialize for Header {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let ((certified, byte_count), mut rest) =
+            (BorshDeserialize::deserialize_reader(reader)?, Vec::new());
+        reader.read_to_end(&mut rest)?;
+        let segments =
+            if rest.is_empty() { Vec::new() } else { decode(&rest).map_err(io::Error::other)? };
+        Ok(Self { certified, byte_count, segments })
+    }
+}
+
+impl Header {
+    fn get_index(&self) -> CheckpointIndex {
+        self.certified.checkpoint.index
+    }
+
+    fn list_segments(&self) -> Vec<SegmentRef> {
+        self.segments.iter().map(|&(segment, _)| segment).collect()
+    }
 }
 
 pub struct Snapshots {
     directory: Arc<Directory>,
-    /// The checkpoints of the stored snapshots, in ascending order. A reader of a file holds the
-    /// lock, because removal truncates the file.
-    stored: RwLock<Vec<CertifiedCheckpoint>>,
+    /// In ascending order. A reader of a file holds the lock, so that no save removes the file.
+    stored: RwLock<Vec<Header>>,
+    /// A save removes the segment files that no stored snapshot lists, which another save may be writing.
+    save_lock: Mutex<()>,
     /// Pinned snapshots are kept too, so that a download can outlast the interval between snapshots.
     pub pins: Mutex<SnapshotPins>,
 }
 
 impl Snapshots {
     pub fn open(directory: Arc<Directory>) -> Result<Self> {
-        let stored = directory.list_files(SNAPSHOT_EXTENSION)?.into_iter().map(|index| {
-            Ok(directory
-                .open_file(index, SNAPSHOT_EXTENSION)?
-                .read_record::<Header>(0)?
-                .0
-                .certified)
-        });
+        let read_header =
+            |index| Ok(directory.open_file(index, SNAPSHOT_EXTENSION)?.read_record(0)?.0);
+        let stored = directory.list_files(SNAPSHOT_EXTENSION)?.into_iter().map(read_header);
         let stored = RwLock::new(stored.collect::<Result<_>>()?);
         let pins = Mutex::new(SnapshotPins::new(directory.get_file_seed(0)));
-        Ok(Self { stored, directory, pins })
+        Ok(Self { stored, directory, save_lock: Mutex::new(()), pins })
     }
 
     /// It does not queue behind a save, which can wait for a read on a hung disk.
     pub fn get_latest_checkpoint(&self) -> Option<CertifiedCheckpoint> {
-        self.stored.read_recursive().last().cloned()
+        self.stored.read_recursive().last().map(|header| header.certified.clone())
     }
 
     /// Saves `snapshot` durably, unless it or a newer one is stored.
     pub fn save_snapshot(&self, snapshot: &Snapshot, priority: Priority) -> Result<()> {
-        let index = snapshot.certified.checkpoint.index;
-        if self.stored.read().last().is_some_and(|latest| latest.checkpoint.index >= index) {
+        let (_guard, index) = (self.save_lock.lock(), snapshot.certified.checkpoint.index);
+        if self.stored.read().last().is_some_and(|latest| latest.get_index() >= index) {
             return Ok(());
         }
+        let header = Header {
+            certified: snapshot.certified.clone(),
+            byte_count: snapshot.bytes.count_bytes() as u64,
+            segments: self.write_segments(&snapshot.bytes, priority)?,
+        };
         let path = self.directory.get_file_path(index.0, SNAPSHOT_EXTENSION);
-        self.directory.create_file(&path, |path| {
-            let mut writer = RecordWriter::open(path, self.directory.get_file_seed(index.0), 0)?;
-            write_records(&mut writer, snapshot, priority)?;
-            self.directory.add_written_bytes(writer.get_offset());
-            Ok(())
-        })?;
+        self.directory.create_file(&path, |path| self.write_record(path, index.0, &header))?;
         // Free space only raises the limit on pins, so a failure to measure it must not stop the node.
         let free_bytes = self.directory.measure_free_bytes().unwrap_or(0) as usize;
         let obsolete: Vec<_> = {
             let mut stored = self.stored.write();
-            stored.push(snapshot.certified.clone());
-            // An install on the log thread can overtake a save on the archive thread.
-            stored.sort_by_key(|certified| certified.checkpoint.index);
+            let older = stored.iter().map(Header::list_segments);
+            let unshared_bytes = SnapshotPins::count_unshared_bytes(older, &header.list_segments());
+            stored.push(header);
             let obsolete_count = stored.len().saturating_sub(RETAINED_COUNT);
             let mut pins = self.pins.lock();
-            pins.record_save(
-                stored[obsolete_count].checkpoint.index,
-                snapshot.bytes.len(),
-                free_bytes,
-            );
-            let obsolete = stored.extract_if(..obsolete_count, |certified| {
-                !pins.is_pinned(certified.checkpoint.index)
-            });
-            obsolete.take(MAX_REMOVAL_COUNT).map(|certified| certified.checkpoint.index).collect()
+            pins.record_save(stored[obsolete_count].get_index(), unshared_bytes, free_bytes);
+            let obsolete =
+                stored.extract_if(..obsolete_count, |old| !pins.is_pinned(old.get_index()));
+            obsolete.take(MAX_REMOVAL_COUNT).map(|old| old.get_index()).collect()
         };
-        obsolete
-            .into_iter()
-            .try_for_each(|index| self.directory.remove_file(index.0, SNAPSHOT_EXTENSION))
+        for index in obsolete {
+            self.directory.remove_file(index.0, SNAPSHOT_EXTENSION)?;
+        }
+        self.remove_unlisted_segments(priority)
     }
 
-    pub fn read_bytes(
+    /// Makes the segments that no stored snapshot has durable. Returns each segment with its file.
+    fn write_segments(
         &self,
-        index: CheckpointIndex,
-        offset: u64,
-        max_bytes: usize,
-    ) -> Result<Option<Vec<u8>>> {
+        bytes: &SnapshotBytes,
+        priority: Priority,
+    ) -> Result<Vec<(SegmentRef, u64)>> {
+        let mut numbers = BTreeMap::from_iter(self.list_stored_segments());
+        let mut next_number = numbers.values().max().map_or(0, |last| last + 1);
+        let mut new_files = Vec::new();
+        let segments = bytes.0.iter().map(|segment| {
+            let number = numbers.entry(segment.reference()).or_insert_with(|| {
+                new_files.push((next_number, segment));
+                next_number += 1;
+                next_number - 1
+            });
+            (segment.reference(), *number)
+        });
+        let segments = segments.collect();
+        run_paced(&new_files, priority, |&(number, segment)| {
+            let path = self.directory.get_file_path(number, STATE_EXTENSION);
+            self.write_record(path, number, &segment.bytes()[..])
+        })?;
+        self.directory.sync_entries().map(|()| segments)
+    }
+
+    fn write_record(
+        &self,
+        path: std::path::PathBuf,
+        number: u64,
+        record: &(impl BorshSerialize + ?Sized),
+    ) -> Result<()> {
+        let mut writer = RecordWriter::open(path, self.directory.get_file_seed(number), 0)?;
+        writer.append_record(record)?;
+        self.directory.add_written_bytes(writer.get_offset());
+        writer.sync_records()
+    }
+
+    fn list_stored_segments(&self) -> Vec<(SegmentRef, u64)> {
+        self.stored.read().iter().flat_map(|header| &header.segments).copied().collect()
+    }
+
+    /// Also removes the files that a crash has left.
+    fn remove_unlisted_segments(&self, priority: Priority) -> Result<()> {
+        let listed =
+            BTreeSet::from_iter(self.list_stored_segments().into_iter().map(|(_, number)| number));
+        let mut numbers = self.directory.list_files(STATE_EXTENSION)?;
+        numbers.retain(|number| !listed.contains(number));
+        run_paced(&numbers, priority, |&number| {
+            let path = self.directory.get_file_path(number, STATE_EXTENSION);
+            access_path(&path, || std::fs::remove_file(&path))
+        })
+    }
+
+    pub fn list_segments(&self, index: CheckpointIndex) -> Option<Vec<SegmentRef>> {
+        self.stored
+            .read()
+            .iter()
+            .find(|header| header.get_index() == index)
+            .map(Header::list_segments)
+    }
+
+    pub fn read_segment(&self, index: CheckpointIndex, position: u32) -> Result<Option<Vec<u8>>> {
         let stored = self.stored.read();
-        if stored.iter().all(|certified| certified.checkpoint.index != index) {
-            return Ok(None);
+        let header = stored.iter().find(|header| header.get_index() == index);
+        let segment = header.and_then(|header| header.segments.get(position as usize));
+        segment.map(|&(_, number)| self.read_segment_file(number)).transpose()
+    }
+
+    fn read_segment_file(&self, number: u64) -> Result<Vec<u8>> {
+        Ok(self.directory.open_file(number, STATE_EXTENSION)?.read_record(0)?.0)
+    }
+
+    /// Reads the latest snapshot, in the format of any release.
+    pub fn read_latest(&self) -> Result<Option<Snapshot>> {
+        let stored = self.stored.read();
+        let Some(header) = stored.last() else { return Ok(None) };
+        let segments = header
+            .segments
+            .iter()
+            .map(|&(_, number)| self.read_segment_file(number).map(Segment::new));
+        let mut bytes = SnapshotBytes(segments.collect::<Result<_>>()?);
+        if header.segments.is_empty() {
+            let file = self.directory.open_file(header.get_index().0, SNAPSHOT_EXTENSION)?;
+            let (mut state, mut offset) = (Vec::new(), file.read_record::<Header>(0)?.1);
+            while (state.len() as u64) < header.byte_count {
+                let chunk: Vec<u8>;
+                (chunk, offset) = file.read_record(offset)?;
+                state.extend(chunk);
+            }
+            bytes = state.into();
         }
-        let file = self.directory.open_file(index.0, SNAPSHOT_EXTENSION)?;
-        let (Header { byte_count, .. }, header_end) = file.read_record(0)?;
-        let mut position = offset.min(byte_count) as usize;
-        let end = position.saturating_add(max_bytes).min(byte_count as usize);
-        let mut bytes = Vec::with_capacity(end - position);
-        while position < end {
-            let record_offset = header_end + (position / CHUNK_BYTES * CHUNK_RECORD_BYTES) as u64;
-            let chunk: Vec<u8> = file.read_record(record_offset)?.0;
-            let rest = &chunk[position % CHUNK_BYTES..];
-            bytes.extend_from_slice(&rest[..rest.len().min(end - position)]);
-            position += rest.len();
-        }
-        Ok(Some(bytes))
+        Ok(Some(Snapshot { certified: header.certified.clone(), bytes }))
     }
 }
 
-fn write_records(writer: &mut RecordWriter, snapshot: &Snapshot, priority: Priority) -> Result<()> {
-    let Snapshot { certified, bytes } = snapshot;
-    writer
-        .append_record(&Header { certified: certified.clone(), byte_count: bytes.len() as u64 })?;
-    let pacing = Pacing::new(bytes.len() as u64, CHUNK_BYTES as u64);
-    for (position, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
-        let starts_step = (position * CHUNK_BYTES).is_multiple_of(pacing.step_bytes as usize);
-        if priority == Priority::Background && position > 0 && starts_step {
-            pacing.run_step(|| writer.sync_records())?;
+fn run_paced<T>(files: &[T], priority: Priority, access: impl Fn(&T) -> Result<()>) -> Result<()> {
+    let pacing = Pacing::new(files.len() as u64, 1);
+    let mut steps = files.chunks(pacing.step_bytes as usize).peekable();
+    while let Some(step) = steps.next() {
+        let run_step = || step.iter().try_for_each(&access);
+        match priority == Priority::Background && steps.peek().is_some() {
+            true => pacing.run_step(run_step)?,
+            false => run_step()?,
         }
-        writer.append_record(chunk)?;
     }
-    writer.sync_records()
+    Ok(())
 }
 
 /// The guard stands for a read on a hung disk. A node asks for the latest checkpoint while it exits.

@@ -190,10 +190,8 @@ fn read_latest_snapshot(
     directory: &Arc<Directory>,
     handovers: &[Handover],
 ) -> Result<Option<Snapshot>> {
-    let snapshots = Snapshots::open(directory.clone())?;
-    if let Some(certified) = snapshots.get_latest_checkpoint() {
-        let bytes = snapshots.read_bytes(certified.checkpoint.index, 0, usize::MAX)?;
-        return Ok(bytes.map(|bytes| Snapshot { certified, bytes }));
+    if let Some(snapshot) = Snapshots::open(directory.clone())?.read_latest()? {
+        return Ok(Some(snapshot));
     }
     Ok(read_pending_restart(directory)?.and_then(|PendingRestart { record, snapshot_bytes }| {
         let certified = find_handover(handovers, &record.checkpoint)?.certified.clone();

@@ -13,7 +13,7 @@ use proofledger_types::{
 };
 use proofledger_validator::{
     ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory,
-    PendingRestart, Snapshot, Store, StoreError, StoreResult,
+    PendingRestart, SegmentRef, Snapshot, Store, StoreError, StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
@@ -315,13 +315,20 @@ impl Store for Storage {
         Ok(self.snapshots.get_latest_checkpoint())
     }
 
-    fn read_snapshot_bytes(
+    fn read_snapshot(&self) -> StoreResult<Option<Snapshot>> {
+        Ok(self.snapshots.read_latest()?)
+    }
+
+    fn list_snapshot_segments(&self, index: CheckpointIndex) -> Option<Vec<SegmentRef>> {
+        self.snapshots.list_segments(index)
+    }
+
+    fn read_snapshot_segment(
         &self,
         index: CheckpointIndex,
-        offset: u64,
-        max_bytes: usize,
+        position: u32,
     ) -> StoreResult<Option<Vec<u8>>> {
-        Ok(self.snapshots.read_bytes(index, offset, max_bytes)?)
+        Ok(self.snapshots.read_segment(index, position)?)
     }
 
     fn set_snapshot_pin(&self, peer: ValidatorId, index: Option<CheckpointIndex>) {

@@ -172,6 +172,10 @@ impl CatchUp {
         self.downloader.set_connected(peer, is_connected);
     }
 
+    pub fn set_own_snapshot(&mut self, bytes: crate::SnapshotBytes) {
+        self.snapshot.set_own_snapshot(bytes);
+    }
+
     /// Notes the size of the fragments that the next commit orders.
     pub fn record_payload(&mut self, byte_count: usize) {
         self.snapshot.record_payload(byte_count);
@@ -200,6 +204,7 @@ impl CatchUp {
     }
 
     pub fn inherit_backfill(&mut self, previous: Self) {
+        self.snapshot.inherit_own_snapshot(previous.snapshot);
         self.backfill = previous.backfill;
         self.backfill.cancel_search();
     }
@@ -240,10 +245,15 @@ impl CatchUp {
             BlobId::SnapshotCheckpoint => {
                 self.snapshot.handle_checkpoint(&self.chain, &bytes, self.progress.0)
             }
-            BlobId::Snapshot(_) => self
-                .snapshot
-                .handle_state(&self.chain, bytes)
-                .inspect(|()| self.downloader.reset_latencies()),
+            BlobId::Segment(index, position) => {
+                let byte_count = bytes.len();
+                let outcome = self.snapshot.handle_segment(&self.chain, (index, position), bytes);
+                self.downloader.record_segment(peer, outcome.map(|()| byte_count));
+                if self.snapshot.is_downloaded() {
+                    self.downloader.reset_latencies();
+                }
+                outcome
+            }
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
                 self.backfill.handle_blob(&self.chain, (self.epoch.committee(), peer), blob, &bytes)
             }
@@ -334,9 +344,7 @@ impl CatchUp {
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         self.snapshot.set_claimed_index(self.network.snapshot_commit_index, prefers_snapshot);
-        let mut blobs = Vec::from_iter(
-            self.snapshot.plan_blob(complete, prefers_snapshot || are_commits_overdue),
-        );
+        let mut blobs = self.snapshot.plan_blobs(complete, prefers_snapshot || are_commits_overdue);
         self.needs_commits_too &= prefers_snapshot;
         if !needs_snapshot && (!prefers_snapshot || is_stalled || self.needs_commits_too) {
             blobs.extend(self.commits.plan_blobs(link));
@@ -349,7 +357,7 @@ impl CatchUp {
             BlobId::Commits { start, count } => {
                 claims[peer.to_usize()].last_commit_index >= start + u64::from(count) - 1
             }
-            BlobId::SnapshotCheckpoint | BlobId::Snapshot(_) => {
+            BlobId::SnapshotCheckpoint | BlobId::Segment(..) => {
                 claims[peer.to_usize()].snapshot_commit_index > complete
             }
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => !asked_peers.contains(&peer),

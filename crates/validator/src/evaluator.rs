@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use proofledger_consensus::{Commit, CommitState};
 use proofledger_ledger::{
-    Certifier, Divergence, Executor, OrderedCommit, SharedLedger, StatusView,
+    Certifier, Divergence, Executor, OrderedCommit, SharedLedger, SnapshotBytes, StatusView,
 };
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
@@ -76,6 +76,8 @@ pub enum EvaluatorReport {
     Certified(Certificate),
     /// The certificate of this checkpoint has been ordered.
     Settled(CheckpointIndex),
+    /// The state of the latest certified snapshot, whose segments a download of a later one can skip.
+    Snapshot(SnapshotBytes),
     /// The closing checkpoint of the epoch is certified.
     Handover(Arc<Handover>),
     /// The result of [`EvaluatorInput::CheckPromise`].
@@ -125,7 +127,7 @@ struct Unsettled {
     checkpoint: Checkpoint,
     closed_round: Round,
     statuses: Option<Arc<StatusView>>,
-    snapshot: Option<Vec<u8>>,
+    snapshot: Option<SnapshotBytes>,
 }
 
 pub struct Evaluator {
@@ -358,7 +360,7 @@ impl Evaluator {
     fn install_state(
         &mut self,
         checkpoint: &Checkpoint,
-        bytes: &[u8],
+        bytes: &SnapshotBytes,
     ) -> Result<Arc<StatusView>, FatalError> {
         self.set_epoch(checkpoint.get_epoch())?;
         let (consensus_state, statuses) =
@@ -389,6 +391,7 @@ impl Evaluator {
         self.effects.push(EvaluatorEffect::PublishView(Arc::new(view)));
         self.effects.push(EvaluatorEffect::ResetStreams);
         self.send_report(EvaluatorReport::Settled(checkpoint.index));
+        self.send_report(EvaluatorReport::Snapshot(bytes.clone()));
         self.report_handover(certified);
         self.report_evaluated(Vec::new());
         Ok(())
@@ -412,7 +415,7 @@ impl Evaluator {
     }
 
     /// Keeps the state at the newest checkpoint until a certificate covers it.
-    fn retain_state(&mut self, statuses: Arc<StatusView>, snapshot: Option<Vec<u8>>) {
+    fn retain_state(&mut self, statuses: Arc<StatusView>, snapshot: Option<SnapshotBytes>) {
         let newest = self.unsettled.back_mut().expect("a status view belongs to a checkpoint");
         (newest.statuses, newest.snapshot) = (Some(statuses), snapshot);
         let retained = self.unsettled.iter_mut().rev().filter(|entry| entry.statuses.is_some());
@@ -453,6 +456,7 @@ impl Evaluator {
         }
         if let Some((position, bytes)) = newest_snapshot {
             let snapshot = Arc::new(Snapshot { certified: certify_entry(position), bytes });
+            self.send_report(EvaluatorReport::Snapshot(snapshot.bytes.clone()));
             self.report_handover(&snapshot.certified);
             self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::SaveSnapshot(snapshot)));
         }

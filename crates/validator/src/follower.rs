@@ -104,6 +104,7 @@ impl Follower {
         core.order = evaluator.payload_order().clone();
         core.consensus.set_commit_limit(evaluator.get_commit_limit());
         core.restart_votes = RestartVotes::new(evaluator.get_manifest());
+        core.catch_up.set_own_snapshot(replay.own_snapshot.clone());
         if let Some(checkpoint) = &replay.start_checkpoint {
             for gap in store.read_history_gaps()? {
                 core.catch_up.add_history_gap(gap, checkpoint);

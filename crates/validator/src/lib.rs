@@ -49,6 +49,7 @@ pub use message::*;
 pub use outage_detector::{ApiObservation, OutageHistory, ProbeScope};
 pub use peer_budget::PeerUsage;
 pub use peer_budget::cost::estimate_answer_bytes;
+pub use proofledger_ledger::{Segment, SegmentRef, SnapshotBytes};
 pub use sequence_state::SequenceState;
 pub use sequencer::{Effect, Sequencer};
 pub use startup::{Config, FollowerConfig, restore, restore_follower};

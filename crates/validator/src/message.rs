@@ -168,23 +168,15 @@ pub struct RecoveryAnswer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum BlobId {
     /// Items of type `Commit`.
-    Commits {
-        start: CommitIndex,
-        count: u32,
-    },
-    /// The `CertifiedCheckpoint` of the latest snapshot.
+    Commits { start: CommitIndex, count: u32 },
+    /// The `CertifiedCheckpoint` of the latest snapshot, and its `Vec<SegmentRef>`.
     SnapshotCheckpoint,
-    Snapshot(CheckpointIndex),
+    /// The segment at a position of the snapshot of a checkpoint.
+    Segment(CheckpointIndex, u32),
     /// Items of type `(Checkpoint, Option<Certificate>)`.
-    Checkpoints {
-        start: CheckpointIndex,
-        count: u32,
-    },
+    Checkpoints { start: CheckpointIndex, count: u32 },
     /// Items of type `CheckpointRecord`.
-    Records {
-        start: CheckpointIndex,
-        count: u32,
-    },
+    Records { start: CheckpointIndex, count: u32 },
 }
 
 /// A request that [`crate::serve_request`] can answer from disk.

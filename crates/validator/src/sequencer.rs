@@ -139,6 +139,7 @@ impl<Ticket> Sequencer<Ticket> {
                     proposer.handle_evaluated(&evaluated);
                 }
             }
+            EvaluatorReport::Snapshot(bytes) => self.follower.set_own_snapshot(bytes),
             EvaluatorReport::Handover(handover) => {
                 self.handle_handovers(now, None, from_ref(&handover))
             }

@@ -15,7 +15,7 @@ use crate::follower::Follower;
 use crate::proposer::{Proposer, VoteOutbox};
 use crate::{
     CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    FatalError, Sequencer, Snapshot, Store, StoreResult,
+    FatalError, Sequencer, Store, StoreResult,
 };
 
 /// The identity and the local settings of a validator. No setting can affect a verdict.
@@ -95,6 +95,7 @@ pub(crate) struct Replay {
     outbox: VoteOutbox,
     /// That of the snapshot or the applied manifest from which the replay has started.
     pub start_checkpoint: Option<Checkpoint>,
+    pub own_snapshot: crate::SnapshotBytes,
     /// The summaries of the commits that were logged but not evaluated.
     pub new_summaries: Vec<CommitSummary>,
     /// A closing snapshot can become durable before its handover does.
@@ -175,6 +176,9 @@ fn replay_log(
                 EvaluatorEffect::Report(EvaluatorReport::Handover(handover)) => {
                     replay.handover = Some(handover);
                 }
+                EvaluatorEffect::Report(EvaluatorReport::Snapshot(bytes)) => {
+                    replay.own_snapshot = bytes
+                }
                 EvaluatorEffect::Report(report) => {
                     replay.outbox.handle_report(&report, 0, evaluator.epoch().limits())
                 }
@@ -184,10 +188,8 @@ fn replay_log(
         Ok::<_, FatalError>(ignored)
     };
 
-    if let Some(certified) = store.read_snapshot_checkpoint()? {
-        let bytes = store.read_snapshot_bytes(certified.checkpoint.index, 0, usize::MAX)?;
-        replay.start_checkpoint = Some(certified.checkpoint.clone());
-        let snapshot = Snapshot { certified, bytes: bytes.unwrap_or_default() };
+    if let Some(snapshot) = store.read_snapshot()? {
+        replay.start_checkpoint = Some(snapshot.certified.checkpoint.clone());
         evaluate_input(&mut evaluator, EvaluatorInput::Snapshot(Arc::new(snapshot)))?;
     } else if let Some(restart) = store.read_pending_restart()? {
         replay.start_checkpoint = Some(restart.record.checkpoint.clone());

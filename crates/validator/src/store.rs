@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{BlockEnvelope, Commit};
+use proofledger_ledger::{SegmentRef, SnapshotBytes};
 use proofledger_types::api::CertificateTiming;
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
@@ -30,7 +31,7 @@ pub struct CommitSummary {
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     pub certified: CertifiedCheckpoint,
-    pub bytes: Vec<u8>,
+    pub bytes: SnapshotBytes,
 }
 
 /// A restart manifest without its certificate, as `migrate apply` or `recover apply` stores it.
@@ -39,7 +40,7 @@ pub struct PendingRestart {
     /// It closes the epoch of the directory's last handover.
     pub record: CheckpointRecord,
     /// The converted state, which the record's checkpoint authenticates.
-    pub snapshot_bytes: Vec<u8>,
+    pub snapshot_bytes: SnapshotBytes,
 }
 
 /// A fragment that a witness has received from its author.
@@ -210,13 +211,17 @@ pub trait Store {
     /// Returns the checkpoint of the latest snapshot.
     fn read_snapshot_checkpoint(&self) -> StoreResult<Option<CertifiedCheckpoint>>;
 
-    /// Returns up to `max_bytes` of [`Snapshot::bytes`] from `offset`, which may be past the end.
-    /// The snapshot before the latest must stay readable.
-    fn read_snapshot_bytes(
+    /// Returns the latest snapshot.
+    fn read_snapshot(&self) -> StoreResult<Option<Snapshot>>;
+
+    /// Returns the segments of snapshot `index`. The snapshot before the latest must stay readable.
+    fn list_snapshot_segments(&self, index: CheckpointIndex) -> Option<Vec<SegmentRef>>;
+
+    /// Returns the bytes of the segment at `position` of that list.
+    fn read_snapshot_segment(
         &self,
         index: CheckpointIndex,
-        offset: u64,
-        max_bytes: usize,
+        position: u32,
     ) -> StoreResult<Option<Vec<u8>>>;
 
     /// Keeps snapshot `index` readable while `peer` downloads it, as [`crate::SnapshotPins`] specifies.

@@ -14,8 +14,8 @@ use proofledger_types::{
     decode, encode,
 };
 use proofledger_validator::{
-    CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory, PendingRestart, Snapshot,
-    SnapshotPins, Store, StoreResult,
+    CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory, PendingRestart,
+    SegmentRef, Snapshot, SnapshotPins, Store, StoreResult,
 };
 use rand::RngExt;
 
@@ -249,10 +249,20 @@ impl Disk {
         self.get_snapshot_checkpoint().or(applied)
     }
 
+    fn iter_snapshots(&self) -> impl Iterator<Item = &Arc<Snapshot>> {
+        self.snapshot.iter().chain(&self.previous_snapshot).chain(&self.pinned_snapshots)
+    }
+
+    fn find_snapshot(&self, index: CheckpointIndex) -> Option<&Arc<Snapshot>> {
+        self.iter_snapshots().find(|stored| stored.certified.checkpoint.index == index)
+    }
+
     fn save_snapshot(&mut self, snapshot: Arc<Snapshot>) {
         let index = snapshot.certified.checkpoint.index;
         if self.get_snapshot_checkpoint().is_none_or(|stored| stored.index < index) {
-            let byte_count = snapshot.bytes.len();
+            let older = self.iter_snapshots().map(|old| old.bytes.list_segments());
+            let byte_count =
+                SnapshotPins::count_unshared_bytes(older, &snapshot.bytes.list_segments());
             self.pinned_snapshots.extend(self.previous_snapshot.take());
             self.previous_snapshot = self.snapshot.replace(snapshot);
             let pins = self.snapshot_pins.get_mut();
@@ -427,19 +437,22 @@ impl Store for Disk {
         Ok(self.snapshot.as_ref().map(|snapshot| snapshot.certified.clone()))
     }
 
-    fn read_snapshot_bytes(
+    fn read_snapshot(&self) -> StoreResult<Option<Snapshot>> {
+        Ok(self.snapshot.as_deref().cloned())
+    }
+
+    fn list_snapshot_segments(&self, index: CheckpointIndex) -> Option<Vec<SegmentRef>> {
+        Some(self.find_snapshot(index)?.bytes.list_segments())
+    }
+
+    fn read_snapshot_segment(
         &self,
         index: CheckpointIndex,
-        offset: u64,
-        max_bytes: usize,
+        position: u32,
     ) -> StoreResult<Option<Vec<u8>>> {
-        let mut snapshots =
-            self.snapshot.iter().chain(&self.previous_snapshot).chain(&self.pinned_snapshots);
-        let snapshot = snapshots.find(|stored| stored.certified.checkpoint.index == index);
-        Ok(snapshot.map(|stored| {
-            let rest = stored.bytes.get(offset as usize..).unwrap_or_default();
-            rest[..rest.len().min(max_bytes)].to_vec()
-        }))
+        let segment =
+            self.find_snapshot(index).and_then(|stored| stored.bytes.0.get(position as usize));
+        Ok(segment.map(|segment| segment.bytes().to_vec()))
     }
 
     fn set_snapshot_pin(&self, peer: ValidatorId, index: Option<CheckpointIndex>) {

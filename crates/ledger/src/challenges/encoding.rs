@@ -11,14 +11,15 @@ use proofledger_types::{
 use super::openings::{Openings, Target};
 use super::replay_set::ReplaySet;
 use super::{ChallengeBatch, ChallengeQueue, Member};
-use crate::packing::{append_records, read_records};
+use crate::packing::{append_queue, read_queue};
+use crate::segment_writer::SegmentWriter;
 
 /// Starts the format of protocol version 2. Version 1 has the number of challenges there, which is far lower.
 const FORMAT_MARKER: u32 = u32::MAX;
 /// Starts the format of protocol version 3, which packs the same fields.
 const PACKED_MARKER: u32 = u32::MAX - 1;
-/// A packed member, an opening of its own and a request with a random nonce, in a large market.
-const CHALLENGE_BYTES: usize = 5 + 18 + 17;
+/// Starts the format of protocol version 5, which packs them in parts.
+const SEGMENTED_MARKER: u32 = u32::MAX - 2;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct ChallengeV1 {
@@ -44,10 +45,10 @@ impl BorshDeserialize for ChallengeQueue {
         let mut queue = Self { needs_current_format: true, ..Self::default() };
         let Self { members, first_id, closed_end, batches, openings, requests, .. } = &mut queue;
         match u32::deserialize_reader(reader)? {
-            PACKED_MARKER => {
-                *members = read_records(reader, Member::from_fields)?.into();
+            marker @ (PACKED_MARKER | SEGMENTED_MARKER) => {
+                *members = read_queue(reader, marker == SEGMENTED_MARKER, Member::from_fields)?;
                 (*first_id, *closed_end, *batches) = BorshDeserialize::deserialize_reader(reader)?;
-                *openings = Openings::read_packed(reader)?;
+                *openings = Openings::read_packed(reader, marker == SEGMENTED_MARKER)?;
                 *requests = ReplaySet::read_packed(reader)?;
             }
             FORMAT_MARKER => {
@@ -81,27 +82,24 @@ pub struct ChallengeTimes {
 }
 
 impl ChallengeQueue {
-    pub fn append_encoding(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
+    pub fn append_encoding(&self, writer: &mut SegmentWriter) -> io::Result<()> {
         let Self { members, first_id, closed_end, batches, openings, requests, .. } = self;
         if self.has_timing {
-            PACKED_MARKER.serialize(bytes)?;
-            append_records(bytes, members.len(), |index| members[index].to_fields());
-            (first_id, closed_end, batches).serialize(bytes)?;
-            openings.append_packed(bytes)?;
-            requests.append_packed(bytes);
+            if writer.is_segmented() { SEGMENTED_MARKER } else { PACKED_MARKER }
+                .serialize(writer)?;
+            let keys = (first_id.0, members.len());
+            append_queue(writer, &self.member_parts, keys, |index| members[index].to_fields());
+            (first_id, closed_end, batches).serialize(writer)?;
+            openings.append_packed(writer)?;
+            requests.append_packed(writer);
             Ok(())
         } else if self.needs_current_format {
             (FORMAT_MARKER, members, first_id, closed_end, batches, openings, requests)
-                .serialize(bytes)
+                .serialize(writer)
         } else {
-            self.write_version_1(bytes)?;
-            requests.serialize(bytes)
+            self.write_version_1(&mut writer.pending)?;
+            requests.serialize(writer)
         }
-    }
-
-    /// Returns the approximate length of the packed encoding.
-    pub fn estimate_bytes(&self) -> usize {
-        self.members.len() * CHALLENGE_BYTES
     }
 
     pub fn export_times(&self) -> ChallengeTimes {

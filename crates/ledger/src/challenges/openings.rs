@@ -10,8 +10,9 @@ use proofledger_types::{ChallengeId, Digest, Opening, Period, ProviderId, Round,
 
 use super::provider_index::ProviderIndex;
 use crate::accounts::Accounts;
-use crate::packing::{append_records, read_records};
+use crate::packing::{append_queue, read_queue};
 use crate::prefetch::PREFETCH_GROUP_SIZE;
+use crate::segment_writer::{PartCache, SegmentWriter};
 
 /// The count of openings that were created earlier, modulo 2^32.
 pub type OpeningNumber = u32;
@@ -105,6 +106,9 @@ struct SeedRange {
 pub struct Openings {
     /// In order of their first challenges.
     states: VecDeque<OpeningState>,
+    /// By the index in `states` plus `first_number`.
+    #[borsh(skip)]
+    state_parts: PartCache,
     first_number: OpeningNumber,
     /// By end round.
     intervals: BTreeMap<Round, Interval>,
@@ -136,13 +140,14 @@ impl Openings {
         Self { seeded_count, first_number: seeded_count as OpeningNumber, ..Self::default() }
     }
 
-    pub fn append_packed(&self, bytes: &mut Vec<u8>) -> io::Result<()> {
-        append_records(bytes, self.states.len(), |index| self.states[index].to_fields());
-        (self.first_number, &self.intervals, &self.seeds, self.seeded_count).serialize(bytes)
+    pub fn append_packed(&self, writer: &mut SegmentWriter) -> io::Result<()> {
+        let keys = (self.first_number.into(), self.states.len());
+        append_queue(writer, &self.state_parts, keys, |index| self.states[index].to_fields());
+        (self.first_number, &self.intervals, &self.seeds, self.seeded_count).serialize(writer)
     }
 
-    pub fn read_packed(reader: &mut impl Read) -> io::Result<Self> {
-        let states = read_records(reader, OpeningState::from_fields)?.into();
+    pub fn read_packed(reader: &mut impl Read, is_segmented: bool) -> io::Result<Self> {
+        let states = read_queue(reader, is_segmented, OpeningState::from_fields)?;
         let (first_number, intervals, seeds, seeded_count) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { states, first_number, intervals, seeds, seeded_count, ..Self::default() })
@@ -157,7 +162,9 @@ impl Openings {
     }
 
     fn edit_state(&mut self, number: OpeningNumber) -> &mut OpeningState {
-        &mut self.states[number.wrapping_sub(self.first_number) as usize]
+        let index = number.wrapping_sub(self.first_number);
+        self.state_parts.invalidate(u64::from(self.first_number) + u64::from(index));
+        &mut self.states[index as usize]
     }
 
     /// Returns the seed of an opening, and the leader round that seeded it.

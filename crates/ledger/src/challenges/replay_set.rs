@@ -9,12 +9,15 @@ use itertools::Itertools;
 use proofledger_types::{ChallengeId, ChallengeRequest, CustomerId, Round, SlotId};
 
 use crate::packing::{append_records, read_records};
-use crate::parallel::append_parts;
+use crate::segment_writer::{PartCache, SegmentWriter};
 
 /// A bucket is sorted once this many commits have added nothing to it.
 const MIN_IDLE_COMMITS: u32 = 8;
 /// Sorting copies at most this many sorted entries for each recent one.
 const MAX_COPIES_PER_ENTRY: usize = 8;
+
+/// The requests that an `expiry_round` counts for, where a snapshot divides the rounds into parts.
+const TYPICAL_BUCKET_SIZE: usize = 4096;
 
 type RequestKey = (CustomerId, SlotId, u64);
 type Entry = (RequestKey, ChallengeId);
@@ -30,7 +33,7 @@ fn pack_key((customer, slot, nonce): RequestKey) -> u128 {
 
 /// The requests by `expiry_round`. Its Borsh encoding is that of a map of maps.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub struct ReplaySet(BTreeMap<Round, Bucket>);
+pub struct ReplaySet(BTreeMap<Round, Bucket>, #[borsh(skip)] PartCache);
 
 /// The requests with one `expiry_round`. Most arrive within a few commits, after which they are
 /// sorted once, instead of in every snapshot.
@@ -53,6 +56,7 @@ impl ReplaySet {
 
     /// `request` must not be in the set.
     pub fn insert_request(&mut self, request: ChallengeRequest, id: ChallengeId) {
+        self.1.invalidate(request.expiry_round.0);
         let bucket = self.0.entry(request.expiry_round).or_default();
         bucket.recent.insert(build_key(request), id);
         bucket.idle_commit_count = 0;
@@ -63,7 +67,7 @@ impl ReplaySet {
         while let Some(entry) = self.0.first_entry()
             && *entry.key() <= cutoff_round
         {
-            entry.remove();
+            self.1.invalidate(entry.remove_entry().0.0);
         }
         for bucket in self.0.values_mut().filter(|bucket| bucket.has_many_recent_entries()) {
             bucket.idle_commit_count += 1;
@@ -73,15 +77,19 @@ impl ReplaySet {
         }
     }
 
-    pub fn append_packed(&self, bytes: &mut Vec<u8>) {
-        bytes.extend((self.0.len() as u32).to_le_bytes());
-        append_parts(bytes, &Vec::from_iter(&self.0), |(expiry_round, bucket), bytes| {
-            bytes.extend(expiry_round.0.to_le_bytes());
-            let entries = bucket.list_sorted();
-            append_records(bytes, entries.len(), |index| {
-                let ((customer, slot, nonce), id) = entries[index];
-                [customer.0.into(), slot.0.into(), nonce, id.0]
-            });
+    pub fn append_packed(&self, writer: &mut SegmentWriter) {
+        writer.pending.extend((self.0.len() as u32).to_le_bytes());
+        let span = writer.get_span(TYPICAL_BUCKET_SIZE);
+        let starts = self.0.keys().map(|round| round.0 / span * span).dedup();
+        writer.append_parts(&self.1, starts.map(|start| start..start + span), |rounds, bytes| {
+            for (expiry_round, bucket) in self.0.range(Round(rounds.start)..Round(rounds.end)) {
+                bytes.extend(expiry_round.0.to_le_bytes());
+                let entries = bucket.list_sorted();
+                append_records(bytes, entries.len(), |index| {
+                    let ((customer, slot, nonce), id) = entries[index];
+                    [customer.0.into(), slot.0.into(), nonce, id.0]
+                });
+            }
         });
     }
 
@@ -93,7 +101,7 @@ impl ReplaySet {
             let expiry_round = Round::deserialize_reader(reader)?;
             Ok((expiry_round, Bucket::from_sorted(read_records(reader, build_entry)?)))
         });
-        buckets.collect::<io::Result<_>>().map(Self)
+        Ok(Self(buckets.collect::<io::Result<_>>()?, PartCache::default()))
     }
 }
 
@@ -158,9 +166,9 @@ fn replay_set_has_the_entries_and_the_encoding_of_a_map_of_maps() {
         if id.0.is_multiple_of(1500) {
             set = proofledger_types::decode(&bytes).unwrap();
         } else if id.0.is_multiple_of(700) {
-            let mut packed = Vec::new();
-            set.append_packed(&mut packed);
-            set = ReplaySet::read_packed(&mut &packed[..]).unwrap();
+            let mut writer = SegmentWriter::new(&Default::default(), true);
+            set.append_packed(&mut writer);
+            set = ReplaySet::read_packed(&mut writer.finish().open_reader()).unwrap();
         }
     }
     assert!(has_mixed_bucket);

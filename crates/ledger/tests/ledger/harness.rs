@@ -131,7 +131,12 @@ impl Harness {
         registry: Registry,
     ) -> Self {
         let genesis = SEED.build_genesis(parameters, &[7, 1, 1, 1].map(Stake), &registry);
-        let chain = Chain::new(Genesis { version, ..genesis });
+        // The snapshots of a small market have many segments too.
+        let mut limits = Limits::default();
+        if registry.slots.len() < 1000 {
+            limits.segment_items = 16;
+        }
+        let chain = Chain::new(Genesis { version, ..genesis }).unwrap().with_limits(limits);
         Self::from_genesis(chain.unwrap().into(), registry.into())
     }
 
@@ -167,7 +172,7 @@ impl Harness {
     pub fn install_snapshot(
         &mut self,
         checkpoint: &Checkpoint,
-        bytes: &[u8],
+        bytes: &proofledger_ledger::SnapshotBytes,
     ) -> Result<(Vec<u8>, Arc<StatusView>), SnapshotError> {
         let epoch = self.chain.find_certifying_epoch(checkpoint.index).clone();
         self.executor.install_snapshot(epoch, checkpoint, bytes)

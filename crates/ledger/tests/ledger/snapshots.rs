@@ -1,6 +1,6 @@
 //! When snapshots are taken, and which are refused. `randomized` checks their contents.
 
-use proofledger_ledger::{SnapshotError, read_consensus_state};
+use proofledger_ledger::{Segment, SnapshotBytes, SnapshotError, read_consensus_state};
 use proofledger_types::*;
 
 use crate::harness::*;
@@ -28,19 +28,27 @@ fn mismatched_snapshot_is_refused_and_changes_nothing() {
     let (earlier, checkpoint) = (&harness.records[1].checkpoint, &harness.records[2].checkpoint);
     let mut replica = harness.start_replica();
     let shared_ledger = replica.executor.ledger().clone();
-    let mut install = |checkpoint, bytes: &[u8]| replica.install_snapshot(checkpoint, bytes);
+    let mut install =
+        |checkpoint, bytes: &SnapshotBytes| replica.install_snapshot(checkpoint, bytes);
 
-    for index in 0..bytes.len() {
-        let mut corrupted = bytes.clone();
-        corrupted[index] ^= 1;
-        assert!(matches!(
-            install(checkpoint, &corrupted),
-            Err(SnapshotError::DigestMismatch(CheckpointIndex(3)))
-        ));
-        assert!(matches!(
-            install(checkpoint, &bytes[..index]),
-            Err(SnapshotError::DigestMismatch(CheckpointIndex(3)))
-        ));
+    assert!(bytes.0.len() > 1);
+    let mut mismatches =
+        vec![SnapshotBytes::from(bytes.to_vec()), SnapshotBytes(bytes.0[1..].into())];
+    for (position, segment) in bytes.0.iter().enumerate() {
+        for index in 0..segment.bytes().len() {
+            let mut corrupted = segment.bytes().to_vec();
+            corrupted[index] ^= 1;
+            for replacement in
+                [Segment::new(corrupted), Segment::new(segment.bytes().slice(..index))]
+            {
+                mismatches.push(bytes.clone());
+                mismatches.last_mut().unwrap().0[position] = replacement;
+            }
+        }
+    }
+    for mismatch in mismatches {
+        let result = install(checkpoint, &mismatch);
+        assert!(matches!(result, Err(SnapshotError::DigestMismatch(CheckpointIndex(3)))));
     }
     assert!(matches!(
         install(earlier, &bytes),
@@ -58,10 +66,28 @@ fn mismatched_snapshot_is_refused_and_changes_nothing() {
 fn snapshot_omits_the_registry() {
     let owners = (0..80_000).map(|slot| ProviderId(slot % 1000));
     let mut harness = start_harness(SEED.build_registry(1000, 1, owners));
-    let byte_count = harness.commit_bodies(Round(30), &[]).snapshot.unwrap().len();
+    let byte_count = harness.commit_bodies(Round(30), &[]).snapshot.unwrap().count_bytes();
     let sample_bytes = 2 * 128 * size_of::<ProviderId>();
     assert!(
         byte_count < 80_000 / 8 + sample_bytes + 1000,
         "{byte_count} bytes exceed one bit per slot"
     );
+}
+
+#[test]
+fn snapshot_of_a_grown_market_differs_from_its_predecessor_in_few_bytes() {
+    let mut harness = start_harness(SEED.build_registry(100, 1, (0..1000).map(|_| ProviderId(0))));
+    let assignments = (1000..200_000).map(|slot| crate::market::build_assignment(slot, slot % 100));
+    harness.commit_bodies(Round(1), &harness.build_operations(&Vec::from_iter(assignments)));
+    let first = harness.commit_bodies(Round(30), &[]).snapshot.unwrap();
+    let second = harness.commit_bodies(Round(60), &[]).snapshot.unwrap();
+    let changed = second.0.iter().filter(|segment| !first.0.contains(segment));
+    let changed_bytes: usize = changed.map(|segment| segment.bytes().len()).sum();
+    assert!(second.count_bytes() > 199_000 * 40);
+    assert!(changed_bytes < second.count_bytes() / 5, "{changed_bytes} bytes have changed");
+
+    let mut replica = harness.start_replica();
+    replica.install_snapshot(&harness.records.last().unwrap().checkpoint, &second).unwrap();
+    let [actual, expected] = [replica, harness].map(|mut each| each.commit_bodies(Round(90), &[]));
+    assert_eq!(actual.records, expected.records);
 }

@@ -190,7 +190,12 @@ impl History {
         let checkpoint = output.records.last().map(|record| &record.checkpoint);
         Digest::hash_value(
             "commit",
-            &(previous, output.ignored_blocks, checkpoint, output.snapshot),
+            &(
+                previous,
+                output.ignored_blocks,
+                checkpoint,
+                output.snapshot.map(|bytes| bytes.to_vec()),
+            ),
         )
     }
 

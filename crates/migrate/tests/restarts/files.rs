@@ -34,7 +34,8 @@ fn damaged_or_incomplete_directory_is_refused_and_left_unchanged() {
         let (name, mut damaged) = (path.file_name().unwrap().to_str().unwrap(), bytes.clone());
         match name {
             // A restart needs none of these.
-            "history.checksums" | "0000000000.synced" | "0000000010.snapshot" => continue,
+            "history.checksums" | "0000000000.synced" => continue,
+            "0000000010.snapshot" | "0000000001.state" => continue,
             "history.redb" => damaged = flip_digests(&bytes, checkpoint.previous_digest),
             _ if name.ends_with(".segment") => damaged[20] ^= 1,
             _ => *damaged.last_mut().unwrap() ^= 1,

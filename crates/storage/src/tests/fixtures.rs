@@ -123,8 +123,10 @@ pub fn sign_certificate(checkpoint: &Checkpoint) -> Certificate {
 }
 
 pub fn build_snapshot(checkpoint: Checkpoint, byte_count: usize) -> Arc<Snapshot> {
-    let bytes =
-        (0..byte_count as u64).map(|offset| ((offset + checkpoint.index.0) % 251) as u8).collect();
+    let bytes = (0..byte_count as u64)
+        .map(|offset| ((offset + checkpoint.index.0) % 251) as u8)
+        .collect::<Vec<_>>()
+        .into();
     let certificate = sign_certificate(&checkpoint);
     let certified = CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate };
     Arc::new(Snapshot { certified, bytes })

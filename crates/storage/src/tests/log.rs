@@ -408,10 +408,7 @@ fn full_disk_stops_the_writer_and_keeps_the_synced_commands() {
         let error = storage
             .archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(3), 3 << 20))])
             .unwrap_err();
-        assert!(
-            error.to_string().contains("0000000003.snapshot.partial: File too large"),
-            "{error}"
-        );
+        assert!(error.to_string().contains("0000000000.state: File too large"), "{error}");
         return assert_eq!(storage.get_last_summary_index(), 3);
     }
     let directory = DataDirectory::new();

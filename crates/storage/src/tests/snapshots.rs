@@ -1,8 +1,11 @@
 //! Saving, retaining and reading snapshots.
 
+use std::sync::Arc;
+
 use proofledger_types::{CheckpointIndex, Limits, Round, ValidatorId};
 use proofledger_validator::{
-    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Store, serve_request,
+    ArchiveCommand, BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, Segment, Snapshot,
+    SnapshotBytes, Store, serve_request,
 };
 
 use super::fixtures::*;
@@ -20,18 +23,15 @@ fn newest_two_snapshots_are_kept() {
     for storage in [storage, restarted.open_storage().unwrap().0] {
         assert_eq!(storage.read_snapshot_checkpoint().unwrap().unwrap().checkpoint.index, 30);
         for (index, is_kept) in [(10, false), (20, true), (25, false), (30, true)] {
-            let expected = is_kept.then(|| build_snapshot_at(Round(index), 100).bytes.clone());
-            assert_eq!(
-                storage.read_snapshot_bytes(CheckpointIndex(index), 0, usize::MAX).unwrap(),
-                expected
-            );
+            let expected = is_kept.then(|| build_snapshot_at(Round(index), 100).bytes.to_vec());
+            assert_eq!(storage.read_snapshot_segment(CheckpointIndex(index), 0).unwrap(), expected);
         }
     }
     assert_eq!(directory.list_files("snapshot").len(), 2);
 }
 
 #[test]
-fn snapshot_is_kept_until_its_download_ends() {
+fn snapshot_is_kept_until_its_peers_download_another() {
     let directory = DataDirectory::new();
     let storage = directory.open_storage().unwrap().0;
     let save_snapshot = |index| {
@@ -41,7 +41,7 @@ fn snapshot_is_kept_until_its_download_ends() {
     let limits = Limits { blob_chunk_bytes: 60, ..Limits::default() };
     let count_served_bytes = |peer, index, offset| {
         let request =
-            CatchUpRequest::Chunk { blob: BlobId::Snapshot(CheckpointIndex(index)), offset };
+            CatchUpRequest::Chunk { blob: BlobId::Segment(CheckpointIndex(index), 0), offset };
         match serve_request(&*storage, ValidatorId(peer), &request, &limits).unwrap() {
             PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes, .. }) => {
                 Some(bytes?.len())
@@ -58,7 +58,7 @@ fn snapshot_is_kept_until_its_download_ends() {
     [30, 40, 50].into_iter().for_each(save_snapshot);
     assert_eq!(directory.list_files("snapshot").len(), 4);
     assert_eq!(count_served_bytes(0, 10, 60), Some(40));
-    assert_eq!(count_served_bytes(1, 50, 0), Some(60));
+    assert_eq!([0, 1].map(|peer| count_served_bytes(peer, 50, 0)), [Some(60); 2]);
     save_snapshot(60);
     assert_eq!((count_served_bytes(0, 10, 0), directory.list_files("snapshot").len()), (None, 2));
     // Peer 1 still pins one. Each further one is pinned by another peer, within the byte limit.
@@ -88,18 +88,24 @@ fn snapshots_whose_pins_are_released_at_once_are_removed_over_several_saves() {
 }
 
 #[test]
-fn any_range_of_a_snapshot_can_be_read() {
-    let (directory, snapshot) = (DataDirectory::new(), build_snapshot_at(Round(1), 600_000));
-    let storage = directory.open_storage().unwrap().0;
-    storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot.clone())]).unwrap();
-    let boundaries = [0, 1, 262_143, 262_144, 262_145, 599_999, 600_000, 600_001, usize::MAX];
-    for offset in boundaries {
-        for max_bytes in boundaries {
-            let expected = snapshot.bytes.iter().copied().skip(offset).take(max_bytes).collect();
-            let actual =
-                storage.read_snapshot_bytes(CheckpointIndex(1), offset as u64, max_bytes).unwrap();
-            assert!(actual == Some(expected), "offset {offset}, max_bytes {max_bytes}");
-        }
+fn segment_is_written_once_and_kept_while_a_snapshot_lists_it() {
+    let directory = DataDirectory::new();
+    let build_snapshot = |index: u8, labels: [u8; 3]| {
+        let bytes = SnapshotBytes(labels.map(|label| Segment::new(vec![label; 10_000])).into());
+        Arc::new(Snapshot { bytes, ..Snapshot::clone(&build_snapshot_at(Round(index.into()), 1)) })
+    };
+    for (index, labels, written_count, file_count) in
+        [(1, [1, 2, 2], 2, 2), (2, [1, 3, 2], 1, 3), (3, [4, 1, 5], 2, 5), (4, [1, 4, 6], 1, 4)]
+    {
+        let (storage, snapshot) =
+            (directory.open_storage().unwrap().0, build_snapshot(index, labels));
+        let orphan = directory.path().join("0000000099.state");
+        std::fs::write(orphan, "left by a crash").unwrap();
+        storage.archive(vec![ArchiveCommand::SaveSnapshot(snapshot.clone())]).unwrap();
+        assert_eq!(storage.get_written_bytes() / 10_000, written_count, "snapshot {index}");
+        assert_eq!(directory.list_files("state").len(), file_count, "snapshot {index}");
+        assert!(storage.read_snapshot().unwrap().unwrap().bytes == snapshot.bytes);
+        assert_eq!(storage.read_snapshot_segment(CheckpointIndex(index.into()), 3).unwrap(), None);
     }
 }
 
@@ -108,9 +114,11 @@ fn damage_at_any_offset_is_an_error() {
     let directory = DataDirectory::new();
     let storage = directory.open_storage().unwrap().0;
     storage.archive(vec![ArchiveCommand::SaveSnapshot(build_snapshot_at(Round(1), 500))]).unwrap();
+    assert_damage_is_detected(&directory.list_files("state")[0], || {
+        storage.read_snapshot().is_err_and(|error| error.to_string().contains("is corrupt"))
+    });
+    drop(storage);
     assert_damage_is_detected(&directory.list_files("snapshot")[0], || {
-        storage
-            .read_snapshot_bytes(CheckpointIndex(1), 0, 1)
-            .is_err_and(|error| error.to_string().contains("is corrupt"))
+        directory.open_storage().is_err_and(|error| error.to_string().contains("is corrupt"))
     });
 }

@@ -134,6 +134,21 @@ impl Downloader {
         self.peers.iter_mut().for_each(|peer| peer.latency = None);
     }
 
+    /// Records a segment from `peer`, with its size if it passed verification.
+    pub fn record_segment(&mut self, peer: ValidatorIndex, byte_count: Option<usize>) {
+        match byte_count {
+            Some(count) => self.snapshot_source.chunk_count += 1 + count / self.chunk_bytes,
+            None => self.has_snapshot_failed |= self.snapshot_source.peer == Some(peer),
+        }
+    }
+
+    /// Returns the segment that the peer which has named the snapshot is sending.
+    fn find_source_download(&self) -> Option<(&BlobId, &Download)> {
+        self.downloads.iter().find(|(blob, download)| {
+            matches!(blob, BlobId::Segment(..)) && self.snapshot_source.peer == Some(download.peer)
+        })
+    }
+
     /// Returns whether a snapshot download has failed since the last call.
     pub fn take_snapshot_failure(&mut self) -> bool {
         std::mem::take(&mut self.has_snapshot_failed)
@@ -168,8 +183,10 @@ impl Downloader {
     }
 
     fn abort_download(&mut self, blob: BlobId) -> Download {
-        self.has_snapshot_failed |= matches!(blob, BlobId::Snapshot(_));
-        self.downloads.remove(&blob).expect("the caller found the download")
+        let download = self.downloads.remove(&blob).expect("the caller found the download");
+        self.has_snapshot_failed |=
+            matches!(blob, BlobId::Segment(..)) && self.snapshot_source.peer == Some(download.peer);
+        download
     }
 
     /// Returns the whole blob when `chunk` is its last. A chunk that was not requested is ignored.
@@ -289,19 +306,17 @@ impl Downloader {
         download.request_times.front().is_some_and(|&requested_at| now >= requested_at + timeout)
     }
 
-    /// Returns whether `blob` is a snapshot that is to be requested from another peer.
+    /// Returns whether `blob` is the source's segment of a snapshot whose segments arrive too slowly.
     fn abandon_slow_snapshot(&mut self, now: Duration, link: Link, blob: BlobId) -> bool {
-        let (BlobId::Snapshot(_), Some(download)) = (blob, self.downloads.get(&blob)) else {
+        let Some((_, download)) = self.find_source_download().filter(|found| *found.0 == blob)
+        else {
             return false;
         };
-        let grace_period = MAX_CHUNK_TIMEOUT + 2 * link.round_trip;
-        let elapsed = (now - download.started_at).saturating_sub(grace_period);
-        self.snapshot_source.abandon_if_slow(
-            now,
-            link,
-            elapsed,
-            download.bytes.len() / self.chunk_bytes,
-        )
+        let chunk_count =
+            self.snapshot_source.chunk_count + download.bytes.len() / self.chunk_bytes;
+        let started_at = self.snapshot_source.started_at.unwrap_or(download.started_at);
+        let elapsed = (now - started_at).saturating_sub(MAX_CHUNK_TIMEOUT + 2 * link.round_trip);
+        self.snapshot_source.abandon_if_slow(now, link, elapsed, chunk_count)
     }
 
     fn choose_source(
@@ -311,6 +326,8 @@ impl Downloader {
         blob: BlobId,
         can_serve: impl Fn(ValidatorIndex) -> bool,
     ) -> Option<ValidatorIndex> {
+        let is_source_idle =
+            matches!(blob, BlobId::Segment(..)) && self.find_source_download().is_none();
         // `retry_at` is ignored, because honest peers keep refusing the pruned commits.
         let is_available =
             |peer: ValidatorIndex| self.peers[peer.to_usize()].is_connected && can_serve(peer);
@@ -320,9 +337,12 @@ impl Downloader {
                     Some(_) => self.snapshot_source.draw_peer(now, is_available),
                     None => self.choose_peer(now, link, &can_serve),
                 };
+                (self.snapshot_source.started_at, self.snapshot_source.chunk_count) = (None, 0);
                 Some(*self.snapshot_source.peer.insert(peer?))
             }
-            (BlobId::Snapshot(_), Some(peer)) => {
+            // Only the source must have the snapshot, so it always gets one of the segments.
+            (_, Some(peer)) if is_source_idle => {
+                self.snapshot_source.started_at.get_or_insert(now);
                 self.has_snapshot_failed |= !is_available(peer);
                 is_available(peer).then_some(peer)
             }

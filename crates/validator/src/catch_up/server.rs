@@ -33,10 +33,6 @@ pub fn serve_request(
         }
         CatchUpRequest::Chunk { blob, offset } => {
             let bytes = read_chunk(store, peer, limits, blob, offset)?;
-            if let BlobId::Snapshot(index) = blob {
-                let has_more = bytes.as_ref().map(Vec::len) == Some(limits.blob_chunk_bytes);
-                store.set_snapshot_pin(peer, has_more.then_some(index));
-            }
             CatchUpResponse::Chunk { blob, offset, bytes }
         }
         CatchUpRequest::Customers(request) => {
@@ -83,14 +79,16 @@ fn read_chunk(
     offset: u64,
 ) -> StoreResult<Option<Vec<u8>>> {
     match blob {
-        BlobId::Snapshot(index) => {
-            store.read_snapshot_bytes(index, offset, limits.blob_chunk_bytes)
-        }
+        BlobId::Segment(index, position) => read_items(limits, 0, 1, offset, |_| {
+            let bytes = store.read_snapshot_segment(index, position)?;
+            Ok(bytes.inspect(|_| store.set_snapshot_pin(peer, Some(index))))
+        }),
         BlobId::SnapshotCheckpoint => read_items(limits, 0, 1, offset, |_| {
-            let certified = store.read_snapshot_checkpoint()?;
+            let Some(certified) = store.read_snapshot_checkpoint()? else { return Ok(None) };
+            let index = certified.checkpoint.index;
             // The request for the state follows a round trip later, which may outlast the snapshot.
-            store.set_snapshot_pin(peer, certified.as_ref().map(|entry| entry.checkpoint.index));
-            Ok(certified.as_ref().map(encode))
+            store.set_snapshot_pin(peer, Some(index));
+            Ok(store.list_snapshot_segments(index).map(|segments| encode(&(certified, segments))))
         }),
         BlobId::Commits { start, count } => read_items(limits, start.0, count, offset, |index| {
             store.read_commit(CommitIndex(index))

@@ -1,28 +1,46 @@
-//! Fetches a snapshot: first its certified checkpoint, then the state whose digest that names.
+//! Fetches a snapshot: first its certified checkpoint with the list of its segments, then each segment.
+//!
+//! Segments that the own last snapshot or an abandoned download has are not fetched again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use proofledger_ledger::read_consensus_state;
-use proofledger_types::{CertifiedCheckpoint, Chain, CommitIndex, Digest, EpochIndex, decode};
+use proofledger_ledger::{
+    Segment, SegmentRef, SnapshotBytes, read_consensus_state, summarize_segments,
+};
+use proofledger_types::{
+    CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, EpochIndex, decode,
+};
 
 use super::BlobRequest;
 use crate::sequence_state::SequenceState;
 use crate::{BlobId, Snapshot};
 
-/// The largest encoding of a checkpoint with its successors and their certificate.
-const MAX_CERTIFIED_BYTES: u64 = 2 << 20;
+/// The largest encoding of a checkpoint with its successors, their certificate and its list of segments.
+const MAX_CERTIFIED_BYTES: u64 = 16 << 20;
+/// The most segments that are downloaded at once.
+const MAX_PARALLEL_SEGMENTS: usize = 8;
 
 /// A replay of fewer bytes is too short to be worth a snapshot install and its backfill.
 const MIN_SKIPPED_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct SnapshotFetch {
-    /// The size of the state of the last verified checkpoint, or 0.
+    /// The size of the segments that the last verified checkpoint needed, or 0.
     state_bytes: u64,
     /// A moving average of the size of the fragments that a commit orders.
     mean_payload_bytes: u64,
     /// The verified checkpoint whose state is being downloaded.
     certified: Option<CertifiedCheckpoint>,
+    /// The segments of the last verified checkpoint.
+    listed: Vec<SegmentRef>,
+    /// Those of them that are downloaded or were known.
+    fetched: BTreeMap<SegmentRef, Segment>,
+    /// The others, by position.
+    missing: BTreeMap<u32, SegmentRef>,
+    /// The segments that have arrived since that checkpoint. Each lets one more be in flight.
+    arrived_count: usize,
+    own_snapshot: SnapshotBytes,
     is_checkpoint_new: bool,
     /// What an honest validator had when the search for a checkpoint began. A faulty peer could
     /// otherwise prolong the catch-up with older snapshots.
@@ -42,19 +60,37 @@ impl SnapshotFetch {
         replay_bytes >= MIN_SKIPPED_BYTES.max(2 * self.state_bytes)
     }
 
-    /// Returns the next blob. A download starts only if `is_needed` holds once its size is known,
+    pub fn set_own_snapshot(&mut self, bytes: SnapshotBytes) {
+        self.own_snapshot = bytes;
+    }
+
+    pub fn inherit_own_snapshot(&mut self, previous: Self) {
+        self.own_snapshot = previous.own_snapshot;
+    }
+
+    /// Returns the next blobs. A download starts only if `is_needed` holds once its size is known,
     /// and continues until `commit_index` has passed its snapshot. A complete one is then dropped too.
-    pub fn plan_blob(&mut self, commit_index: CommitIndex, is_needed: bool) -> Option<BlobRequest> {
+    pub fn plan_blobs(&mut self, commit_index: CommitIndex, is_needed: bool) -> Vec<BlobRequest> {
         let is_declined = std::mem::take(&mut self.is_checkpoint_new) && !is_needed;
         self.certified
             .take_if(|certified| is_declined || certified.checkpoint.commit_index <= commit_index);
         self.downloaded.take_if(|(_, state)| state.commits.index() <= commit_index);
         match &self.certified {
             Some(CertifiedCheckpoint { checkpoint, .. }) => {
-                Some((BlobId::Snapshot(checkpoint.index), checkpoint.snapshot?.byte_count))
+                let missing =
+                    self.missing.iter().take(MAX_PARALLEL_SEGMENTS.min(1 + self.arrived_count));
+                let to_blob = |position| BlobId::Segment(checkpoint.index, position);
+                missing
+                    .map(|(&position, segment)| (to_blob(position), segment.byte_count))
+                    .collect()
             }
-            None => (is_needed && self.downloaded.is_none())
-                .then_some((BlobId::SnapshotCheckpoint, MAX_CERTIFIED_BYTES)),
+            None if is_needed && self.downloaded.is_none() => {
+                vec![(BlobId::SnapshotCheckpoint, MAX_CERTIFIED_BYTES)]
+            }
+            None => {
+                self.fetched.clear();
+                Vec::new()
+            }
         }
     }
 
@@ -75,11 +111,9 @@ impl SnapshotFetch {
         bytes: &[u8],
         commit_index: CommitIndex,
     ) -> Option<()> {
-        let certified: CertifiedCheckpoint = decode(bytes).ok()?;
-        certified
-            .checkpoint
-            .snapshot
-            .filter(|_| certified.checkpoint.commit_index > commit_index)?;
+        let (certified, listed): (CertifiedCheckpoint, Vec<SegmentRef>) = decode(bytes).ok()?;
+        (certified.checkpoint.commit_index > commit_index).then_some(())?;
+        (certified.checkpoint.snapshot == Some(summarize_segments(&listed))).then_some(())?;
         (Some(certified.checkpoint.commit_index) >= self.min_commit_index).then_some(())?;
         // Only the latest generation is served, and it begins with the snapshot of its manifest.
         let incarnation = chain.latest_epoch().epoch_identity().get_incarnation();
@@ -88,18 +122,58 @@ impl SnapshotFetch {
             .find_certifying_epoch(certified.checkpoint.index)
             .verify_checkpoint(&certified)
             .ok()?;
-        self.state_bytes = certified.checkpoint.snapshot?.byte_count;
-        (self.certified, self.is_checkpoint_new) = (Some(certified), true);
-        Some(())
+        self.start_download(certified, listed);
+        self.finish_download(chain)
     }
 
-    /// Returns `None` unless `bytes` are the certified state.
-    pub fn handle_state(&mut self, chain: &Chain, bytes: Vec<u8>) -> Option<()> {
-        let Some(certified) = self.certified.take() else { return Some(()) };
-        certified
-            .checkpoint
-            .snapshot
-            .filter(|summary| summary.state_digest == Digest::hash_bytes(&bytes))?;
+    fn start_download(&mut self, certified: CertifiedCheckpoint, listed: Vec<SegmentRef>) {
+        let mut known = std::mem::take(&mut self.fetched);
+        known.extend(
+            self.own_snapshot.0.iter().map(|segment| (segment.reference(), segment.clone())),
+        );
+        self.missing.clear();
+        for (position, &reference) in (0..).zip(&listed) {
+            match known.get(&reference) {
+                Some(segment) => drop(self.fetched.insert(reference, segment.clone())),
+                None => drop(self.missing.insert(position, reference)),
+            }
+        }
+        self.state_bytes = self.missing.values().map(|segment| segment.byte_count).sum();
+        (self.certified, self.listed) = (Some(certified), listed);
+        (self.is_checkpoint_new, self.arrived_count) = (true, 0);
+    }
+
+    /// Returns `None` unless `bytes` are the segment at `position` of snapshot `index`.
+    pub fn handle_segment(
+        &mut self,
+        chain: &Chain,
+        (index, position): (CheckpointIndex, u32),
+        bytes: Vec<u8>,
+    ) -> Option<()> {
+        let is_current = self.certified.as_ref().is_some_and(|each| each.checkpoint.index == index);
+        let Some(&expected) = self.missing.get(&position).filter(|_| is_current) else {
+            return Some(());
+        };
+        let segment =
+            Some(Segment::new(bytes)).filter(|segment| segment.reference() == expected)?;
+        self.missing.remove(&position);
+        self.fetched.insert(expected, segment);
+        self.arrived_count += 1;
+        self.finish_download(chain)
+    }
+
+    pub fn is_downloaded(&self) -> bool {
+        self.downloaded.is_some()
+    }
+
+    /// Joins the segments, if none is missing.
+    fn finish_download(&mut self, chain: &Chain) -> Option<()> {
+        let Some(certified) = self.certified.take_if(|_| self.missing.is_empty()) else {
+            return Some(());
+        };
+        let fetched = std::mem::take(&mut self.fetched);
+        let bytes =
+            SnapshotBytes(self.listed.iter().map(|segment| fetched[segment].clone()).collect());
         let epoch = chain.find_certifying_epoch(certified.checkpoint.index);
         let state = SequenceState::decode(epoch, &read_consensus_state(&bytes)?).ok()?;
         self.downloaded = Some((Arc::new(Snapshot { certified, bytes }), state));
@@ -140,12 +214,12 @@ fn snapshot_checkpoint_needs_the_certificate_of_a_quorum() {
     let seed = TestnetSeed(0);
     let genesis = seed.build_genesis(Parameters::default(), &[Stake(1); 4], &Registry::default());
     let chain = Chain::new(genesis).unwrap();
-    let epoch = chain.genesis_epoch();
+    let (epoch, listed) = (chain.genesis_epoch(), vec![Segment::new(vec![1]).reference()]);
     let checkpoint = Checkpoint {
         chain_id: chain.id(),
         index: CheckpointIndex(1),
         commit_index: CommitIndex(10),
-        snapshot: Some(SnapshotSummary { state_digest: Digest::default(), byte_count: 1 }),
+        snapshot: Some(summarize_segments(&listed)),
         ..Checkpoint::default()
     };
     let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
@@ -165,8 +239,55 @@ fn snapshot_checkpoint_needs_the_certificate_of_a_quorum() {
                 signature: epoch.aggregate_shares(&shares).unwrap(),
             },
         };
-        let result =
-            SnapshotFetch::default().handle_checkpoint(&chain, &encode(&certified), CommitIndex(0));
-        assert_eq!(result.is_some(), is_accepted, "{signer_count} signers");
+        let handle_list = |listed: &[SegmentRef]| {
+            let bytes = encode(&(&certified, listed));
+            SnapshotFetch::default().handle_checkpoint(&chain, &bytes, CommitIndex(0)).is_some()
+        };
+        assert_eq!(handle_list(&listed), is_accepted, "{signer_count} signers");
+        assert!(!handle_list(&[Segment::new(vec![2]).reference()]));
+    }
+}
+
+/// Faulty peers evict each snapshot after 30 of its 1,000 segments, and 10 segments change with each.
+#[test]
+fn download_that_every_snapshot_restarts_still_ends() {
+    use proofledger_types::testnet::TestnetSeed;
+    use proofledger_types::*;
+
+    let genesis =
+        TestnetSeed(0).build_genesis(Parameters::default(), &[Stake(1)], &Registry::default());
+    let chain = Chain::new(genesis).unwrap();
+    let share = Vote::announce_version(0).share;
+    let build_segment =
+        |index: u64, position: u32| encode(&(position, u64::from(position < 10) * index));
+    let (mut fetch, mut request_count) = (SnapshotFetch::default(), 0);
+    fetch.set_own_snapshot(SnapshotBytes(
+        (0..500).map(|each| Segment::new(build_segment(0, each))).collect(),
+    ));
+    for index in (1..=26).map(CheckpointIndex) {
+        let checkpoint =
+            Checkpoint { index, commit_index: CommitIndex(1), ..Checkpoint::default() };
+        let (digest, signers) = (Digest::default(), Bitmap::default());
+        let certificate = Certificate { index, digest, signers, signature: share };
+        let listed = (0..1000).map(|each| Segment::new(build_segment(index.0, each)).reference());
+        fetch.start_download(
+            CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate },
+            listed.collect(),
+        );
+        for _ in 0..30 {
+            let (BlobId::Segment(_, position), _) = fetch.plan_blobs(CommitIndex(0), true)[0]
+            else {
+                break;
+            };
+            assert_eq!(fetch.handle_segment(&chain, (index, position), vec![0; 12 + 1]), None);
+            fetch.handle_segment(&chain, (index, position), build_segment(index.0, position));
+            request_count += 1;
+        }
+        assert_eq!(fetch.missing.is_empty(), index.0 >= 25, "snapshot {index}");
+        if fetch.missing.is_empty() {
+            return assert_eq!(request_count, 500 + 25 * 10);
+        }
+        fetch.forget_checkpoint();
+        assert_eq!(fetch.plan_blobs(CommitIndex(0), true)[0].0, BlobId::SnapshotCheckpoint);
     }
 }

@@ -7,12 +7,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use proofledger_ledger::SegmentRef;
 use proofledger_types::{CheckpointIndex, Digest, ValidatorId, encode};
 
 /// A pin expires once this many snapshots have been saved since its peer's last request.
 const MAX_IDLE_SAVE_COUNT: u32 = 64;
 /// The snapshots that only pins retain, unless the volume has room for more. It covers a pin by each
-/// of 33 faulty peers and by an honest one, up to 120 MiB a snapshot.
+/// of 33 faulty peers and by an honest one, up to 120 MiB of changed segments each.
 const MAX_PINNED_BYTES: usize = 4 << 30;
 /// This many snapshots can be pinned whatever their size.
 const LEVEL_COUNT: usize = 4;
@@ -38,9 +39,22 @@ impl SnapshotPins {
         };
     }
 
+    /// Returns the most bytes that one of the `older` snapshots does not share with the `latest`.
+    pub fn count_unshared_bytes(
+        older: impl Iterator<Item = Vec<SegmentRef>>,
+        latest: &[SegmentRef],
+    ) -> usize {
+        let latest = BTreeSet::from_iter(latest);
+        let count_bytes = |segments: Vec<SegmentRef>| {
+            let unshared = segments.iter().filter(|segment| !latest.contains(segment));
+            unshared.map(|segment| segment.byte_count as usize).sum()
+        };
+        older.map(count_bytes).max().unwrap_or(0)
+    }
+
     /// Call it for each new snapshot, to remove the expired and the excess pins. The store retains
-    /// the snapshots from `first_retained` on without a pin. Each counts as `snapshot_bytes`, the size
-    /// of the new one. Pins may retain half as much as the volume's `free_bytes`, which is a third of
+    /// the snapshots from `first_retained` on without a pin. Each counts as `snapshot_bytes`, which is
+    /// [`Self::count_unshared_bytes`]. Pins may retain half as much as the volume's `free_bytes`, which is a third of
     /// what would be free without them.
     pub fn record_save(
         &mut self,
@@ -156,15 +170,6 @@ mod tests {
             let save_count = count_saves_under_attack(0, 48, 1 << 30, volume_gibibytes << 30);
             assert!(save_count > 1 + 48, "nothing is evicted from {volume_gibibytes} GiB");
         }
-    }
-
-    #[test]
-    fn known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte_from_a_full_volume() {
-        let mean_count =
-            (0..10).map(|seed| count_saves_under_attack(seed, 48, 1 << 30, 0)).sum::<u64>() / 10;
-        proofledger_expected_failure::expect_failure("a download of 48 saves takes", || {
-            assert!(mean_count <= 2 * 48, "a download of 48 saves takes {mean_count}");
-        });
     }
 
     #[test]

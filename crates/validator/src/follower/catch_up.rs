@@ -33,6 +33,10 @@ pub(crate) enum Fetched {
 }
 
 impl Follower {
+    pub fn set_own_snapshot(&mut self, bytes: crate::SnapshotBytes) {
+        self.core.catch_up.set_own_snapshot(bytes);
+    }
+
     fn get_local_indexes(&self) -> LocalIndexes {
         let committed = self.core.consensus.commit_state().index();
         let complete = self.core.assembler.get_first_index().map_or(committed, |index| index - 1);
@@ -170,7 +174,7 @@ impl Follower {
         snapshot: Arc<Snapshot>,
         SequenceState { commits, payloads }: SequenceState,
     ) -> Result<Fetched, FatalError> {
-        let (index, byte_count) = (commits.index(), snapshot.bytes.len());
+        let (index, byte_count) = (commits.index(), snapshot.bytes.count_bytes());
         info!(commit_index = index.0, byte_count, "installing a snapshot");
         self.evaluation.start_snapshot(Unevaluated {
             index,

@@ -59,6 +59,7 @@ impl VoteOutbox {
             }
             EvaluatorReport::Certified(_)
             | EvaluatorReport::Handover(_)
+            | EvaluatorReport::Snapshot(_)
             | EvaluatorReport::PromisesChecked(_)
             | EvaluatorReport::SignaturesChecked(_)
             | EvaluatorReport::Evaluated { .. } => {}

@@ -200,7 +200,7 @@ fn abandoned_snapshot_is_refused() {
             for packet in cluster.packets.iter_mut().filter(|packet| packet.from == SURVIVOR) {
                 if let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { blob, offset, .. }) =
                     packet.message
-                    && matches!(blob, BlobId::SnapshotCheckpoint | BlobId::Snapshot(_))
+                    && matches!(blob, BlobId::SnapshotCheckpoint | BlobId::Segment(..))
                 {
                     let (request, limits) =
                         (CatchUpRequest::Chunk { blob, offset }, Limits::default());

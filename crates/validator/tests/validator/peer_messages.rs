@@ -31,7 +31,7 @@ fn generate_blob() -> impl Strategy<Value = BlobId> {
         [
             BlobId::Commits { start: CommitIndex(start), count },
             BlobId::SnapshotCheckpoint,
-            BlobId::Snapshot(CheckpointIndex(start.wrapping_mul(10))),
+            BlobId::Segment(CheckpointIndex(start.wrapping_mul(10)), count),
             BlobId::Checkpoints { start: CheckpointIndex(start), count },
             BlobId::Records { start: CheckpointIndex(start), count },
         ][kind]
@@ -228,7 +228,7 @@ fn corrupted_message_decodes_canonically_or_not_at_all() {
 #[test]
 fn extreme_catch_up_request_gets_a_bounded_answer() {
     let history = Network::record_history(&Network::new(&[Stake(1); 4]));
-    assert!(history.storage.read_snapshot_bytes(CheckpointIndex(30), 0, 1).unwrap().is_some());
+    assert!(history.storage.read_snapshot_segment(CheckpointIndex(30), 0).unwrap().is_some());
     proptest!(ProptestConfig::with_cases(5000), |(request in generate_catch_up_request())| {
         check_catch_up_request(&history, request);
     });

@@ -85,7 +85,8 @@ fn snapshot_stays_available_for_the_peer_that_was_sent_its_checkpoint() {
     };
     cluster.run_until_round(Round(30));
     let bytes = request_blob(&mut cluster, BlobId::SnapshotCheckpoint).unwrap();
-    let CertifiedCheckpoint { checkpoint, .. } = decode(&bytes).unwrap();
+    let (CertifiedCheckpoint { checkpoint, .. }, _): (_, Vec<proofledger_validator::SegmentRef>) =
+        decode(&bytes).unwrap();
     cluster.run_until_round(Round(130));
-    assert!(request_blob(&mut cluster, BlobId::Snapshot(checkpoint.index)).is_some());
+    assert!(request_blob(&mut cluster, BlobId::Segment(checkpoint.index, 0)).is_some());
 }

@@ -1,7 +1,7 @@
-//! Chooses the peer that supplies a snapshot's checkpoint and its state.
+//! Chooses the *source*, which supplies a snapshot's checkpoint and keeps that snapshot.
 //!
-//! A snapshot is verified only when it is complete, so a faulty peer can rank first and waste a
-//! whole download. Each attempt after the first is therefore drawn by stake: two in three are honest.
+//! A faulty source can name a snapshot that no honest peer has any more, and withhold its segments. Each
+//! attempt after the first is therefore drawn by stake: two in three are honest.
 
 use std::time::Duration;
 
@@ -20,6 +20,10 @@ pub(super) struct SnapshotSource {
     committee: Committee,
     /// The peer of the latest attempt.
     pub peer: Option<ValidatorIndex>,
+    /// When that attempt requested its first segment.
+    pub started_at: Option<Duration>,
+    /// The chunks of the segments that it has verified, from any peer.
+    pub chunk_count: usize,
     max_chunk_time: Duration,
     next_draw_at: Duration,
     /// When a download was last in progress.
@@ -31,6 +35,8 @@ impl SnapshotSource {
         Self {
             committee: committee.clone(),
             peer: None,
+            started_at: None,
+            chunk_count: 0,
             max_chunk_time: INITIAL_CHUNK_TIME,
             next_draw_at: Duration::ZERO,
             checked_at: Duration::ZERO,

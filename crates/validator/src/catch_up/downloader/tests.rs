@@ -28,7 +28,7 @@ fn count_round_trips(mut blobs: Vec<BlobRequest>) -> u32 {
 
 #[test]
 fn slow_link_carries_a_window_of_chunks_per_round_trip() {
-    assert_eq!(count_round_trips(vec![(BlobId::Snapshot(CheckpointIndex(1)), 600)]), 2);
+    assert_eq!(count_round_trips(vec![(BlobId::Segment(CheckpointIndex(1), 0), 600)]), 2);
     let ranges = (0..60).map(|start| (BlobId::Commits { start: CommitIndex(start), count: 1 }, 9));
     assert_eq!(count_round_trips(ranges.collect()), 2);
 }
@@ -36,7 +36,7 @@ fn slow_link_carries_a_window_of_chunks_per_round_trip() {
 const FAULTY_COUNT: u16 = 33;
 const HONEST_LATENCY: Duration = Duration::from_millis(100);
 /// Only the faulty peers retain the snapshot of index 1.
-const CURRENT_SNAPSHOT: BlobId = BlobId::Snapshot(CheckpointIndex(2));
+const CURRENT_SNAPSHOT: BlobId = BlobId::Segment(CheckpointIndex(2), 0);
 const SNAPSHOT_BYTES: u64 = 100 * CHUNK_BYTES as u64 + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -104,7 +104,7 @@ fn download_snapshot(
         };
         match downloader.handle_chunk(now, peer, blob, offset, chunk) {
             Some(bytes) if blob == BlobId::SnapshotCheckpoint => {
-                needed = BlobId::Snapshot(CheckpointIndex(bytes[0].into()));
+                needed = BlobId::Segment(CheckpointIndex(bytes[0].into()), 0);
             }
             Some(_) if is_honest || attack == Attack::None => return now,
             Some(_) => {
@@ -246,4 +246,40 @@ fn minimum_snapshot_rate_is_restored_for_a_later_catch_up() {
         [true, true, true, false, false, false]
     );
     assert!(is_abandoned(200));
+}
+
+#[test]
+fn segments_come_from_several_peers_and_only_the_source_can_end_their_snapshot() {
+    let (mut downloader, now) = (connect_committee(), Duration::ZERO);
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    let checkpoint = [(BlobId::SnapshotCheckpoint, 1)];
+    let (source, _) = downloader.plan_requests(now, link, &checkpoint, |_, _| true)[0];
+    let blobs = [0, 1, 2].map(|position| (BlobId::Segment(CheckpointIndex(1), position), 1));
+    let requests = downloader.plan_requests(now, link, &blobs, |_, _| true);
+    let [first, second, third] = [0, 1, 2].map(|index| requests[index].0);
+    assert!(first == source && second != source && ![first, second].contains(&third));
+    downloader.handle_chunk(now, second, blobs[1].0, 0, None);
+    downloader.record_segment(third, None);
+    assert!(!downloader.take_snapshot_failure());
+    downloader.record_segment(source, None);
+    assert!(downloader.take_snapshot_failure());
+    downloader.handle_chunk(now, source, blobs[0].0, 0, None);
+    assert!(downloader.take_snapshot_failure());
+}
+
+#[test]
+fn source_cannot_keep_a_download_by_sending_each_segment_just_in_time() {
+    let (mut downloader, mut now) = (connect_committee(), Duration::ZERO);
+    let link = Link { round_trip: HONEST_LATENCY, extra_chunks: 0 };
+    downloader.plan_requests(now, link, &[(BlobId::SnapshotCheckpoint, 1)], |_, _| true);
+    let is_abandoned_at = |position| {
+        let blobs = [(BlobId::Segment(CheckpointIndex(1), position), 1)];
+        let (source, _) = downloader.plan_requests(now, link, &blobs, |_, _| true)[0];
+        now += CHUNK_TIMEOUT - HONEST_LATENCY;
+        downloader.plan_requests(now, link, &blobs, |_, _| true);
+        downloader.handle_chunk(now, source, blobs[0].0, 0, Some(vec![0]));
+        downloader.record_segment(source, Some(1));
+        downloader.take_snapshot_failure()
+    };
+    assert!((0..20).any(is_abandoned_at));
 }
