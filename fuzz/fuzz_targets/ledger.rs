@@ -79,7 +79,15 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let submissions =
             Vec::from_iter(bodies.into_iter().flatten().map(|body| sign_body(chain, body)));
         let request = SubmitRequest { submissions: submissions.clone(), wait_for_commit: false };
-        admission.admit_request(request, NodePhase::Ready, saturated_quarters > 0);
+        admission.admit_request(
+            request,
+            NodePhase::Ready,
+            if saturated_quarters > 0 {
+                proofledger_validator::Congestion::Saturated
+            } else {
+                Default::default()
+            },
+        );
         let encodings =
             submissions.into_iter().map(|signed| encode(&OrderedSubmission::from(signed)));
         let submissions = encodings.map(Into::into).collect();

@@ -29,8 +29,8 @@ impl Sequencing for IdleSequencer {
 
     fn submit_heartbeats(&self, _: &[ProviderId], _: bool) {}
 
-    fn is_shedding_challenges(&self) -> bool {
-        false
+    fn get_congestion(&self) -> proofledger_validator::Congestion {
+        proofledger_validator::Congestion::None
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

@@ -27,7 +27,7 @@ use proofledger_ledger::SharedLedger;
 use proofledger_storage::History;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
 use proofledger_types::{Chain, ProviderId, ValidatorId};
-use proofledger_validator::{Admission, Batch, BatchOutcome};
+use proofledger_validator::{Admission, Batch, BatchOutcome, Congestion};
 use tokio::sync::oneshot;
 
 pub use config::{ApiConfig, TlsConfig};
@@ -42,8 +42,7 @@ pub trait Sequencing: Send + Sync {
     fn submit_batches(&self, batches: Vec<(Batch, oneshot::Sender<BatchOutcome>)>);
     /// Records the heartbeats of `providers`, which are authenticated members of a sample.
     fn submit_heartbeats(&self, providers: &[ProviderId], is_stopping: bool);
-    /// Returns whether new challenges and acceptances are refused as overloaded.
-    fn is_shedding_challenges(&self) -> bool;
+    fn get_congestion(&self) -> Congestion;
     fn get_consensus_status(&self) -> ConsensusStatus;
     fn get_peer_statuses(&self) -> Vec<PeerStatus>;
     /// Returns the first-ranked validator of each of the next rounds.

@@ -31,7 +31,7 @@ pub(crate) struct QueuedChallenge {
 impl BatchEntry for QueuedChallenge {
     const QUEUE_WEIGHT: usize = 1 << 20;
 
-    /// A validator that sheds challenges still takes a submission of this size from its reserve.
+    /// A validator that sheds challenges still takes a submission of this size from the customer's allowance.
     fn get_batch_weight(&self) -> usize {
         16
     }

@@ -92,6 +92,12 @@ impl Ledger {
         self.state.overload.is_saturated()
     }
 
+    /// Returns whether more than 1/3 of stake has requested a pause in the last commit.
+    pub fn is_pause_requested(&self) -> bool {
+        let hold_rounds = self.epoch.config().postponement_rounds;
+        self.state.overload.hold_end_round == self.state.commit.leader_round + hold_rounds
+    }
+
     /// Returns false if saturation rules out the new opening that `request` needs from `provider`.
     pub(crate) fn accepts_opening(&self, request: ChallengeRequest, provider: ProviderId) -> bool {
         let (overload, challenges) = (&self.state.overload, &self.state.challenges);
@@ -105,12 +111,13 @@ impl Ledger {
             || challenges.has_joinable_opening(self.epoch.config(), &self.state.seeds, target)
     }
 
-    /// Returns whether `customer` is less than halfway to a rejection by the limit on new openings.
+    /// Returns whether the limit on new openings leaves `customer` room for the challenges in flight.
+    /// The customer with the most openings runs out first, which leaves the rest to the others.
     pub fn has_spare_openings(&self, customer: CustomerId) -> bool {
         let ((limit, share), challenges) = (self.get_opening_limits(), &self.state.challenges);
-        !self.is_saturated()
-            || 2 * challenges.count_open_openings() < limit
-            || 2 * challenges.count_created_openings(customer) < share
+        let own_count = challenges.count_created_openings(customer);
+        let free_count = limit.saturating_sub(challenges.count_open_openings());
+        !self.is_saturated() || own_count < 2 * free_count || 2 * own_count < share.max(1)
     }
 
     /// Returns the limit on unanswered openings in a saturated commit, and a customer's exempt share.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::{self, Receiver, Sender, SyncSender, TrySendError};
 use std::time::{Duration, Instant};
 
@@ -11,7 +11,7 @@ use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
 use proofledger_types::{ProviderId, ValidatorId};
-use proofledger_validator::{ApiObservation, Batch, BatchOutcome, EvaluatorReport};
+use proofledger_validator::{ApiObservation, Batch, BatchOutcome, Congestion, EvaluatorReport};
 use tokio::sync::oneshot;
 
 use crate::watchdog::Heartbeats;
@@ -53,7 +53,7 @@ pub(crate) struct SequencerHandle {
     pub status: RwLock<PublishedStatus>,
     /// The sampled providers whose heartbeats the sequencer has not seen, each with `is_stopping`.
     pub provider_heartbeats: Mutex<BTreeMap<ProviderId, bool>>,
-    pub is_shedding_challenges: AtomicBool,
+    pub congestion: RwLock<Congestion>,
     pub is_starved: AtomicBool,
     pub heartbeats: Heartbeats,
 }
@@ -73,7 +73,7 @@ impl SequencerHandle {
             waker,
             status: RwLock::default(),
             provider_heartbeats: Mutex::default(),
-            is_shedding_challenges: false.into(),
+            congestion: RwLock::default(),
             is_starved: false.into(),
             heartbeats: Heartbeats::default(),
         };
@@ -109,8 +109,8 @@ impl Sequencing for SequencerHandle {
         self.provider_heartbeats.lock().extend(heartbeats);
     }
 
-    fn is_shedding_challenges(&self) -> bool {
-        self.is_shedding_challenges.load(Relaxed)
+    fn get_congestion(&self) -> Congestion {
+        *self.congestion.read()
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

@@ -60,8 +60,7 @@ impl<E: Extension> SequencerLoop<E> {
             self.sequencer.advance(now, unix_time.as_millis() as u64);
             self.sequencer.record_advance_end(started_at.elapsed());
             self.execute_effects()?;
-            let is_shedding = self.sequencer.is_shedding_challenges(now);
-            self.handle.is_shedding_challenges.store(is_shedding, Relaxed);
+            *self.handle.congestion.write() = self.sequencer.get_congestion(now);
             self.handle.is_starved.store(self.sequencer.is_starved(), Relaxed);
 
             let status = self.sequencer.get_serving_status();

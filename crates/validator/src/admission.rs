@@ -1,7 +1,7 @@
 //! Turns a client's request into batches, and their outcomes into results and receipts.
 
 mod challenge_allowance;
-mod challenge_reserve;
+mod challenge_budget;
 mod forged_evidence;
 mod forwarding;
 mod response;
@@ -18,7 +18,8 @@ use proofledger_types::{
     SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex, encode,
 };
 
-use self::challenge_reserve::ChallengeReserve;
+use self::challenge_budget::ChallengeBudget;
+pub use self::challenge_budget::Congestion;
 pub use self::forwarding::PendingEvidence;
 use self::response::CheckedSubmission;
 pub use self::response::PendingRequest;
@@ -34,7 +35,7 @@ pub struct Admission {
     own_index: ValidatorIndex,
     signing_key: Arc<SigningKey>,
     ledger: SharedLedger,
-    challenge_reserve: Arc<Mutex<ChallengeReserve>>,
+    challenge_budget: Arc<Mutex<ChallengeBudget>>,
 }
 
 /// A submission with what the ledger says about it.
@@ -53,8 +54,8 @@ struct Inspection<'a> {
     /// The challenge that a response answers.
     terms: Option<OpenChallenge>,
     priority: Priority,
-    /// The submission is of a customer that may use its allowance while challenges are shed.
-    has_spare_openings: bool,
+    /// The ledger's limit on new openings may reject the challenges by the time they are ordered.
+    is_near_opening_limit: bool,
     period_deadline: Round,
 }
 
@@ -66,6 +67,10 @@ impl Inspection<'_> {
     fn is_admissible(&self) -> bool {
         self.signer_key.is_ok() && self.checks.iter().any(|check| check.is_admissible())
     }
+
+    fn count_admissible(&self) -> usize {
+        self.checks.iter().filter(|check| check.is_admissible()).count()
+    }
 }
 
 impl Admission {
@@ -75,20 +80,20 @@ impl Admission {
         signing_key: SigningKey,
         ledger: SharedLedger,
     ) -> Self {
-        let challenge_reserve = Arc::new(ChallengeReserve::new(epoch.committee().size()).into());
-        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger, challenge_reserve }
+        let challenge_budget = Arc::new(ChallengeBudget::new(epoch.committee().size()).into());
+        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger, challenge_budget }
     }
 
     /// Checks each item against the evaluated state. The host passes each batch to
     /// `Sequencer::handle_batch`, and their outcomes to [`Self::finish_request`].
     ///
     /// The host has enforced `MAX_SUBMIT_BYTES` and `MAX_SUBMIT_ITEMS`. `phase` is the sequencer's,
-    /// and `is_shedding` is its `is_shedding_challenges`.
+    /// and `congestion` is its `get_congestion`.
     pub fn admit_request(
         &self,
         request: SubmitRequest,
         phase: NodePhase,
-        is_shedding: bool,
+        congestion: Congestion,
     ) -> (PendingRequest, Vec<Batch>) {
         let SubmitRequest { submissions, wait_for_commit } = request;
         let submissions = submissions.into_iter().map(CheckedSubmission::new).collect();
@@ -99,7 +104,7 @@ impl Admission {
             phase == NodePhase::Ready || is_evidence && phase.admits_evidence()
         };
         let indexes = Vec::from_iter((0..pending.submissions.len()).filter(is_checked));
-        let batches = self.admit_submissions(&mut pending, &indexes, is_shedding);
+        let batches = self.admit_submissions(&mut pending, &indexes, congestion);
         if phase != NodePhase::Ready {
             // The ledger may be stale, so none of its rejections is final.
             for check in pending.submissions.iter_mut().flat_map(|checked| &mut checked.checks) {
@@ -123,14 +128,14 @@ impl Admission {
             (0..pending.submissions.len()).filter(|&index| is_due(&pending.submissions[index]));
         let indexes = Vec::from_iter(indexes);
         drop(ledger);
-        self.admit_submissions(pending, &indexes, false)
+        self.admit_submissions(pending, &indexes, Congestion::None)
     }
 
     fn admit_submissions(
         &self,
         pending: &mut PendingRequest,
         indexes: &[usize],
-        is_shedding: bool,
+        congestion: Congestion,
     ) -> Vec<Batch> {
         if indexes.is_empty() {
             return Vec::new();
@@ -138,7 +143,7 @@ impl Admission {
         let submissions = indexes.iter().map(|&index| &pending.submissions[index].submission);
         let (mut batches, mut results) = (Vec::<Batch>::new(), Vec::with_capacity(indexes.len()));
         let mut market_batch_index = None;
-        for inspection in self.check_submissions(submissions, is_shedding) {
+        for inspection in self.check_submissions(submissions, congestion) {
             let batch_index = inspection.is_admissible().then(|| match inspection.body {
                 SubmissionBody::Market { .. } => *market_batch_index.get_or_insert(batches.len()),
                 _ => batches.len(),
@@ -203,23 +208,30 @@ impl Admission {
     fn check_submissions<'a>(
         &self,
         submissions: impl Iterator<Item = &'a Submission> + Clone,
-        is_shedding: bool,
+        congestion: Congestion,
     ) -> Vec<Inspection<'a>> {
         let signed = submissions.map(|Submission { body, signature }| {
             (body, body.get_key_owner().map(|_| *signature), None)
         });
         let (mut inspections, commit_round) = self.inspect_submissions(signed);
-        let reserved_index =
-            is_shedding.then(|| self.shed_challenges(&mut inspections, commit_round)).flatten();
+        let is_sheddable = |inspection: &Inspection| inspection.priority == Priority::Sheddable;
+        let has_sheddable = inspections.iter().any(is_sheddable);
+        if has_sheddable {
+            self.shed_unverified(&mut inspections, commit_round, congestion);
+        }
         self.verify_signatures(&mut inspections);
         inspections.iter_mut().for_each(|inspection| self.verify_approvals(inspection));
         admit_market_successors(&mut inspections);
-        if let Some(reserved) = reserved_index.map(|index| &mut inspections[index])
-            && reserved.signer_key.is_ok()
-        {
-            match self.lock_reserve().take_challenges(commit_round, reserved) {
-                Some(priority) => reserved.priority = priority,
-                None => reserved.signer_key = Err(Rejection::Overloaded),
+        if has_sheddable {
+            let mut budget = self.lock_budget();
+            for inspection in
+                inspections.iter_mut().filter(|it| is_sheddable(it) && it.is_admissible())
+            {
+                let (customer, item_count) =
+                    (inspection.body.get_customer(), inspection.count_admissible());
+                if !budget.take_items(congestion, customer, item_count) {
+                    inspection.signer_key = Err(Rejection::Overloaded);
+                }
             }
         }
         inspections
@@ -251,28 +263,36 @@ impl Admission {
         (inspections, commit_round)
     }
 
-    /// Refuses new challenges and acceptances before their signatures cost anything. Returns the
-    /// index of the one submission that is spared because its customer can use the reserve.
-    fn shed_challenges(&self, inspections: &mut [Inspection], round: Round) -> Option<usize> {
-        let (reserve, mut reserved_index) = (self.lock_reserve(), None);
-        for (index, inspection) in inspections.iter_mut().enumerate() {
-            // A flood beyond the ledger's limit must not cost signature checks either.
-            let is_admissible = inspection.is_admissible();
-            let is_limited = inspection.checks.contains(&reject(Rejection::LimitExceeded));
-            if inspection.priority != Priority::Sheddable || !(is_admissible || is_limited) {
-                continue;
-            }
-            if is_admissible && reserved_index.is_none() && reserve.can_take(round, inspection) {
-                reserved_index = Some(index);
-            } else {
+    /// Refuses the sheddable submissions beyond the budget before their signatures cost anything.
+    fn shed_unverified(
+        &self,
+        inspections: &mut [Inspection],
+        round: Round,
+        congestion: Congestion,
+    ) {
+        let mut budget = self.lock_budget();
+        budget.advance_round(round, congestion);
+        if congestion == Congestion::None {
+            return;
+        }
+        let mut quote = budget.get_quote();
+        for inspection in inspections.iter_mut().filter(|it| it.priority == Priority::Sheddable) {
+            let is_shed = match inspection.is_admissible() {
+                true if inspection.is_near_opening_limit => true,
+                true => {
+                    !quote.add_items(inspection.body.get_customer(), inspection.count_admissible())
+                }
+                // A flood beyond the ledger's limit must not cost signature checks either.
+                false => inspection.checks.contains(&reject(Rejection::LimitExceeded)),
+            };
+            if is_shed {
                 inspection.signer_key = Err(Rejection::Overloaded);
             }
         }
-        reserved_index
     }
 
-    fn lock_reserve(&self) -> std::sync::MutexGuard<'_, ChallengeReserve> {
-        self.challenge_reserve.lock().expect("no holder of the reserve panics")
+    fn lock_budget(&self) -> std::sync::MutexGuard<'_, ChallengeBudget> {
+        self.challenge_budget.lock().expect("no holder of the budget panics")
     }
 
     /// Rejects the submissions with an invalid signature. One of them in a fragment would void all
@@ -347,7 +367,9 @@ impl<'a> Inspection<'a> {
             omits_items: false,
             terms: challenge.map(|info| info.terms),
             priority: Priority::from_body(body),
-            has_spare_openings: body.get_customer().is_some_and(|id| ledger.has_spare_openings(id)),
+            is_near_opening_limit: body
+                .get_customer()
+                .is_some_and(|id| !ledger.has_spare_openings(id)),
             period_deadline: ledger.get_period_deadline(),
         }
     }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use proofledger_ledger::{HeartbeatSamples, Ledger, UpgradeObstacle};
 use proofledger_types::Round;
 
+use crate::Congestion;
+
 /// The ledger's position relative to its deadlines after one commit.
 #[derive(Clone, Debug, Default)]
 pub struct DeadlineClock {
     pub commit_round: Round,
     pub period_deadline: Round,
-    /// The commit counts as saturated, so it has moved deadlines.
-    pub is_saturated: bool,
+    pub congestion: Congestion,
     pub heartbeat_samples: Arc<HeartbeatSamples>,
     /// While it is present, own blocks withhold their support for the next protocol version.
     pub upgrade_obstacle: Option<UpgradeObstacle>,
@@ -25,7 +26,11 @@ impl DeadlineClock {
         Self {
             commit_round: status.commit_round,
             period_deadline: status.deadline_round,
-            is_saturated: ledger.is_saturated(),
+            congestion: match ledger.is_saturated() {
+                true if ledger.is_pause_requested() => Congestion::Saturated,
+                true => Congestion::Paused,
+                false => Congestion::None,
+            },
             heartbeat_samples: ledger.heartbeat_samples().clone(),
             upgrade_obstacle: ledger.find_upgrade_obstacle(),
             is_upgrade_near: ledger.is_upgrade_near(),

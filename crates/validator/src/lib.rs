@@ -35,7 +35,7 @@ mod startup;
 mod store;
 mod streams;
 
-pub use admission::{Admission, PendingEvidence, PendingRequest};
+pub use admission::{Admission, Congestion, PendingEvidence, PendingRequest};
 pub use catch_up::{SnapshotPins, serve_request};
 pub use deadline_clock::DeadlineClock;
 pub use error::FatalError;

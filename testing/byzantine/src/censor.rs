@@ -7,7 +7,7 @@ use axum::http::Uri;
 use proofledger_api::{SUBMIT_PATH, Sequencing};
 use proofledger_types::api::{ConsensusStatus, PeerStatus};
 use proofledger_types::{ProviderId, ValidatorId};
-use proofledger_validator::{Batch, BatchOutcome};
+use proofledger_validator::{Batch, BatchOutcome, Congestion};
 use tokio::sync::oneshot;
 
 use crate::Byzantine;
@@ -33,8 +33,8 @@ impl Sequencing for CensoringSequencer {
         self.inner.submit_heartbeats(providers, is_stopping);
     }
 
-    fn is_shedding_challenges(&self) -> bool {
-        self.inner.is_shedding_challenges()
+    fn get_congestion(&self) -> Congestion {
+        self.inner.get_congestion()
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {

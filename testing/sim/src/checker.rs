@@ -252,6 +252,8 @@ impl<'a> Checker<'a> {
         let uncounted = self.ledger.check_record(&record)?;
         self.check_finality()?;
         self.check_amounts(&record)?;
+        let filed_count = std::mem::take(&mut self.ledger.filed_other_count);
+        self.report.counters.add(Counter::FiledOtherChallenges, filed_count);
         for customer in self.ledger.limited_customers.drain(..) {
             let counter = match customer {
                 CustomerId(0) => Counter::LimitedChallenges,

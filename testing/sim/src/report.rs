@@ -36,6 +36,8 @@ pub enum Counter {
     /// Ordered challenges that the limit under overload rejected: the first customer's, and all others.
     LimitedChallenges,
     LimitedOtherChallenges,
+    /// The filed challenges of all customers but the first.
+    FiledOtherChallenges,
     /// The proofs that the SDK has sent, including repeats.
     SdkProofs,
     CensoredRequests,

@@ -143,10 +143,10 @@ fn admit_request(
     request: SubmitRequest,
 ) -> (PendingRequest, Vec<Batch>) {
     let phase = context.get_serving_phase();
-    let is_shedding = context.sequencing.is_shedding_challenges();
+    let congestion = context.sequencing.get_congestion();
     let byte_count = borsh::object_length(&request).unwrap_or(usize::MAX);
     let (item_count, started_at) = (count_items(&request), Instant::now());
-    let (pending, mut batches) = context.admission.admit_request(request, phase, is_shedding);
+    let (pending, mut batches) = context.admission.admit_request(request, phase, congestion);
     let duration = started_at.elapsed();
     record_work(client, duration, pending.count_invalid_items() as f64 / item_count.max(1) as f64);
     for batch in &mut batches {

@@ -13,7 +13,7 @@ use proofledger_types::api::{
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
-use proofledger_validator::{Admission, Batch, BatchOutcome, CertifiedView};
+use proofledger_validator::{Admission, Batch, BatchOutcome, CertifiedView, Congestion};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -34,7 +34,7 @@ pub fn build_certified_outcome() -> BatchOutcome {
 
 struct TestSequencer {
     status: Mutex<ConsensusStatus>,
-    is_shedding: Mutex<bool>,
+    congestion: Mutex<Congestion>,
     heartbeats: Mutex<Vec<(u32, bool)>>,
     last_counted_wait: Mutex<Duration>,
     tickets: mpsc::UnboundedSender<Vec<oneshot::Sender<BatchOutcome>>>,
@@ -50,8 +50,8 @@ impl Sequencing for TestSequencer {
         self.heartbeats.lock().extend(providers.iter().map(|provider| (provider.0, is_stopping)));
     }
 
-    fn is_shedding_challenges(&self) -> bool {
-        *self.is_shedding.lock()
+    fn get_congestion(&self) -> Congestion {
+        *self.congestion.lock()
     }
 
     fn get_consensus_status(&self) -> ConsensusStatus {
@@ -133,7 +133,7 @@ impl TestNode {
         };
         let sequencer = Arc::new(TestSequencer {
             status: status.into(),
-            is_shedding: false.into(),
+            congestion: Mutex::default(),
             heartbeats: Mutex::default(),
             last_counted_wait: Mutex::default(),
             tickets: ticket_sender,
@@ -194,7 +194,7 @@ impl TestNode {
     }
 
     pub fn start_shedding(&self) {
-        *self.sequencer.is_shedding.lock() = true;
+        *self.sequencer.congestion.lock() = Congestion::Saturated;
     }
 
     pub fn set_queue_delay(&self, queue_delay: QueueDelay) {

@@ -193,19 +193,19 @@ async fn a_refusal_a_timeout_and_a_catch_up_give_no_receipt() {
 }
 
 #[tokio::test]
-async fn shedding_refuses_only_new_challenges_beyond_the_reserve_and_does_not_verify_them() {
+async fn shedding_refuses_only_new_challenges_beyond_the_allowance_and_does_not_verify_them() {
     let mut node = TestNode::start("").await;
     let filed = node.sign_challenge(0);
     node.commit_submissions(std::slice::from_ref(&filed));
     node.start_shedding();
     // A refusal by the sequencer shows that admission let the challenge pass.
     let refusal = BatchOutcome::Refused(Rejection::NotReady);
-    let reserved = node
+    let first = node
         .submit_with_outcome(vec![node.sign_challenge(2), node.sign_challenge(3)], refusal)
         .await;
-    assert_eq!(reserved.results, [Rejection::NotReady, Rejection::Overloaded].map(build_rejection));
-    // The customer's allowance has 16 more.
-    for slot in 4..20 {
+    assert_eq!(first.results, [Rejection::NotReady, Rejection::Overloaded].map(build_rejection));
+    // The customer's allowance has 15 more.
+    for slot in 4..19 {
         let refusal = BatchOutcome::Refused(Rejection::NotReady);
         let allowed = node.submit_with_outcome(vec![node.sign_challenge(slot)], refusal).await;
         assert_eq!(allowed.results, [build_rejection(Rejection::NotReady)]);

@@ -117,7 +117,8 @@ impl Cluster {
         let request = api::SubmitRequest { submissions: vec![submission], wait_for_commit: false };
         let (now, sequencer) = (self.now, &mut self.get_validator(index).sequencer);
         let admission = sequencer.admission().unwrap();
-        let batch = admission.admit_request(request, NodePhase::Ready, false).1.pop().unwrap();
+        let batch =
+            admission.admit_request(request, NodePhase::Ready, Default::default()).1.pop().unwrap();
         sequencer.handle_batch(now, batch, ());
     }
 

@@ -19,7 +19,6 @@ use crate::CertifiedFragment;
 pub(crate) enum Priority {
     /// Evidence that this validator has promised to another author.
     Forwarded,
-    ReservedChallenge,
     /// Evidence, and the operations of the market and its authority.
     Regular,
     /// Challenges, acceptances and providers' operations. None causes a slash by being late.

@@ -146,7 +146,7 @@ impl Author {
         let submissions = bodies.into_iter().map(|body| self.sign_body(body)).collect();
         let request = SubmitRequest { submissions, wait_for_commit: self.waits_for_commit };
         let (pending, batches) =
-            self.admission.admit_request(request, api::NodePhase::Ready, false);
+            self.admission.admit_request(request, api::NodePhase::Ready, Default::default());
         self.requests.push(pending);
         let first_ticket = self.outcomes.len();
         for mut batch in batches {

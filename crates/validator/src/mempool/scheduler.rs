@@ -1,6 +1,6 @@
 //! Decides which queued batch leaves the mempool next.
 //!
-//! Forwarded evidence and reserved challenges go first, since promises and the reserve bound them.
+//! Forwarded evidence goes first, since promises bound it.
 //! Clients can keep the other two classes full, so those divide the rest and neither can starve.
 
 use std::collections::BTreeMap;
@@ -34,7 +34,6 @@ impl Scheduler {
     pub fn find_next_batch(&self) -> Option<BatchId> {
         let get_id = |priority| self.get_first(priority).map(|(id, _)| id);
         (get_id(Priority::Forwarded).or(self.deferred_id))
-            .or_else(|| get_id(Priority::ReservedChallenge))
             .or_else(|| get_id(self.choose_shared_class()))
     }
 

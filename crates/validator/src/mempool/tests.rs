@@ -429,7 +429,7 @@ fn copy_with_an_earlier_deadline_lowers_the_clearing_limit() {
         wait_for_commit: false,
     };
     let (_pending, mut batches) =
-        author.admission.admit_request(request, api::NodePhase::Ready, false);
+        author.admission.admit_request(request, api::NodePhase::Ready, Default::default());
     let batch = Batch { deadline_round: Round(50), ..batches.remove(0) };
     author.mempool.add_batch(author.now, author.own_round, batch, None);
     assert_eq!(author.mempool.get_clearing_limit(), Round(49));

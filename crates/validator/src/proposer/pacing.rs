@@ -36,9 +36,6 @@ const DISTANT_PEER_FACTOR: u64 = 4;
 /// Within `MAX_UNSETTLED_ROUNDS` of such slow rounds, this distance restores their interval. The
 /// validators that needed it fall behind again as soon as the rounds are fast.
 const MAX_RELAPSE_ROUNDS: u64 = 32;
-/// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
-/// because any slow or stalled quorum causes it.
-const CONGESTION_DELAY: Duration = Duration::from_millis(600);
 
 pub(super) struct Pacing {
     leader_timeout: Duration,
@@ -198,16 +195,6 @@ impl<Ticket> Proposer<Ticket> {
             follower.handle_direct_votes(self.own_index, &votes);
             follower.broadcast_message(PeerMessage::OverdueVotes(votes));
         }
-    }
-
-    /// Returns whether admission should refuse new challenges and acceptances as overloaded.
-    ///
-    /// An idle validator also refuses them while the ledger is saturated. Otherwise new challenges
-    /// would use the capacity that the clients' backlog needs.
-    pub fn is_shedding_challenges(&self, follower: &Follower, now: Duration) -> bool {
-        follower.deadline_clock().is_saturated
-            || self.mempool.queue_delay() >= QueueDelay::SATURATED
-            || follower.evaluation().get_delay(now) > CONGESTION_DELAY
     }
 }
 

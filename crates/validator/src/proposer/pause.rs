@@ -1,11 +1,17 @@
 //! The validator's request to pause deadlines.
 
+use std::time::Duration;
+
 use proofledger_types::api::HeartbeatStatus;
 use proofledger_types::{ProviderId, QueueDelay, Round};
 
 use super::Proposer;
 use crate::follower::Follower;
-use crate::{ApiObservation, LogCommand};
+use crate::{ApiObservation, Congestion, LogCommand};
+
+/// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
+/// because any slow or stalled quorum causes it.
+const MAX_EVALUATION_DELAY: Duration = Duration::from_millis(600);
 
 impl<Ticket> Proposer<Ticket> {
     pub fn get_heartbeat_status(&self) -> HeartbeatStatus {
@@ -34,6 +40,17 @@ impl<Ticket> Proposer<Ticket> {
         if let Some(history) = self.outage_detector.take_unsaved_history(round) {
             follower.append_to_log(LogCommand::SaveOutageHistory(history), 0);
         }
+    }
+
+    /// It also limits an idle validator, whose challenges would use the capacity that the clients'
+    /// backlog needs.
+    pub fn get_congestion(&self, follower: &Follower, now: Duration) -> Congestion {
+        if self.mempool.queue_delay() >= QueueDelay::SATURATED
+            || follower.evaluation().get_delay(now) > MAX_EVALUATION_DELAY
+        {
+            return Congestion::Saturated;
+        }
+        follower.deadline_clock().congestion
     }
 
     pub(super) fn is_pause_requested(&self) -> bool {

@@ -48,10 +48,10 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.set_lost_history_ranges(ranges);
     }
 
-    /// Returns whether admission should refuse new challenges and acceptances as overloaded.
-    pub fn is_shedding_challenges(&self, now: Duration) -> bool {
+    /// Returns how far admission must limit new challenges and acceptances.
+    pub fn get_congestion(&self, now: Duration) -> crate::Congestion {
         let proposer = self.proposer.as_ref();
-        proposer.is_some_and(|proposer| proposer.is_shedding_challenges(&self.follower, now))
+        proposer.map(|proposer| proposer.get_congestion(&self.follower, now)).unwrap_or_default()
     }
 
     /// Returns the status for clients. A validator that keeps up with the rounds, but sees them

@@ -89,7 +89,7 @@ fn validator_with_stalled_rounds_holds_evidence_and_gives_no_final_rejection() {
     let submissions = bodies.map(|body| cluster.sign_body(body)).into();
     let request = SubmitRequest { submissions, wait_for_commit: false };
     let admission = &cluster.validators[0].admission;
-    let (pending, _) = admission.admit_request(request, NodePhase::Isolated, false);
+    let (pending, _) = admission.admit_request(request, NodePhase::Isolated, Default::default());
     let expected = ItemResult::Rejected { reason: Rejection::NotReady };
     assert_eq!(admission.finish_request(pending, &[]).results, [expected; 2]);
 

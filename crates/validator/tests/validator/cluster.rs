@@ -112,7 +112,7 @@ impl Validator {
     ) -> (PendingRequest, std::ops::Range<usize>) {
         let request = api::SubmitRequest { submissions, wait_for_commit: false };
         let (pending, batches) =
-            self.admission.admit_request(request, api::NodePhase::Ready, false);
+            self.admission.admit_request(request, api::NodePhase::Ready, Default::default());
         let first_ticket = self.outcomes.len();
         for batch in batches {
             self.sequencer.handle_batch(now, batch, self.outcomes.len());

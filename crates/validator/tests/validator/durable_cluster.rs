@@ -430,7 +430,7 @@ impl Cluster {
         let (pending, mut batches) = validator.sequencer.admission().unwrap().admit_request(
             request,
             api::NodePhase::Ready,
-            false,
+            Default::default(),
         );
         let Some(batch) = batches.pop() else {
             return validator.sequencer.admission().unwrap().finish_request(pending, &[]);

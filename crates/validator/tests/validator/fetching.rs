@@ -65,7 +65,7 @@ fn submit_proof(cluster: &mut Cluster, index: usize, slot: u32) {
     let batch = sequencer
         .admission()
         .unwrap()
-        .admit_request(request, api::NodePhase::Ready, false)
+        .admit_request(request, api::NodePhase::Ready, Default::default())
         .1
         .remove(0);
     sequencer.handle_batch(now, batch, ());

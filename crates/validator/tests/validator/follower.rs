@@ -95,7 +95,7 @@ fn keyless_follower_starts_from_a_snapshot_of_a_later_epoch_and_refuses_submissi
     let (submissions, now) = (vec![cluster.sign_valid_proof(0)], cluster.now);
     let request = api::SubmitRequest { submissions, wait_for_commit: false };
     let admission = cluster.get_validator(0).sequencer.admission().unwrap();
-    let batch = admission.admit_request(request, NodePhase::Ready, false).1.remove(0);
+    let batch = admission.admit_request(request, NodePhase::Ready, Default::default()).1.remove(0);
     let sequencer = &mut cluster.get_validator(FOLLOWER).sequencer;
     sequencer.handle_batch(now, batch, ());
     assert!(matches!(

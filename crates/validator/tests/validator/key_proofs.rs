@@ -63,7 +63,8 @@ fn proofs_beside_a_forged_one_count_and_void_no_fragment() {
     let request = SubmitRequest { submissions: vec![submission], wait_for_commit: false };
     let (now, sequencer) = (cluster.now, &mut cluster.get_validator(0).sequencer);
     let admission = sequencer.admission().unwrap().clone();
-    let (pending, mut batches) = admission.admit_request(request, NodePhase::Ready, false);
+    let (pending, mut batches) =
+        admission.admit_request(request, NodePhase::Ready, Default::default());
     sequencer.handle_batch(now, batches.pop().unwrap(), ());
     cluster.run_until_round(Round(25));
 

@@ -2,20 +2,20 @@
 
 use proofledger_types::api::{ItemResult, Rejection, SubmitRequest};
 use proofledger_types::*;
-use proofledger_validator::{PeerMessage, StreamMessage};
+use proofledger_validator::{Congestion, PeerMessage, StreamMessage};
 
 use crate::cluster::*;
 use crate::submissions::*;
 
-/// Returns whether admission refuses challenges beyond the reserve.
+/// Returns whether admission refuses challenges beyond the allowance, when it has no mean rate yet.
 fn is_shedding(cluster: &Cluster) -> bool {
     let validator = &cluster.validators[0];
     let sign_challenge = |round| cluster.sign_body(build_challenge(Round(round)));
     let submissions = [98, 99].map(sign_challenge).into();
-    let is_shedding = validator.sequencer.is_shedding_challenges(cluster.now);
+    let congestion = validator.sequencer.get_congestion(cluster.now);
     let request = SubmitRequest { submissions, wait_for_commit: false };
     let (pending, batches) =
-        validator.admission.admit_request(request, api::NodePhase::Ready, is_shedding);
+        validator.admission.admit_request(request, api::NodePhase::Ready, congestion);
     let outcomes = vec![proofledger_validator::BatchOutcome::Uncertified; batches.len()];
     let results = validator.admission.finish_request(pending, &outcomes).results;
     results[1] == ItemResult::Rejected { reason: Rejection::Overloaded }
@@ -47,21 +47,24 @@ fn withhold_acknowledgements(
 }
 
 #[test]
-fn idle_validator_sheds_challenges_until_the_pause_has_ended() {
-    let is_shedding =
-        |cluster: &Cluster| cluster.validators[1].sequencer.is_shedding_challenges(cluster.now);
+fn idle_validator_limits_challenges_until_the_pause_has_ended() {
+    fn get_congestion(cluster: &Cluster) -> Congestion {
+        cluster.validators[1].sequencer.get_congestion(cluster.now)
+    }
+
     let network = Network::with_slot_count(&[2, 1, 1, 1].map(Stake), 20_000);
     let mut cluster = start_with_backlog(&network);
-    let withheld = withhold_acknowledgements(&mut cluster, is_shedding);
+    let withheld =
+        withhold_acknowledgements(&mut cluster, |it| get_congestion(it) == Congestion::Saturated);
     assert_eq!(cluster.validators[1].sequencer.get_status().queue_delay, QueueDelay(0));
 
     cluster.packets.extend(withheld);
     cluster.run_until(|cluster| cluster.get_ledger_status().proved_count == 20_000);
     let drained_round = cluster.get_round();
     cluster.run_until_round(drained_round + 40);
-    assert!(is_shedding(&cluster));
+    assert_eq!(get_congestion(&cluster), Congestion::Paused);
     cluster.run_until_round(drained_round + 96 + 20);
-    assert!(!is_shedding(&cluster));
+    assert_eq!(get_congestion(&cluster), Congestion::None);
 }
 
 #[test]
@@ -123,7 +126,7 @@ fn only_challenges_are_shed_while_evaluation_is_late() {
 fn shed_submission_still_reports_its_filed_challenges() {
     let network = Network::new(&[Stake(1); 4]);
     let mut cluster = Cluster::start(&network, 4);
-    // The second submission repeats the first challenge, and is too large for the reserve.
+    // The second submission repeats the first challenge, and is too large for the allowance.
     let [first, second] = [1, 20].map(|slot_count| {
         let (customer, slots, expiry_round) =
             (CustomerId(0), vec![SlotId(0); slot_count], Round(99));
@@ -138,7 +141,8 @@ fn shed_submission_still_reports_its_filed_challenges() {
     assert_eq!(cluster.submit_request(vec![first]).results, [filed]);
     let admission = &cluster.validators[0].admission;
     let request = SubmitRequest { submissions: vec![second], wait_for_commit: false };
-    let (pending, _) = admission.admit_request(request, api::NodePhase::Ready, true);
+    let (pending, _) =
+        admission.admit_request(request, api::NodePhase::Ready, Congestion::Saturated);
     let results = admission.finish_request(pending, &[]).results;
     assert_eq!(results[..2], [filed, ItemResult::Rejected { reason: Rejection::Overloaded }]);
 }

@@ -55,6 +55,8 @@ pub struct ReferenceLedger {
     pub filed_nonces: BTreeSet<(CustomerId, u64)>,
     /// The customer of each ordered challenge that the limit under overload rejected.
     pub limited_customers: Vec<CustomerId>,
+    /// The challenges that customers other than the first have filed since the checker last took it.
+    pub filed_other_count: u64,
     closed_challenge_count: usize,
     pruned_challenge_count: usize,
     /// Commits are applied when a record names them, so the state is that of the last checkpoint.
@@ -104,6 +106,7 @@ impl ReferenceLedger {
             challenges: Vec::new(),
             filed_nonces: BTreeSet::new(),
             limited_customers: Vec::new(),
+            filed_other_count: 0,
             closed_challenge_count: 0,
             pruned_challenge_count: 0,
             unapplied_commits: VecDeque::new(),

@@ -136,12 +136,14 @@ impl Simulation<'_> {
     fn admit_request(&mut self, process: &mut Process, call: Call, wait: Duration) -> Checked {
         let (validator, local_time) = (process.id.validator, process.clock.to_local(self.now));
         // Only the ledger limits the challenges that Byzantine validators admit.
-        let is_shedding = process.sequencer.is_shedding_challenges(local_time)
-            && self.schedule.is_honest(validator);
+        let congestion = match self.schedule.is_honest(validator) {
+            true => process.sequencer.get_congestion(local_time),
+            false => proofledger_validator::Congestion::None,
+        };
         let (pending, batches) = process.admission.admit_request(
             call.request.clone(),
             process.sequencer.get_serving_status().phase,
-            is_shedding,
+            congestion,
         );
         let admitted = Admitted {
             validator,

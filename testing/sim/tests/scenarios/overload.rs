@@ -275,7 +275,14 @@ fn customer_that_fills_the_limit_on_openings_displaces_no_other() {
         schedule.faults = vec![claim_overload(schedule, 7..10), link.with_duration_ms(15_000)];
     })[0];
     assert!(report.counters.get(Counter::LimitedChallenges) > 0);
-    assert_eq!(report.counters.get(Counter::LimitedOtherChallenges), 0);
+    // The others offer more than their exempt shares, which alone would file about 110.
+    let [filed_count, limited_count] =
+        [Counter::FiledOtherChallenges, Counter::LimitedOtherChallenges]
+            .map(|counter| report.counters.get(counter));
+    assert!(
+        filed_count >= 140 && 8 * limited_count < filed_count,
+        "{filed_count}, {limited_count}"
+    );
 }
 
 /// Returns the number of missed challenges if the providers reach only one of four validators, which

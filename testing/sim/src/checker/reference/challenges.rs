@@ -77,6 +77,7 @@ impl ReferenceLedger {
             return self.limited_customers.push(customer);
         }
         self.filed_nonces.insert((customer, nonce));
+        self.filed_other_count += u64::from(customer != CustomerId(0));
         let miss = MissedChallenge {
             challenge: ChallengeId(self.challenges.len() as u64),
             slot,
