@@ -75,7 +75,7 @@ pub(crate) fn check_history(scenario: &Scenario, chain: &Chain, history: &Histor
     };
     certificates::check_certificates(chain, history, ledger, &mut findings);
     certificates::check_certificate_lags(chain, history, ledger, &mut findings);
-    let period_count = scenario.workload.load.periods;
+    let period_count = scenario.workload.get_end_period();
     let causes = deadlines::Causes::new(&scenario.workload, history);
     deadlines::check_deadlines(chain, period_count, &causes, ledger, &mut findings);
     verdicts::check_verdicts(scenario, chain, history, ledger, &mut findings);

@@ -54,7 +54,7 @@ pub(crate) async fn fetch_certified_state(
             record.certified_checkpoints = vec![response.certified];
         }
     }
-    for period in 0..scenario.workload.load.periods {
+    for period in 0..scenario.workload.get_end_period() {
         let certified = retry_request(|| client.get_period_certificate(period)).await;
         record.certified_checkpoints.push(
             certified

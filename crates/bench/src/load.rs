@@ -8,6 +8,7 @@ mod challenges;
 mod child;
 mod extras;
 mod filings;
+mod growth;
 mod hostile;
 mod offers;
 mod proofs;
@@ -134,7 +135,10 @@ impl Generator {
         let workers = || self.workers.iter();
         let has_started = self.context.load_start.initialized();
         let mut state = GeneratorState {
-            is_ready: has_started || workers().all(|worker| worker.have_sessions_opened(0)),
+            is_ready: has_started
+                || workers().all(|worker| {
+                    worker.have_sessions_opened(self.context.scenario.workload.first_period)
+                }),
             is_load_offered: has_started && workers().all(|worker| worker.tasks.is_empty()),
             is_drained: false,
         };
@@ -176,11 +180,10 @@ impl Generator {
             let (worker_obligations, worker_measurements) = worker.recorder.lock().finish();
             obligations.merge(worker_obligations);
             measurements.merge(&worker_measurements);
-            for client in worker.separate_clients.values().chain([&worker.client]) {
-                let statistics = client.get_statistics();
-                measurements.counts.submissions += statistics.submission_count;
-                measurements.counts.sends += statistics.send_count;
-            }
+            let ((submissions, sends), earlier) =
+                (worker.count_sends(), *worker.earlier_sends.lock());
+            measurements.counts.submissions += submissions - earlier.0;
+            measurements.counts.sends += sends - earlier.1;
         }
         let mut errors = Vec::new();
         for child in self.children {
@@ -204,7 +207,7 @@ impl LoadContext {
         Self {
             customer_keys: (0..workload.market.customers).into_par_iter().map(derive_key).collect(),
             load_start: SetOnce::new(),
-            stampede_starts: (0..workload.load.periods).map(|_| SetOnce::new()).collect(),
+            stampede_starts: (0..workload.get_end_period()).map(|_| SetOnce::new()).collect(),
             is_stampede_active: false.into(),
             measurements: Mutex::default(),
             shutdown: CancellationToken::new(),
@@ -215,7 +218,9 @@ impl LoadContext {
 
     async fn schedule_stampedes(self: Arc<Self>, load_start: Instant) {
         let (monitor, workload) = (&self.monitor, &self.scenario.workload);
-        for (stampede_start, period) in self.stampede_starts.iter().zip(0..) {
+        for (stampede_start, period) in
+            self.stampede_starts.iter().zip(0..).skip(workload.first_period as usize)
+        {
             // No proof exists before the seed of its period does.
             wait_until(|| monitor.has_period_opened(period)).await;
             wait_until(|| monitor.get_round() >= self.get_stampede_round(period)).await;
@@ -250,7 +255,7 @@ impl LoadContext {
     }
 
     fn has_last_deadline_passed(&self) -> bool {
-        let last_period = self.scenario.workload.load.periods - 1;
+        let last_period = self.scenario.workload.get_end_period() - 1;
         self.monitor.has_period_opened(last_period)
             && self.monitor.get_round() >= self.monitor.get_deadline_round(last_period)
     }

@@ -218,6 +218,18 @@ async fn offer_load(
             .run_task(schedule_upgrades(supervisor.scenario.clone(), monitor.clone()))
             .await??;
     }
+    let Workload { first_period, ref market, .. } = supervisor.scenario.workload;
+    let slot_count = market.slots;
+    if first_period > 0 {
+        let find_head =
+            |_: &Supervisor| monitor.get_head().filter(|head| head.ledger.period >= first_period);
+        let owed_count = supervisor.wait_for("the added slots", find_head).await?.ledger.owed_count;
+        anyhow::ensure!(
+            owed_count == slot_count,
+            "only {owed_count} of {slot_count} slots are owed after {first_period} periods, so \
+             market.added_slot_fraction needs a higher protocol.period_rounds"
+        );
+    }
     let load_start = generator.start_load();
     supervisor.start_fault_clock();
     supervisor.report_event(format!("started the load in round {}", monitor.get_round()));

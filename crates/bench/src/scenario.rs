@@ -131,7 +131,10 @@ impl Scenario {
 
     pub fn build_registry(&self) -> Registry {
         let section = &self.workload.market;
-        let slot_providers = self.market.slot_providers().iter().copied();
+        let slot_providers = self.market.slot_providers()
+            [..self.workload.count_slots_at(0) as usize]
+            .iter()
+            .copied();
         let mut registry =
             self.seed.build_registry(section.providers, section.customers, slot_providers);
         let files = self.get_files();
@@ -171,7 +174,8 @@ impl Scenario {
 
     /// Returns `SILENT` or `FORGED` if the provider of `slot` cheats in `period`.
     pub fn get_proof_cheat(&self, slot: SlotId, period: Period) -> Option<ObligationFlags> {
-        let cheaters = &self.workload.cheaters;
+        let cheaters =
+            Some(&self.workload.cheaters).filter(|_| period >= self.workload.first_period)?;
         let draw = self.proof_cheating.draw_fraction(u64::from(period) << 32 | u64::from(slot.0));
         if draw < cheaters.silent_slot_fraction {
             return Some(ObligationFlags::SILENT);

@@ -156,7 +156,7 @@ impl<'a> Supervisor<'a> {
     /// Waits until a certificate covers the slashes for every deadline of the load, cancels the
     /// faults that have not fired, and returns a validator that has this certificate.
     pub async fn wait_for_verdicts(&mut self) -> Result<ValidatorId> {
-        let (since, period_count) = (Instant::now(), self.scenario.workload.load.periods);
+        let (since, period_count) = (Instant::now(), self.scenario.workload.get_end_period());
         let closing =
             self.wait_for_head("the last deadline", since, |NodeStatus { ledger, .. }| {
                 ledger.period >= period_count
@@ -204,7 +204,10 @@ impl<'a> Supervisor<'a> {
         }
         let head = self.monitor.get_head();
         if self.starts_at_first_certificate
-            && head.as_ref().is_some_and(|head| head.certified_checkpoint_index > 0)
+            && head.as_ref().is_some_and(|head| {
+                head.certified_checkpoint_index > 0
+                    && head.ledger.period >= self.scenario.workload.first_period
+            })
         {
             self.start_fault_clock();
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use proofledger_node::NodeConfig;
 use proofledger_types::{
-    LATEST_PROTOCOL_VERSION, MAX_PROOFS_PER_SUBMISSION, MAX_SAMPLE_COUNT, MAX_VALIDATORS,
+    LATEST_PROTOCOL_VERSION, Limits, MAX_PROOFS_PER_SUBMISSION, MAX_SAMPLE_COUNT, MAX_VALIDATORS,
     MIN_LIVE_PROTOCOL_VERSION, Parameters, Period, ProofScheme, ProtocolVersion, Round,
     ScheduledUpgrade, Stake,
 };
@@ -26,6 +26,8 @@ pub(crate) use sections::*;
 const DEFAULT_VALIDATOR_COUNT: usize = 4;
 /// The stake of validator 0 under a distribution.
 const LARGEST_STAKE: f64 = 1e6;
+/// Half of what the market's requests carry, one per commit, so that the last offers of a period are accepted in it.
+const ADDED_SLOTS_PER_ROUND: f64 = 100.0;
 /// The largest value of any key in seconds or milliseconds.
 const MAX_TIME_VALUE: f64 = 1e6;
 
@@ -45,6 +47,9 @@ pub struct Workload {
     pub(crate) node: toml::Table,
     #[serde(rename = "fault")]
     pub(crate) faults: Vec<Fault>,
+    /// The first period of the load. The earlier ones add the slots of `market.added_slot_fraction`.
+    #[serde(skip)]
+    pub(crate) first_period: Period,
     /// What was parsed.
     #[serde(skip)]
     pub(crate) text: String,
@@ -63,6 +68,7 @@ impl Default for Workload {
             network: NetworkSection::default(),
             node: toml::Table::new(),
             faults: Vec::new(),
+            first_period: 0,
             text: String::new(),
         }
     }
@@ -71,7 +77,7 @@ impl Default for Workload {
 impl Workload {
     /// Parses and validates the text of a workload file. An error names the key.
     pub fn parse(text: &str) -> Result<Self> {
-        let workload = Self { text: text.to_owned(), ..toml::from_str(text)? };
+        let mut workload = Self { text: text.to_owned(), ..toml::from_str(text)? };
         workload.validate_committee()?;
         workload.validate_protocol()?;
         workload.validate_load()?;
@@ -81,7 +87,42 @@ impl Workload {
             let result = fault.validate(workload.count_validators(), &workload.market);
             result.with_context(|| format!("[[fault]] number {}", index + 1))?;
         }
+        workload.first_period = workload.count_growth_periods();
+        let first_round = workload.get_opening_round(workload.first_period);
+        for round in workload.faults.iter_mut().filter_map(|fault| fault.at_round.as_mut()) {
+            *round = round.saturating_add(first_round.0);
+        }
         Ok(workload)
+    }
+
+    pub(crate) fn count_added_slots(&self) -> u32 {
+        (f64::from(self.market.slots) * self.market.added_slot_fraction).round() as u32
+    }
+
+    fn count_growth_periods(&self) -> Period {
+        let Self { market, protocol, .. } = self;
+        if self.count_added_slots() == 0 {
+            return 0;
+        }
+        let iter_weights = || market.slots_per_provider.iter_weights(market.providers as usize);
+        let largest_share = iter_weights().fold(0.0, f64::max) / iter_weights().sum::<f64>();
+        let limits = Limits::default();
+        let slots_per_period = (protocol.period_rounds as f64 * ADDED_SLOTS_PER_ROUND)
+            .min(limits.offers as f64)
+            .min(limits.offers_per_provider as f64 / largest_share / 2.0);
+        (f64::from(self.count_added_slots()) / slots_per_period).ceil() as Period
+    }
+
+    /// Returns the slots that exist when `period` opens, up to `first_period`.
+    pub(crate) fn count_slots_at(&self, period: Period) -> u32 {
+        let later_periods = u64::from(self.first_period - period);
+        let later_count = u64::from(self.count_added_slots()) * later_periods;
+        self.market.slots - (later_count / u64::from(self.first_period.max(1))) as u32
+    }
+
+    /// Returns the period after the load.
+    pub(crate) fn get_end_period(&self) -> Period {
+        self.first_period + self.load.periods
     }
 
     fn validate_committee(&self) -> Result<()> {
@@ -134,6 +175,10 @@ impl Workload {
             market.daemons == 0 || self.protocol.proof_scheme != ProofScheme::Token,
             "market.daemons needs files, which protocol.proof_scheme = \"token\" does not have"
         );
+        ensure!(
+            market.daemons == 0 || market.added_slot_fraction == 0.0,
+            "market.daemons and market.added_slot_fraction are mutually exclusive"
+        );
         check_range("market.customers", market.customers, min_customers..=1_000_000)?;
         check_range("load.periods", load.periods, 1..=10_000)?;
         if let Some(period) = self.protocol.upgrade_period {
@@ -148,6 +193,7 @@ impl Workload {
         check_range("load.stampede_rounds", load.stampede_rounds, 1..=u32::MAX)?;
         check_time("load.timeout_seconds", load.timeout_seconds)?;
         [
+            ("market.added_slot_fraction", market.added_slot_fraction),
             ("load.stampede_fraction", load.stampede_fraction),
             ("load.duplicate_fraction", load.duplicate_fraction),
             ("load.invalid_fraction", load.invalid_fraction),
@@ -263,7 +309,7 @@ impl Workload {
     }
 
     pub(crate) fn get_last_deadline_round(&self) -> Round {
-        self.get_opening_round(self.load.periods)
+        self.get_opening_round(self.get_end_period())
     }
 
     /// Returns the proofs, challenges and responses per second during a stampede.

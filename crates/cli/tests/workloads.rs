@@ -86,6 +86,15 @@ fn run_repository_workload(name: &str, honest_validator_count: usize) -> Value {
 }
 
 #[test]
+fn load_follows_the_periods_that_add_its_slots() {
+    let workload = SHORT_WORKLOAD.replace("slots = 400", "slots = 400, added_slot_fraction = 0.9");
+    let report = Bench::new(&workload).run_for_report("", 0);
+    assert_exercised(&report, 0, 4);
+    // Genesis has 40 slots, of which about 2 are silent.
+    assert!(report["slashes"]["expected"].as_u64() > Some(10), "{report:#}");
+}
+
+#[test]
 fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
     let slashes = &run_repository_workload("receipts", 4)["slashes"];
     assert!(slashes["observed"].as_u64() > slashes["expected"].as_u64(), "no proof was late");

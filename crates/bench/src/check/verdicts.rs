@@ -49,7 +49,7 @@ impl<'a> Verdicts<'a> {
         let (workload, faults) = (&scenario.workload, &history.faults);
         let closed_periods =
             ledger.checkpoints.iter().filter_map(|checkpoint| checkpoint.closed_period);
-        let missing_slots = (0..workload.load.periods)
+        let missing_slots = (0..workload.get_end_period())
             .zip(closed_periods.zip(&ledger.missing_slots))
             .map(|(period, (closed, slots))| {
                 // Validators must not be able to excuse cheaters by declaring a healthy period void.
@@ -124,7 +124,7 @@ pub(super) fn check_verdicts(
     }
     check_misses(history, &verdicts, findings);
     check_recorded_obligations(history, &verdicts, findings);
-    check_slashes(scenario.workload.load.periods, history, &verdicts, ledger, findings);
+    check_slashes(scenario.workload.get_end_period(), history, &verdicts, ledger, findings);
     check_balances(scenario, chain, history, ledger, findings);
 }
 

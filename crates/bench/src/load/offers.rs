@@ -1,5 +1,6 @@
 //! The market's offers of new slots, which the sessions accept beside the load.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use proofledger_types::api::ItemResult;
@@ -14,34 +15,35 @@ const OPERATIONS_PER_REQUEST: usize = 2048;
 impl Worker {
     /// The offers are made in the last period, so that no verdict of the run depends on them.
     pub(super) async fn offer_slots(self: Arc<Self>) {
-        let period_count = self.scenario().workload.load.periods;
+        let period_count = self.scenario().workload.get_end_period();
+        let section = &self.scenario().workload.market;
         self.context.load_start.wait().await;
         wait_until(|| self.have_sessions_opened(period_count - 1)).await;
         if self.shard.is_primary(self.scenario()) {
             tokio::select! {
                 () = wait_until(|| self.context.has_last_deadline_passed()) => {}
-                () = self.assign_new_slots() => {}
+                () = self.assign_slots(section.slots..section.slots + section.offers) => {}
             }
         }
         // The sessions count the new slots among those that they owe in the next period.
         wait_until(|| self.have_sessions_opened(period_count)).await;
     }
 
-    async fn assign_new_slots(&self) {
+    /// Offers `slots`, which follow those that exist.
+    pub(super) async fn assign_slots(&self, slots: Range<u32>) {
         let (scenario, chain) = (self.scenario(), self.client.chain());
-        let (section, key) =
-            (&scenario.workload.market, scenario.seed.derive_market_seed().to_signing_key());
+        let key = scenario.seed.derive_market_seed().to_signing_key();
         let first_sequence = scenario.workload.list_upgrades().len() as u64;
-        let sign_assignment = |&index: &u32| {
-            let slot = SlotId(section.slots + index);
+        let sign_assignment = |&slot: &SlotId| {
+            let index = slot.0 - scenario.workload.count_slots_at(0);
             let provider = scenario.market.get_provider(slot);
             let record = SlotRecord { provider, content: scenario.get_files().get_content(slot) };
             let operation = MarketOperation::AssignSlot { slot, record };
             SubmissionBody::Market { sequence: first_sequence + u64::from(index), operation }
                 .sign(chain, &key)
         };
-        for indexes in Vec::from_iter(0..section.offers).chunks(OPERATIONS_PER_REQUEST) {
-            let submissions: Vec<_> = indexes.iter().map(sign_assignment).collect();
+        for slots in Vec::from_iter(slots.map(SlotId)).chunks(OPERATIONS_PER_REQUEST) {
+            let submissions: Vec<_> = slots.iter().map(sign_assignment).collect();
             loop {
                 let outcomes = self.client.submit(submissions.clone()).await.unwrap_or_default();
                 if outcomes.last().is_some_and(|last| last.result == ItemResult::Applied) {

@@ -36,7 +36,7 @@ impl Worker {
         period: Period,
     ) {
         let (context, workload) = (&self.context, &self.scenario().workload);
-        if let Some(previous_period) = period.checked_sub(1) {
+        if let Some(previous_period) = (workload.first_period..period).next_back() {
             context.stampede_starts[previous_period as usize].wait().await;
         }
         let worker = self.clone();

@@ -46,6 +46,10 @@ pub(super) struct Worker {
     pub recorder: Mutex<Recorder>,
     /// The tasks that start proofs and file challenges.
     pub tasks: TaskTracker,
+    /// What the sessions owe in a period before the load, until their proofs start.
+    pub unproved_slots: Mutex<Vec<(ProviderId, Period, Vec<SlotId>)>>,
+    /// The result of [`Self::count_sends`] at the end of those periods.
+    pub earlier_sends: Mutex<(u64, u64)>,
     /// Absent if the SDK chooses.
     validator_sampler: Option<IndexSampler>,
     /// The openings of slots with a partial loss, and when they were learned. Whether they are
@@ -121,6 +125,8 @@ impl Worker {
                     Some(distribution.build_sampler(chain.latest_epoch().roster().size()))
                 }
             },
+            unproved_slots: Mutex::default(),
+            earlier_sends: Mutex::default(),
             undecided_openings: Mutex::default(),
             choice_source: scenario.get_random_source("first choice"),
             session_periods: Mutex::new(vec![None; provider_count]),
@@ -137,6 +143,14 @@ impl Worker {
 
     pub fn have_sessions_opened(&self, period: Period) -> bool {
         self.session_periods.lock().iter().all(|&learned| learned >= Some(period))
+    }
+
+    /// Returns the submissions of all its clients, and how often they were sent.
+    pub fn count_sends(&self) -> (u64, u64) {
+        let clients = self.separate_clients.values().chain([&self.client]);
+        clients.map(Client::get_statistics).fold((0, 0), |(submissions, sends), statistics| {
+            (submissions + statistics.submission_count, sends + statistics.send_count)
+        })
     }
 
     pub fn contains_provider(&self, provider: ProviderId) -> bool {
@@ -175,7 +189,13 @@ impl Worker {
         // Without a tracked task, ready sessions would make the load look finished.
         let startup_token = self.tasks.token();
         let sessions: Arc<[_]> = self.providers.iter().map(|&id| self.start_session(id)).collect();
-        for period in 0..self.scenario().workload.load.periods {
+        tokio::spawn(self.clone().prove_before_load(sessions.clone()));
+        if self.shard.is_primary(self.scenario()) {
+            tokio::spawn(self.clone().add_slots());
+        }
+        for period in
+            self.scenario().workload.first_period..self.scenario().workload.get_end_period()
+        {
             self.tasks.spawn(self.clone().offer_proofs(sessions.clone(), period));
         }
         tokio::spawn(self.clone().record_status_waits(sessions));
@@ -254,7 +274,10 @@ impl SessionObserver for SessionHandler {
         match event {
             SessionEvent::PeriodOpened { period, owed_slots, .. } => {
                 let workload = &self.0.scenario().workload;
-                if period == workload.load.periods {
+                if period < workload.first_period {
+                    let slots = owed_slots.iter().map(|owed| owed.slot).collect();
+                    self.0.unproved_slots.lock().push((provider, period, slots));
+                } else if period == workload.get_end_period() {
                     let new_slots =
                         owed_slots.iter().filter(|owed| owed.slot.0 >= workload.market.slots);
                     recorder.measurements.counts.offers_accepted += new_slots.count() as u64;
@@ -279,6 +302,9 @@ impl SessionObserver for SessionHandler {
                     now,
                 );
             }
+            SessionEvent::Receipted { obligation: Obligation::Proof { period, .. }, .. }
+            | SessionEvent::Confirmed { obligation: Obligation::Proof { period, .. } }
+                if period < self.0.scenario().workload.first_period => {}
             SessionEvent::Receipted { obligation, receipt } => {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.
                 recorder.record_receipt(obligation, ValidatorId(receipt.validator.0), now);

@@ -52,6 +52,7 @@ pub(crate) struct MarketSection {
     pub slot_bytes: u64,
     pub slots_per_provider: Distribution,
     pub customers: u32,
+    pub added_slot_fraction: f64,
     pub offers: u32,
     pub daemons: u32,
 }
@@ -129,6 +130,7 @@ impl Default for MarketSection {
             slot_bytes: 1_500_000_000,
             slots_per_provider: Distribution::UNIFORM,
             customers: 100,
+            added_slot_fraction: 0.0,
             offers: 0,
             daemons: 0,
         }

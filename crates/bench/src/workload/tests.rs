@@ -26,6 +26,7 @@ fn error_names_the_key() {
         ("load.stampede_fraction = nan", "load.stampede_fraction"),
         ("load.challenge_distribution = 'zipf:-1'", "challenge_distribution"),
         ("market = { providers = 5, slots = 4 }", "market.slots"),
+        ("market.added_slot_fraction = 1.1", "market.added_slot_fraction"),
         ("committee = { validators = 4, stake = [1, 2] }", "committee.stake"),
         ("committee.stake = 'even'", "stake must be"),
         ("protocol.proof_sample_count = 0", "protocol.proof_sample_count"),
@@ -121,4 +122,18 @@ proptest! {
             prop_assert!(market.get_slots(provider).iter().all(|&slot| market.get_provider(slot) == provider));
         }
     }
+}
+
+#[test]
+fn added_slots_move_the_load_and_its_faults_to_later_periods() {
+    let text = "protocol.period_rounds = 100
+        market = { providers = 10, slots = 50000, added_slot_fraction = 0.5 }
+        fault = [{ kind = 'kill', validators = [0], at_round = 7 }]";
+    let workload = Workload::parse(text).unwrap();
+    assert_eq!((workload.first_period, workload.get_end_period()), (3, 5));
+    assert_eq!(
+        [0, 1, 2, 3].map(|period| workload.count_slots_at(period)),
+        [25_000, 33_334, 41_667, 50_000]
+    );
+    assert_eq!(workload.faults[0].at_round.unwrap(), 307);
 }
