@@ -254,7 +254,7 @@ impl Client {
             chain,
             config,
             timing: view.timing,
-            ping_queue: PingQueue::new(view.get_contact_order()),
+            ping_queue: PingQueue::new(view.list_ping_order()),
             view: ArcSwap::from_pointee(view),
             view_writer: Mutex::default(),
             pings_started: Once::new(),

@@ -1,34 +1,56 @@
 //! Finds the nearby validators, without ever being connected to many.
 //!
 //! Each *wave* pings one sample of the validators that have no ping yet, and the pause between waves
-//! doubles. So a client begins with the nearest of a few, and knows the whole committee later.
+//! doubles. So a client begins with the nearest of a few, and knows the whole committee later. Waves follow
+//! sooner for a client that has found no nearby validator, or that sends enough to need several.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_types::ValidatorId;
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
-use crate::policy::Backoff;
+use crate::policy::{Backoff, add_jitter};
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
 const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 1500];
 /// The longest pause between two waves, in poll intervals.
 const MAX_WAVE_POLLS: u32 = 32;
+/// This many waves follow each other quickly while the lowest ping can be bettered. They all miss a region
+/// with a fifth of the validators with a probability below 1%.
+const SEARCH_WAVE_COUNT: usize = 6;
+/// Each so many bytes of evidence request a wave.
+const BYTES_PER_WAVE: usize = 64 << 10;
+/// The shortest pause before a wave that evidence has requested.
+const MIN_WAVE_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct PingQueue {
     validators: Mutex<VecDeque<ValidatorId>>,
     wave_request: Notify,
+    /// The evidence since the last wave that it has requested.
+    sent_bytes: AtomicUsize,
 }
 
 impl PingQueue {
-    pub fn new(order: &[ValidatorId]) -> Self {
-        Self { validators: VecDeque::from(order.to_vec()).into(), wave_request: Notify::new() }
+    pub fn new(order: Vec<ValidatorId>) -> Self {
+        Self {
+            validators: VecDeque::from(order).into(),
+            wave_request: Notify::new(),
+            sent_bytes: 0.into(),
+        }
+    }
+
+    pub fn record_sent_bytes(&self, byte_count: usize) {
+        let previous = self.sent_bytes.fetch_add(byte_count, Relaxed);
+        if previous < BYTES_PER_WAVE && previous + byte_count >= BYTES_PER_WAVE {
+            self.request_wave();
+        }
     }
 
     pub fn add_validator(&self, validator: ValidatorId) {
@@ -61,12 +83,25 @@ impl Shared {
     async fn run_waves(self: Arc<Self>) {
         let poll_interval = self.timing.poll_interval;
         let mut backoff = Backoff::new(poll_interval / 2, poll_interval * MAX_WAVE_POLLS);
-        loop {
+        for wave_count in 1.. {
             let request = self.ping_queue.wave_request.notified();
             for validator in self.ping_queue.take_validators(self.view.load().get_sample_size()) {
                 self.spawn_task(self.clone().ping_validator(validator));
             }
-            _ = timeout(backoff.take_delay(), request).await;
+            let pause = async {
+                sleep(add_jitter(poll_interval / 8)).await;
+                if wave_count >= SEARCH_WAVE_COUNT || self.view.load().has_nearest_validator() {
+                    sleep(backoff.take_delay()).await;
+                }
+            };
+            tokio::select! {
+                () = request => {}
+                () = pause => {}
+            }
+            if self.ping_queue.sent_bytes.load(Relaxed) >= BYTES_PER_WAVE {
+                sleep(MIN_WAVE_INTERVAL).await;
+                self.ping_queue.sent_bytes.store(0, Relaxed);
+            }
         }
     }
 

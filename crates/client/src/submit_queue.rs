@@ -318,6 +318,9 @@ impl Shared {
         }
         // The encoding of `SubmitRequest`, without copying the submissions into one.
         let body = encode(&(submissions, lane == Lane::CommittedReceipt));
+        if options.certified {
+            self.ping_queue.record_sent_bytes(body.len());
+        }
         let (endpoint, sent_at) = (&self.get_link(validator).endpoint, self.get_time());
         let max_bytes = compute_max_receipt_bytes(submissions, self.links.len());
         let answer = endpoint.post_submissions(body.into(), options, max_bytes).await?;

@@ -10,7 +10,7 @@ use super::{Context, NetworkView};
 
 /// A validator is nearby if its ping exceeds the lowest by at most this. A wider margin includes
 /// neighboring cities, whose round trip adds to every receipt.
-const NEARBY_MARGIN: Duration = Duration::from_millis(8);
+pub(super) const NEARBY_MARGIN: Duration = Duration::from_millis(8);
 /// Suspects are cleared this many poll intervals after the last one was added.
 const SUSPICION_POLLS: u32 = 32;
 /// Leaves each source the time to open its stream and send the open challenges.
@@ -40,18 +40,12 @@ impl Route {
         !view.is_failing(validator) && !self.suspects.contains(&validator)
     }
 
-    /// Iterates over the usable validators that are nearby.
-    pub fn iter_nearby(&self, view: &NetworkView) -> impl Iterator<Item = ValidatorId> {
-        let mut usable = view.pings.iter().filter(|entry| self.is_usable(view, entry.1)).peekable();
-        let max_ping = usable.peek().map_or(Duration::ZERO, |entry| entry.0 + NEARBY_MARGIN);
-        usable.take_while(move |entry| entry.0 <= max_ping).map(|entry| entry.1)
-    }
-
     /// Groups the usable validators that pass `is_target` by their pings, and draws one of each group.
     /// The nearest comes first.
     pub fn iter_by_distance(
         &self,
         view: &NetworkView,
+        nonce: u64,
         is_target: impl Fn(&ValidatorId) -> bool,
     ) -> impl Iterator<Item = ValidatorId> {
         let is_usable = move |entry: &&(_, _)| self.is_usable(view, entry.1) && is_target(&entry.1);
@@ -59,7 +53,7 @@ impl Route {
         std::iter::from_fn(move || {
             let max_ping = usable.peek()?.0 + NEARBY_MARGIN;
             let group = std::iter::from_fn(|| usable.next_if(|entry| entry.0 <= max_ping));
-            self.draw_uniformly(0, group.map(|entry| entry.1))
+            self.draw_uniformly(nonce, group.map(|entry| entry.1))
         })
     }
 
@@ -93,7 +87,7 @@ impl Route {
     /// Returns the validator that is asked first.
     pub fn get_preferred(&self, view: &NetworkView) -> ValidatorId {
         (self.first_choice.filter(|&validator| self.is_usable(view, validator)))
-            .or_else(|| self.draw_uniformly(0, self.iter_nearby(view)))
+            .or_else(|| self.iter_by_distance(view, 0, |_| true).next())
             .or_else(|| self.iter_by_stake(view, 0).next())
             .expect("a committee is not empty")
     }

@@ -383,11 +383,11 @@ impl Sender {
         table: Arc<LoadTable>,
     ) {
         context.view.download_rates.record_answer(context.now, source);
-        let was_probed = self.load.take_probe(source);
+        let requested_at = self.load.take_probe(source);
         self.load.record_table(context.now, table.clone());
         self.handle_report(context, source, Report::new(source, &table));
-        if was_probed {
-            self.copy_late_batches(context, source, &table);
+        if let Some(requested_at) = requested_at {
+            self.copy_late_batches(context, source, (&table, requested_at));
         }
     }
 }

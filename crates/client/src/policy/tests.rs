@@ -1,6 +1,7 @@
 //! One session against randomized adversaries. `SESSION_SEED_COUNT` sets the number of runs.
 
 mod adversary;
+mod balance;
 mod bounded_work;
 mod chain_model;
 mod confirmation;

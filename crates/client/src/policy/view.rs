@@ -15,6 +15,7 @@ use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use super::chain_clock::{ChainClock, CheckpointPosition};
+use super::route::NEARBY_MARGIN;
 use super::{Attempt, Backoff, DownloadRates, Timing};
 
 /// The validators in a sample, per account of the client. All of them are faulty with a probability
@@ -186,6 +187,11 @@ impl NetworkView {
         self.initial_latency = quorum_ping.max(INITIAL_LATENCY);
     }
 
+    /// Returns whether a ping is so low that no other validator could be preferred for its own.
+    pub fn has_nearest_validator(&self) -> bool {
+        self.pings.first().is_some_and(|lowest| lowest.0 <= NEARBY_MARGIN)
+    }
+
     /// Forgets the pings to `validator`, which has moved.
     pub fn remove_ping(&mut self, validator: ValidatorId) {
         Arc::make_mut(&mut self.pings).retain(|entry| entry.1 != validator);
@@ -232,9 +238,16 @@ impl NetworkView {
         &self.stake_orders[salt as usize % STAKE_ORDER_COUNT]
     }
 
-    /// Returns the order in which the client's pings and synchronizations visit the validators.
+    /// Returns the order in which the client's walks visit the validators.
     pub fn get_contact_order(&self) -> &[ValidatorId] {
         self.get_stake_order(0)
+    }
+
+    /// Returns the order of the client's pings. It ignores stake, because all uplinks are alike.
+    pub fn list_ping_order(&self) -> Vec<ValidatorId> {
+        let mut order = self.get_contact_order().to_vec();
+        order.sort_by_key(|validator| FixedState::with_seed(self.jitter_seed).hash_one(validator));
+        order
     }
 
     /// Returns how many validators the client asks at once, unless evidence is near its deadline. So the

@@ -19,6 +19,10 @@ use crate::policy::{Action, Context, Targets};
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_millis(60);
 /// A validator that has answered any session of the client within this time is not silent.
 const MIN_SILENCE: Duration = Duration::from_millis(250);
+/// Silence must also last this many times the delay of another validator's table.
+const SILENCE_FACTOR: u32 = 4;
+/// An unanswered request for a table is repeated after this time.
+const PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The pause after the first check of other validators. It doubles five times.
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// All of this many validators, drawn by stake, are faulty with a probability below 1/27.
@@ -60,7 +64,7 @@ impl Sender {
         let (Context { now, view }, validator) = (context, transfer.validator);
         self.request_table(context, validator);
         transfer.check_count += 1;
-        if transfer.check_count == 1 && !self.is_silent(context, validator) {
+        if transfer.check_count == 1 && !self.is_silent(context, validator, Duration::ZERO) {
             let timeout = PROBE_TIMEOUT + get_bounded_ping(context, validator);
             return self.set_step(id, transfer, Step::Sent, now + timeout);
         }
@@ -68,11 +72,14 @@ impl Sender {
         let is_retry = !transfer.late_validators.is_empty();
         let is_target = |&other: &_| transfer.delivery.can_send(other);
         let mut targets = Targets::new();
-        let count =
-            if is_retry || self.is_silent(context, validator) { RETRY_TARGET_COUNT } else { 1 };
+        let count = if is_retry || self.is_silent(context, validator, Duration::ZERO) {
+            RETRY_TARGET_COUNT
+        } else {
+            1
+        };
         if transfer.check_count == 2 && !is_retry {
             // A whole region can fail.
-            let nearest = self.route.iter_by_distance(view, is_target);
+            let nearest = self.route.iter_by_distance(view, 0, is_target);
             targets.extend(nearest.take(count.min(RETRY_TARGET_COUNT - 1)));
         }
         // Batches that time out together draw the same validators.
@@ -90,7 +97,7 @@ impl Sender {
 
     fn request_table(&mut self, Context { now, view }: Context, source: ValidatorId) {
         let window = self.load.get_window(source);
-        if window.probed_since.is_none() || now >= window.probed_at + CHECK_INTERVAL {
+        if window.probed_since.is_none() || now >= window.probed_at + PROBE_RETRY_INTERVAL {
             let answered_at = view.download_rates.get_answer_time(source);
             let unanswered_since = window.probed_since.filter(|&time| time > answered_at);
             (window.probed_at, window.probed_since) = (now, unanswered_since.or(Some(now)));
@@ -102,8 +109,9 @@ impl Sender {
         &mut self,
         context @ Context { now, view }: Context,
         validator: ValidatorId,
+        min_timeout: Duration,
     ) -> bool {
-        let timeout = PROBE_TIMEOUT + get_bounded_ping(context, validator);
+        let timeout = (PROBE_TIMEOUT + get_bounded_ping(context, validator)).max(min_timeout);
         let answered_at = view.download_rates.get_answer_time(validator);
         let is_unanswered = |probed_since| {
             probed_since > answered_at
@@ -119,7 +127,7 @@ impl Sender {
         &mut self,
         context: Context,
         source: ValidatorId,
-        table: &LoadTable,
+        (table, requested_at): (&LoadTable, Duration),
     ) {
         // In a saturated network, honest validators are silent too.
         if table.receipt_delay == QueueDelay::MAX
@@ -129,8 +137,12 @@ impl Sender {
         }
         let expected = table.receipt_delay.to_duration() + get_bounded_ping(context, source);
         let input_time = context.view.get_input_time(context.now);
+        // A new connection takes three round trips. What the table took beyond those shows how slowly
+        // the validators, or the client itself, answer at present.
+        let table_delay =
+            (context.now - requested_at).saturating_sub(3 * get_bounded_ping(context, source));
         for (id, check) in Vec::from_iter(self.checks.iter().map(|(&id, &check)| (id, check))) {
-            let is_silent = self.is_silent(context, check.validator);
+            let is_silent = self.is_silent(context, check.validator, table_delay * SILENCE_FACTOR);
             let transfer = &self.transfers[&id];
             let is_free = transfer.check_count >= FREE_CHECK_COUNT
                 || !transfer.late_validators.is_empty()
@@ -166,7 +178,7 @@ impl Sender {
         let signer_count = transfer.delivery.iter_supporters(ItemResult::Receipted).count();
         let is_target = |&other: &_| transfer.delivery.can_send(other);
         let nearest =
-            self.route.iter_by_distance(view, is_target).take(usize::from(signer_count == 1));
+            self.route.iter_by_distance(view, 0, is_target).take(usize::from(signer_count == 1));
         let target = nearest.chain(self.route.iter_by_stake(view, id).filter(is_target)).next();
         let Some(target) = target.filter(|_| signer_count <= RETRY_TARGET_COUNT) else {
             return false;

@@ -15,8 +15,11 @@ const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// A session that cannot use its preferred validator reads a load table this often.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
-/// A session with more than this in flight draws a validator for every so many bytes of proofs.
-const BYTES_PER_DRAW: usize = 8 << 10;
+/// A session with this much in flight draws a validator for every so many bytes.
+const BYTES_PER_DRAW: usize = 2 << 10;
+/// Responses are spread once the preferred validator has this much in flight. That is about a tenth of
+/// what an uplink of 1 Gbit/s carries to 99 peers meanwhile.
+const MAX_PREFERRED_BYTES: usize = 24 << 10;
 
 /// The congestion window for one validator, and what that validator last said about itself.
 #[derive(Clone, Copy, Debug)]
@@ -96,9 +99,10 @@ impl LoadView {
         self.windows.get(&validator).is_none_or(|window| window.has_room(byte_count))
     }
 
-    /// Records an answer of `source`, and returns whether a check was waiting for it.
-    pub fn take_probe(&mut self, source: ValidatorId) -> bool {
-        self.windows.get_mut(&source).and_then(|window| window.probed_since.take()).is_some()
+    /// Records a table of `source`. Returns the time of its request, if a check was waiting for it.
+    pub fn take_probe(&mut self, source: ValidatorId) -> Option<Duration> {
+        let window = self.windows.get_mut(&source)?;
+        window.probed_since.take().map(|_| window.probed_at)
     }
 
     pub fn record_table(&mut self, now: Duration, table: Arc<LoadTable>) {
@@ -155,8 +159,8 @@ impl LoadView {
 
     /// Returns the validator for a first send, or `None` if it has to wait for a window.
     ///
-    /// A response is not spread: the preferred validator has streamed its challenge, and another one
-    /// may not know it yet.
+    /// Responses are spread later than proofs: the preferred validator has streamed their challenges, and
+    /// another one may not know them yet.
     pub fn choose_validator(
         &mut self,
         context @ Context { view, .. }: Context,
@@ -171,8 +175,14 @@ impl LoadView {
                 && has_room(validator)
         };
         let preferred = route.get_preferred(view);
-        let is_spread =
-            flight_bytes >= BYTES_PER_DRAW && !is_response && route.first_choice.is_none();
+        let is_spread = route.first_choice.is_none()
+            && match is_response {
+                true => self
+                    .windows
+                    .get(&preferred)
+                    .is_some_and(|it| it.flight_bytes >= MAX_PREFERRED_BYTES),
+                false => flight_bytes >= BYTES_PER_DRAW,
+            };
         if !is_spread && is_eligible(preferred, AVOIDED_DELAY) {
             return Some(preferred);
         }
@@ -187,12 +197,9 @@ impl LoadView {
             let validators = view.committee().iter_validators();
             route.draw_uniformly(nonce, validators.filter(|&other| is_eligible(other, bound)))
         };
-        // A queue at the drawn validator sends the evidence anywhere. A second draw among the nearby
-        // ones would overload them all.
-        let nearby = route.iter_nearby(view).filter(|&validator| has_room(validator));
-        let nearby = route.draw_uniformly(nonce, nearby);
-        let nearby = nearby.filter(|&validator| is_eligible(validator, AVOIDED_DELAY));
-        let choice = nearby
+        let nearest =
+            route.iter_by_distance(view, nonce, |&other| is_eligible(other, AVOIDED_DELAY)).next();
+        let choice = nearest
             .or_else(|| draw_from_all(AVOIDED_DELAY))
             .or_else(|| has_room(preferred).then_some(preferred))
             .or_else(|| draw_from_all(QueueDelay::SATURATED))
@@ -204,7 +211,8 @@ impl LoadView {
                         && has_room(other)
                 })
             });
-        self.needs_refresh |= nearby.is_none() || !self.is_below(context, preferred, AVOIDED_DELAY);
+        self.needs_refresh |=
+            nearest.is_none() || !self.is_below(context, preferred, AVOIDED_DELAY);
         self.drawn = choice.map(|choice| (choice, BYTES_PER_DRAW.saturating_sub(byte_count)));
         self.draw_count = nonce;
         choice

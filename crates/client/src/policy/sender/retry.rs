@@ -8,6 +8,9 @@ use super::copies::RETRY_TARGET_COUNT;
 use super::{BatchId, Deadline, Sender, Step, Transfer};
 use crate::policy::{Attempt, Context, Targets};
 
+/// The least backoff while the network is not ready. Queued batches take turns, so their own backoffs grow slowly.
+const MIN_REFUSAL_ROUNDS: u64 = 6;
+
 impl Sender {
     /// Handles the worst result of an answer, among the items that it has not confirmed.
     pub fn handle_result(&mut self, context: Context, attempt: &Attempt, result: ItemResult) {
@@ -34,9 +37,13 @@ impl Sender {
                 _ if transfer.step == Step::Receipted => {}
                 _ if transfer.delivery.is_awaiting_answer(view) => {}
                 ItemResult::Rejected { reason } if reason.is_retryable() => {
-                    let retry_at = now + transfer.delivery.take_backoff(view, result);
+                    let mut retry_at = now + transfer.delivery.take_backoff(view, result);
                     if is_refused && transfer.delivery.is_network_failing(view) {
                         sender.uplink.record_refusal();
+                        if reason == Rejection::NotReady && !sender.queue.is_empty() {
+                            retry_at = retry_at
+                                .max(now + view.timing.get_min_duration(MIN_REFUSAL_ROUNDS));
+                        }
                     }
                     sender.uplink.defer_probe(retry_at);
                     sender.set_step(id, transfer, Step::Backoff, retry_at);

@@ -97,7 +97,7 @@ fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_co
 fn copies_exceed_the_budget_only_once_one_has_won() {
     for (is_censored, expected_count) in [(true, 38), (false, 0)] {
         let mut script = Script::new(0, 40);
-        script.batch_bytes = 100;
+        script.batch_bytes = 40;
         let originals = script.request_proofs(0..40);
         script.serve_tables_for(TIMEOUT, |_| Some(0));
         let copies = script.take_attempts();
@@ -138,4 +138,18 @@ fn plain_receipts_of_three_censors_cost_no_timeout() {
     script.certify_attempt(&attempt, 0);
     assert_eq!(script.count_confirmations(), 1);
     assert!(!censors.contains(&script.request_proofs(1..2)[0].validator));
+}
+
+/// Every API lacks CPU time, and the session's own validator answers last.
+#[test]
+fn validator_is_not_silent_while_the_tables_of_others_are_slow_too() {
+    let mut script = Script::new(0, 1);
+    script.promise_delay = Duration::from_secs(2);
+    let own = script.request_proofs(0..1)[0].validator;
+    script.advance_time(TIMEOUT);
+    let sources = std::mem::take(&mut script.load_sources);
+    script.advance_time(Duration::from_millis(300));
+    script.load_sources = sources;
+    script.serve_tables_for(Duration::from_millis(10), |other| (other != own).then_some(0));
+    assert!(script.attempts.is_empty() && !script.view.is_failing(own));
 }
