@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use proofledger_types::compact::{self, FileKeys, LEAF_BYTES, NodeRange};
+use proofledger_types::compact::{self, FileKeys, KeySigner, LEAF_BYTES, NodeRange};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     CHUNK_BYTES, Evidence, Parameters, ProofScheme, ProtocolVersion, SlotContent, SlotId, Statement,
@@ -29,7 +29,7 @@ pub struct SlotFiles {
 
 enum Tree {
     Merkle { file: SyntheticFile, outboard: Vec<u8> },
-    Compact(CompactTree),
+    Compact(Box<CompactTree>),
 }
 
 impl SlotFiles {
@@ -59,7 +59,7 @@ impl SlotFiles {
                     if version >= compact::KEYED_COMMITMENT_VERSION {
                         content = tree.keys.compute_keyed_content(content);
                     }
-                    (content.commitment, Tree::Compact(tree))
+                    (content.commitment, Tree::Compact(tree.into()))
                 }
             };
             Some((SlotContent { commitment, size_bytes }, tree))
@@ -92,7 +92,7 @@ impl SlotFiles {
                 let mut openings = Vec::with_capacity(leaf_indexes.len() * opening_bytes);
                 leaf_indexes.for_each(|leaf_index| tree.append_opening(leaf_index, &mut openings));
                 statement.finish_openings(
-                    tree.keys,
+                    tree.signer,
                     tree.keys.build_commitment(tree.root),
                     openings,
                 )
@@ -172,6 +172,7 @@ impl Seek for SyntheticFile {
 struct CompactTree {
     file: SyntheticFile,
     keys: FileKeys,
+    signer: KeySigner,
     /// The level of `levels[0]`. An opening recomputes the lower ones.
     first_level: u32,
     /// The levels below the root.
@@ -184,7 +185,8 @@ impl CompactTree {
         let (keys, _) = FileKeys::derive(file).expect(NO_IO_ERROR);
         let depth = compact::compute_depth(file.size_bytes);
         let first_level = depth.saturating_sub(STORED_LEVEL_COUNT);
-        let mut tree = Self { file, keys, first_level, levels: Vec::new(), root: [0; _] };
+        let mut tree =
+            Self { file, keys, signer: keys.into(), first_level, levels: Vec::new(), root: [0; _] };
         let task_level = TASK_LEVEL.max(first_level);
         let tasks = (0..compact::count_nodes(file.size_bytes, task_level)).into_par_iter();
         let nodes = tasks.flat_map_iter(|index| {

@@ -16,6 +16,7 @@ use blake3::Hasher;
 pub use index::{IndexHeader, index_file, write_index};
 use keyed::KeyProof;
 pub use keyed::KeySignature;
+pub use keyed::KeySigner;
 pub use summary::IndexSummary;
 pub use verifier::OpenedClaims;
 pub(crate) use verifier::OpeningVerifier;

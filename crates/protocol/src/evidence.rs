@@ -4,7 +4,7 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::compact::{self, FileKeys, IndexHeader, OpeningVerifier, index_file};
+use crate::compact::{self, IndexHeader, KeySigner, OpeningVerifier, index_file};
 use crate::{
     Digest, Obligation, Parameters, ProofScheme, ProtocolConfig, SlotContent, SlotId, encode,
 };
@@ -196,12 +196,12 @@ impl Statement {
     /// If the statement has another commitment, that is the keyed one, which needs a key proof.
     pub fn finish_openings(
         &self,
-        keys: FileKeys,
+        keys: impl Into<KeySigner>,
         unkeyed: Digest,
         mut openings: Vec<u8>,
     ) -> Evidence {
         if self.content.commitment != unkeyed {
-            openings.extend(encode(&keys.build_key_proof(unkeyed, self.compute_token())));
+            openings.extend(encode(&keys.into().build_key_proof(unkeyed, self.compute_token())));
         }
         Evidence::Compact(LeafOpenings(openings))
     }

@@ -66,30 +66,41 @@ fn compute_keyed_commitment(unkeyed: Digest, public_key: PublicKey) -> Digest {
     replace_root(unkeyed, &digest.0[..NODE_BYTES])
 }
 
-impl FileKeys {
+/// The key pair of a file's key proofs. Deriving it takes as long as a signature.
+#[derive(Clone, Copy)]
+pub struct KeySigner {
+    scalar: Scalar,
+    hash_prefix: [u8; 32],
+    verifying_key: VerifyingKey,
+}
+
+impl From<FileKeys> for KeySigner {
     /// The secret scalar is the mask key itself, modulo the group order. A hash of it, as in
     /// RFC 8032, would let a provider keep the scalar and delete the mask key.
-    fn expand_mask_key(&self) -> (ExpandedSecretKey, VerifyingKey) {
-        let secret = ExpandedSecretKey {
-            scalar: Scalar::from_bytes_mod_order(self.mask_key),
-            hash_prefix: blake3::derive_key("proofledger/v4/key-proof/nonce", &self.mask_key),
-        };
-        let verifying_key = VerifyingKey::from(&secret);
-        (secret, verifying_key)
+    fn from(keys: FileKeys) -> Self {
+        let scalar = Scalar::from_bytes_mod_order(keys.mask_key);
+        let hash_prefix = blake3::derive_key("proofledger/v4/key-proof/nonce", &keys.mask_key);
+        let verifying_key = VerifyingKey::from(&ExpandedSecretKey { scalar, hash_prefix });
+        Self { scalar, hash_prefix, verifying_key }
     }
+}
 
+impl FileKeys {
     /// Returns the content with a keyed commitment, for the file whose tree has `unkeyed`.
     pub fn compute_keyed_content(&self, unkeyed: SlotContent) -> SlotContent {
-        let public_key = PublicKey(self.expand_mask_key().1.to_bytes());
+        let public_key = PublicKey(KeySigner::from(*self).verifying_key.to_bytes());
         SlotContent {
             commitment: compute_keyed_commitment(unkeyed.commitment, public_key),
             ..unkeyed
         }
     }
+}
 
+impl KeySigner {
     /// Signs `token` for the file whose tree has the commitment `unkeyed`.
     pub(crate) fn build_key_proof(&self, unkeyed: Digest, token: Digest) -> KeyProof {
-        let (secret, verifying_key) = self.expand_mask_key();
+        let Self { scalar, hash_prefix, verifying_key } = *self;
+        let secret = ExpandedSecretKey { scalar, hash_prefix };
         let message = prefix_namespace(NAMESPACE, &token.0);
         KeyProof {
             root: *unkeyed.0.last_chunk().expect("a commitment has 32 bytes"),
