@@ -42,3 +42,5 @@ On the scale model, in the dev profile, with both builds side by side on six cor
 | --- | --- | --- | --- | --- |
 | `pause`: before; after | 584; 474 | 1,438; 701 | 30; 0 | 1.04; 1.03 |
 | `starved-double` | 3,670; 2,671 | 5,763; 4,911 | 32,443; 25,188 | 1.26; 1.13 |
+
+With 1,000 providers that each have their own client, `pause` gave a p99 of 562 ms, a worst 5 s of 750 and 1.03 sends, on later validators. 4,000 such clients need more than six cores in the generator, and that run measured only the generator.

@@ -62,15 +62,16 @@ async fn start_refusing_server() -> (SocketAddr, Arc<Mutex<u32>>) {
 
 /// The rounds are so long that no second wave of pings is due.
 #[tokio::test]
-async fn session_starts_with_a_sample_and_keeps_one_connection() {
+async fn session_starts_with_two_samples_and_keeps_one_connection() {
     let (network, client) =
         start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
     let _session = start_idle_session(&client, 0);
     wait_until(async || !network.list_requests("/v1/challenges/stream").is_empty()).await;
     wait_until(async || network.count_open_connections() == 1).await;
-    // The first validator refuses the list of owed slots, which two others then get.
+    // Pings and the walk have a sample each. The first validator refuses the list of owed slots,
+    // which two others then get.
     let contacted = list_contacted(&network);
-    assert!(contacted.len() <= SAMPLE_SIZE + 3, "{contacted:?}");
+    assert!(contacted.len() <= 2 * SAMPLE_SIZE + 3, "{contacted:?}");
 }
 
 #[tokio::test]
