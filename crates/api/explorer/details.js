@@ -37,6 +37,7 @@ import {
   renderWithdrawals,
 } from "./lifecycle.js";
 import { renderPagedPanel } from "./paging.js";
+import { fetchRefund, renderEvents } from "./records.js";
 
 const VERDICTS_PER_PAGE = 3;
 
@@ -54,15 +55,20 @@ const HISTORY_COLUMNS = {
   Closed: (entry) => formatDateTime(entry.time_ms),
   Slashed: ({ slash }) => (slash ? formatNumber(slash.amount) : "–"),
   Provider: ({ provider }) => (provider == null ? "–" : createLink("provider", provider)),
+  Customer: ({ customer }) => (customer == null ? "–" : createLink("customer", customer)),
 };
 
-/** @type {Columns<Slash & { is_eviction: boolean }>} */
+/** @type {Columns<Slash & { is_eviction: boolean, is_refunded: boolean }>} */
 const PROVIDER_SLASH_COLUMNS = {
   ...SLASH_COLUMNS,
   Slot: ({ slot, is_eviction }) =>
     is_eviction
       ? createElement("span", {}, createLink("slot", slot), " ", createBadge("bad", "evicted"))
       : createLink("slot", slot),
+  Amount: ({ amount, is_refunded }) =>
+    is_refunded
+      ? createElement("span", {}, formatNumber(amount), " ", createBadge("good", "refunded"))
+      : formatNumber(amount),
 };
 
 /** @type {Columns<ClosedChallenge>} */
@@ -97,7 +103,7 @@ export async function renderProvider(network, provider) {
   const { status } = network;
   /** @type {ProviderAccount} */
   const account = await fetchJson(`providers/${provider}`);
-  const [releases, offers, slashes, slots, challenges] = await Promise.all([
+  const [releases, offers, slashes, slots, challenges, events] = await Promise.all([
     renderReleases(account),
     account.offer_count
       ? renderPagedPanel({
@@ -115,6 +121,7 @@ export async function renderProvider(network, provider) {
       fetchRow: async (/** @type {Slash} */ slash) => ({
         ...slash,
         is_eviction: await hasCausedEviction(network, slash),
+        is_refunded: (await fetchRefund(slash)) !== undefined,
       }),
     }),
     renderPagedPanel({
@@ -130,6 +137,7 @@ export async function renderProvider(network, provider) {
       path: `providers/${provider}/challenges?`,
       columns: CHALLENGE_COLUMNS,
     }),
+    renderEvents(`provider=${provider}&`),
   ]);
   const countdown = createStatistic(
     "Earliest proof deadline",
@@ -169,6 +177,7 @@ export async function renderProvider(network, provider) {
     offers,
     slashes,
     createBlock("columns", slots, challenges),
+    events,
   ];
 }
 
@@ -207,16 +216,19 @@ function renderClosedChallenges(filter) {
 export async function renderCustomer(_network, customer) {
   /** @type {CustomerAccount} */
   const account = await fetchJson(`customers/${customer}`);
+  const nextQuota = account.next_quota?.challenge_quota ?? account.challenge_quota;
   const quota = createStatistic(
     `Challenges left in period ${account.period}`,
     `${formatNumber(account.remaining_count)} of ${formatNumber(account.challenge_quota)}`,
     createProgressBar(account.remaining_count, account.challenge_quota),
+    nextQuota === account.challenge_quota ? "" : `${formatNumber(nextQuota)} from the next period`,
   );
   const filed = createStatistic("Challenges filed", formatNumber(account.filed_count));
   return [
     renderPublicKey(account.public_key, account.key_index),
     createBlock("statistics", quota, filed),
     await renderClosedChallenges(`customer=${customer}`),
+    await renderEvents(`customer=${customer}&`),
   ];
 }
 
@@ -236,6 +248,8 @@ export async function renderSlot(network, slot, lastPeriod) {
     [`Proof in period ${info.period}`]: renderProofState(info),
     Provider: createLink("provider", info.provider),
     "Provider in the next period": createLink("provider", info.next_provider),
+    Customer: createLink("customer", info.customer),
+    "Customer in the next period": createLink("customer", info.next_customer),
     Bytes: formatNumber(info.content.size_bytes),
     "Proof scheme": info.proof_scheme ?? "–",
     Commitment: createCode(info.content.commitment),
@@ -257,6 +271,7 @@ export async function renderSlot(network, slot, lastPeriod) {
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
     await history,
     await renderClosedChallenges(`slot=${slot}`),
+    await renderEvents(`slot=${slot}&`),
   ];
 }
 

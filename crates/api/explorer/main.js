@@ -11,6 +11,7 @@ import { formatTime } from "./format.js";
 import { renderIdentity, renderPhaseAlerts } from "./health.js";
 import { renderMarket } from "./lifecycle.js";
 import { renderOverview } from "./overview.js";
+import { renderRecords } from "./records.js";
 import { buildSearchFragment, isIdentifier, parseRoute } from "./route.js";
 import { isRefreshPaused, trackPointer, updateChildren } from "./update.js";
 
@@ -56,6 +57,9 @@ async function renderRoute(network) {
   if (view === "market" && identifiers.length === 0) {
     const content = await renderMarket().catch((error) => [createErrorMessage(error)]);
     return [createElement("h1", {}, "market keys"), ...content];
+  }
+  if (view === "records" && identifiers.length === 0) {
+    return [createElement("h1", {}, "market records"), ...(await renderRecords())];
   }
   if (!Object.hasOwn(VIEWS, view) || identifiers.length > (view === "slot" ? 2 : 1)) {
     return [createBlock("message bad", "the explorer has no page at this URL")];

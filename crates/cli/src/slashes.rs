@@ -11,7 +11,9 @@ use proofledger_types::{Checkpoint, ProviderId, Slash};
 use serde::Serialize;
 
 pub use self::certified::{CertifiedSlashReader, fetch_slashes};
-pub use self::settlement::{find_last_miss_index, wait_for_period, wait_for_slashes};
+pub use self::settlement::{
+    find_last_miss_index, settle_misses, wait_for_period, wait_for_slashes,
+};
 use crate::certified_log::{LogBounds, LogListing, LogOptions, LogReader};
 use crate::connection::Connection;
 use crate::listing::list_fields;
@@ -101,9 +103,7 @@ impl LogListing for SlashesArguments {
                 is_past_end: Box::new(|_| false),
             });
         };
-        let head = wait_for_period(connection, period).await?;
-        let last_index =
-            find_last_miss_index(connection, period, &head).await?.unwrap_or(head.index);
+        let (head, last_index) = wait_for_period(connection, period).await?;
         Ok(LogBounds { head, is_past_end: Box::new(move |slash| slash.checkpoint > last_index) })
     }
 

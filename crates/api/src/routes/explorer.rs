@@ -36,6 +36,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("lifecycle.js", JAVASCRIPT),
     embed_asset!("main.js", JAVASCRIPT),
     embed_asset!("overview.js", JAVASCRIPT),
+    embed_asset!("records.js", JAVASCRIPT),
     embed_asset!("upgrade.js", JAVASCRIPT),
     embed_asset!("paging.js", JAVASCRIPT),
     embed_asset!("route.js", JAVASCRIPT),

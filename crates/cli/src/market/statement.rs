@@ -19,7 +19,7 @@ use crate::connection::{Connection, SurveyTimeouts};
 use crate::listing::ListFormat;
 use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_closing_checkpoint, fetch_opening_checkpoint};
-use crate::slashes::{CertifiedSlashReader, find_last_miss_index, wait_for_slashes};
+use crate::slashes::{CertifiedSlashReader, find_last_miss_index, settle_misses};
 
 /// Their requests overlap the round trips and the validator's reads.
 const CONCURRENT_PERIOD_COUNT: usize = 4;
@@ -63,46 +63,20 @@ impl StatementArguments {
         let mut statement = Statement::new(self.by, periods.clone());
         add_periods(&connection, &mut statement, periods, &opening).await?;
 
-        let cursor = add_slashes(
-            &connection,
-            &mut statement,
-            (opening.slash_count, &opening),
-            &head,
-            last_miss_index,
-        )
-        .await?;
-        // Slashes follow the order of their misses, so a later one proves that none is pending.
-        if let Some(cursor) = cursor {
-            let head = wait_for_slashes(&mut connection, last_miss_index).await?;
-            add_slashes(&connection, &mut statement, (cursor, &opening), &head, last_miss_index)
-                .await?;
+        let mut reader =
+            CertifiedSlashReader::new(&connection, opening.slash_count).with_hint(&opening);
+        while let Some(batch) = reader.read_entries(&head).await? {
+            statement.add_slashes(&batch.entries);
+            if batch.entries.last().is_some_and(|slash| slash.checkpoint > last_miss_index) {
+                break;
+            }
         }
         statement.write_rows(self.format.start_list())
     }
 }
 
-/// Adds the slashes from `cursor`, which `hint` precedes, through `head`. Returns the next cursor, unless
-/// it has reached a slash for a miss after `last_miss_index`.
-async fn add_slashes(
-    connection: &Connection,
-    statement: &mut Statement,
-    (mut cursor, hint): (u64, &Checkpoint),
-    head: &Checkpoint,
-    last_miss_index: CheckpointIndex,
-) -> Result<Option<u64>> {
-    let mut reader = CertifiedSlashReader::new(connection, cursor).with_hint(hint);
-    while let Some(batch) = reader.read_entries(head).await? {
-        statement.add_slashes(&batch.entries);
-        if batch.entries.last().is_some_and(|slash| slash.checkpoint > last_miss_index) {
-            return Ok(None);
-        }
-        cursor += batch.entries.len() as u64;
-    }
-    Ok(Some(cursor))
-}
-
-/// Returns a certified checkpoint, and the index of one up to it after which no obligation of the closed
-/// `period` closes.
+/// Returns a certified checkpoint that covers all slashes of the closed `period`, and the index of one
+/// after which none of its obligations closes.
 async fn wait_for_misses(
     connection: &mut Connection,
     period: Period,
@@ -110,7 +84,7 @@ async fn wait_for_misses(
     let (mut head, mut has_reported) = (connection.fetch_head().await?, false);
     loop {
         if let Some(index) = find_last_miss_index(connection, period, &head).await? {
-            return Ok((head, index));
+            return Ok((settle_misses(connection, index, &head).await?, index));
         }
         ensure_coded!(
             connection.stale_reason.is_none(),

@@ -9,6 +9,7 @@ use proofledger_types::api::LedgerStatus;
 use proofledger_types::{Checkpoint, CheckpointIndex, Period};
 use tokio::time::{Instant, sleep};
 
+use super::fetch_slashes;
 use crate::connection::{Connection, compute_poll_delay};
 use crate::periods::fetch_closing_checkpoint;
 
@@ -57,26 +58,44 @@ pub async fn wait_for_slashes(
     Ok(head)
 }
 
-/// Returns a certified checkpoint that covers the slashes of `period`. It warns if more may follow.
-pub async fn wait_for_period(connection: &mut Connection, period: Period) -> Result<Checkpoint> {
+/// Like [`wait_for_slashes`], but returns the authenticated `head` at once if it lists a slash for a later
+/// miss. Slashes follow the order of their misses, so that proves that none is pending.
+pub async fn settle_misses(
+    connection: &mut Connection,
+    index: CheckpointIndex,
+    head: &Checkpoint,
+) -> Result<Checkpoint> {
+    if let Some(last) = head.slash_count.checked_sub(1).filter(|_| index < head.index)
+        && let Ok(slashes) = fetch_slashes(connection, &[last], head).await
+        && slashes[0].checkpoint > index
+    {
+        connection.require_checkpoint(head.index);
+        return Ok(head.clone());
+    }
+    let later = wait_for_slashes(connection, index).await?;
+    Ok(std::cmp::max_by_key(head.clone(), later, |checkpoint| checkpoint.index))
+}
+
+/// Returns a certified checkpoint that covers the slashes of `period`, and the index of one after which
+/// none of its certified misses is listed. It warns if more slashes may follow.
+pub async fn wait_for_period(
+    connection: &mut Connection,
+    period: Period,
+) -> Result<(Checkpoint, CheckpointIndex)> {
     let head = connection.fetch_head().await?;
     if head.period <= period {
         print_diagnostic!("warning: period {period} has not closed, so more slashes may follow");
-        return Ok(head);
+        return Ok((head, CheckpointIndex::MAX));
     }
-    let challenge_count = fetch_closing_checkpoint(connection, period).await?.challenge_count;
-    if head.closed_challenge_end.0 < challenge_count {
+    let last_miss_index = find_last_miss_index(connection, period, &head).await?;
+    if last_miss_index.is_none() {
         print_diagnostic!(
             "warning: challenges of period {period} are still open, so more slashes may follow"
         );
     }
-    Ok(match wait_for_slashes(connection, head.index).await {
-        Ok(later) => std::cmp::max_by_key(head, later, |checkpoint| checkpoint.index),
-        Err(error) => {
-            print_diagnostic!("warning: {error:#}");
-            head
-        }
-    })
+    let settled = settle_misses(connection, last_miss_index.unwrap_or(head.index), &head).await;
+    let head = settled.inspect_err(|error| print_diagnostic!("warning: {error:#}")).unwrap_or(head);
+    Ok((head, last_miss_index.unwrap_or(CheckpointIndex::MAX)))
 }
 
 /// Returns a checkpoint after which no obligation of `period` closes, unless one is open at `head`.

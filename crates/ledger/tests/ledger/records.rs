@@ -226,6 +226,28 @@ fn closed_period_has_the_states_from_before_its_successor_opened() {
     assert!(!first.is_period_before(third));
 }
 
+/// A checkpoint hashes only some chunks ahead, so the close must hash the others itself.
+#[test]
+fn closed_period_has_the_states_of_chunks_that_were_not_hashed_ahead() {
+    const SLOT_COUNT: u32 = 140_000;
+    let parameters = Parameters {
+        checkpoint_interval_rounds: 100,
+        slash_amount: Amount(1),
+        ..build_parameters()
+    };
+    let registry = SEED.build_registry(2, 1, (0..SLOT_COUNT).map(|slot| ProviderId(slot % 2)));
+    let mut harness = Harness::new(parameters, registry);
+    harness.announce_first_period();
+    let slot = SlotId(SLOT_COUNT - 1);
+    harness.apply_operations(&[set_customer(Some(0), &[slot.0]), ReleaseSlot { slot }]);
+    while harness.get_status().period == 0 {
+        harness.certify_each_round(harness.get_status().commit_round + 1);
+    }
+    assert!(harness.records.len() <= 3);
+    let accounts = Vec::from_iter((0..SLOT_COUNT).map(|slot| (Some(slot % 2), None)));
+    assert_eq!(list_states_roots(&harness, 0), compute_states_roots(&accounts));
+}
+
 #[test]
 fn migration_logs_the_retained_operations_and_the_changed_owners() {
     for version in 1..=4 {

@@ -3,6 +3,7 @@
 
 mod challenges;
 mod details;
+mod events;
 mod lifecycle;
 mod market;
 mod offers;
@@ -92,6 +93,7 @@ pub struct ReferenceLedger {
     /// The operation that has used each sequence number.
     pub used_operations: BTreeMap<u64, MarketOperation>,
     pub upgrades: Upgrades,
+    event_log: events::EventLog,
 }
 
 impl ReferenceLedger {
@@ -131,6 +133,7 @@ impl ReferenceLedger {
             market_sequence: 0,
             effective_items: Default::default(),
             upgrades: Upgrades::default(),
+            event_log: events::EventLog::new(registry),
             epoch: chain.genesis_epoch().clone(),
             chain,
         };
@@ -236,6 +239,7 @@ impl ReferenceLedger {
             "checkpoint {index} has {missing:?}, expected {expected:?}"
         );
         ensure!(Verdict, record.verify_contents().is_ok(), "checkpoint {index} has wrong roots");
+        self.check_events(record)?;
         Ok(uncounted)
     }
 

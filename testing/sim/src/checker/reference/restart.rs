@@ -114,6 +114,7 @@ impl ReferenceLedger {
         );
         ensure!(Verdict, actual == expected, "the manifest has {actual:?}, expected {expected:?}");
         ensure!(Verdict, record.verify_contents().is_ok(), "the manifest has wrong roots");
+        self.check_events(record)?;
         (self.checkpoint_round, self.upgrades.next_epoch) = (round, Some(next_epoch));
         Ok(())
     }
