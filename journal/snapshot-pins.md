@@ -23,4 +23,4 @@ In the unit test, 33 peers pin every snapshot. Over 50 seeds, with an immediate 
 | 16 | 81 |
 | 48 | 410 |
 
-Without an attack nothing is evicted until five old snapshots are pinned at once. A download that lasts several times 64 saves is still unlikely to complete under this attack.
+Without an attack nothing is evicted until five old snapshots are pinned at once. A download that lasts several times 64 saves was still unlikely to complete under this attack, until [segments](segmented-snapshots.md) let it keep its progress.
