@@ -224,6 +224,8 @@ fn new_authority_key_must_sign() {
         harness.commit_authority(build_authority(1, &[3, 4]), &[1, 2].map(derive_offline_key));
     assert_eq!(result, reject(Rejection::MissingApproval));
     let keys = [1, 2, 4].map(derive_offline_key);
+    let result = harness.commit_authority(build_authority(1, &[4, 5]), &keys);
+    assert_eq!(result, reject(Rejection::MissingApproval));
     assert_eq!(harness.commit_authority(build_authority(1, &[3, 4]), &keys), APPLIED);
 }
 

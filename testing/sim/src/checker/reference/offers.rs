@@ -186,8 +186,9 @@ impl ReferenceLedger {
         }
     }
 
-    /// Runs at a period's close, before the owners change.
-    pub(super) fn schedule_accepted_offers(&mut self) {
+    /// Runs at a period's close, before the owners change. Returns the acceptances that move a slot.
+    pub(super) fn schedule_accepted_offers(&mut self) -> Vec<SlotAcceptance> {
+        let mut moves = Vec::new();
         let mut gained_counts = BTreeMap::<_, usize>::new();
         for (slot, offer @ Offer { provider, .. }) in std::mem::take(&mut self.market.offers) {
             let gained_count = gained_counts.entry(provider).or_default();
@@ -195,11 +196,7 @@ impl ReferenceLedger {
             if offer.is_accepted && self.can_gain_slot(provider, slash_count) {
                 *gained_count += 1;
                 if self.slots[slot.to_usize()].owner != Some(provider) {
-                    let key = super::ItemKey::from_acceptance(
-                        self.period,
-                        &self.build_acceptance(&offer),
-                    );
-                    self.effective_items.insert(key);
+                    moves.push(self.build_acceptance(&offer));
                 }
                 self.slots[slot.to_usize()].next_owner = Some(Some(provider));
             } else {
@@ -209,6 +206,7 @@ impl ReferenceLedger {
         for account in &mut self.market.accounts {
             account.collateral += std::mem::take(&mut account.deposit);
         }
+        moves
     }
 
     /// Runs at a period's close, after the owners have changed.

@@ -2,8 +2,8 @@
 
 use proofledger_types::*;
 
-use super::ReferenceLedger;
 use super::market::Slot;
+use super::{ItemKey, ReferenceLedger};
 use crate::violation::Checked;
 
 impl ReferenceLedger {
@@ -69,7 +69,7 @@ impl ReferenceLedger {
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
         unproved.iter().for_each(|&miss| self.market.add_miss(miss));
         let eviction_miss_count = parameters.eviction_miss_count;
-        self.schedule_accepted_offers();
+        let mut moves = self.schedule_accepted_offers();
         for slot in self.list_due_releases() {
             self.slots[slot.to_usize()].next_owner.get_or_insert(None);
         }
@@ -88,6 +88,9 @@ impl ReferenceLedger {
         }
         self.raise_withdrawn_totals();
         self.release_uncovered_slots(&unproved);
+        // A raised total can leave an accepted slot uncovered, so that its provider never owes it.
+        moves.retain(|acceptance| self.slots[acceptance.slot.to_usize()].owner.is_some());
+        self.effective_items.extend(moves.iter().map(|it| ItemKey::from_acceptance(period, it)));
         let seed =
             self.seeds.next_period_seed.expect("no period closes without its successor's seed");
         let (index, actual) = (checkpoint.index, checkpoint.period_seed);
