@@ -1,6 +1,8 @@
 //! No item with an honest validator's final rejection takes effect.
 
-use proofledger_types::Rejection::{InvalidSignature, MissingApproval, UnauthorizedKey};
+use proofledger_types::Rejection::{
+    InvalidSignature, MissingApproval, UnauthorizedKey, UnknownSigner,
+};
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::*;
 
@@ -50,8 +52,8 @@ impl Checker<'_> {
         for ((body, index), &result) in items.zip(results) {
             if let ItemResult::Rejected { reason } = result
                 && !reason.is_retryable()
-                // The same item can count with other signatures.
-                && ![UnauthorizedKey, InvalidSignature, MissingApproval].contains(&reason)
+                // The same item can count with other signatures, or at a validator that knows its key.
+                && ![UnauthorizedKey, InvalidSignature, MissingApproval, UnknownSigner].contains(&reason)
                 && self.schedule.is_honest(validator)
                 && let Some(key) = self.find_retained_key(body, index)
             {

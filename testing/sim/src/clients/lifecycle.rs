@@ -87,7 +87,7 @@ impl Clients {
             (1 | 2, Some(provider)) => {
                 let (collateral, lifecycle) = ledger.list_balances()[provider.to_usize()];
                 let withdrawn_total =
-                    (lifecycle.withdrawn_total + collateral / 8) * self.random.random_range(0..10);
+                    lifecycle.withdrawn_total + collateral / 2 * self.random.random_range(0..4);
                 let totals = vec![WithdrawnTotal { provider, withdrawn_total }];
                 AuthorityAction::SetWithdrawnTotal { totals }
             }
