@@ -31,6 +31,12 @@ the responses, for no gain, and the model has no such delay. From 24 KiB it touc
 
 What remains at three times the peak is the region of the largest provider, which has about 1.2 times its share.
 
+## What the model missed
+
+On 100 machines at the peak, three of a region's 20 validators uploaded 70 MB/s each, from the first second and at a steady rate. The same ones led in a second run, and they had little steal time. So the
+cause was not a provider. I infer that it was the pings: each client took three, while it started 2,700 sessions and the validators started too, and kept the lowest for good. A client that sends much now pings
+the validators that are not nearby again. That was not confirmed on those machines when this was written.
+
 | Option | Why not |
 | --- | --- |
 | Validators report each author's rate, and clients move before a queue forms | It trades a certain round trip to another region for a possible queue, and needs the capacity of the links. Not built |

@@ -3,6 +3,7 @@
 //! Each *wave* pings one sample of the validators that have no ping yet, and the pause between waves
 //! doubles. So a client begins with the nearest of a few, and knows the whole committee later. Waves follow
 //! sooner for a client that has found no nearby validator, or that sends enough to need several.
+//! Such a client also pings the other validators again, because a busy start can have delayed every ping.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -83,6 +84,8 @@ impl Shared {
     async fn run_waves(self: Arc<Self>) {
         let poll_interval = self.timing.poll_interval;
         let mut backoff = Backoff::new(poll_interval / 2, poll_interval * MAX_WAVE_POLLS);
+        let mut repeat_backoff = Backoff::new(poll_interval / 8, poll_interval * MAX_WAVE_POLLS);
+        let mut repeat_at = Duration::ZERO;
         for wave_count in 1.. {
             let request = self.ping_queue.wave_request.notified();
             for validator in self.ping_queue.take_validators(self.view.load().get_sample_size()) {
@@ -101,6 +104,13 @@ impl Shared {
             if self.ping_queue.sent_bytes.load(Relaxed) >= BYTES_PER_WAVE {
                 sleep(MIN_WAVE_INTERVAL).await;
                 self.ping_queue.sent_bytes.store(0, Relaxed);
+                if self.get_time() >= repeat_at {
+                    repeat_at = self.get_time() + repeat_backoff.take_delay();
+                    self.view
+                        .load()
+                        .iter_distant()
+                        .for_each(|it| self.ping_queue.add_validator(it));
+                }
             }
         }
     }
@@ -123,4 +133,36 @@ impl Shared {
         let round_trip_time = self.get_time() - sent_at;
         self.update_view(|view| view.record_ping(validator, round_trip_time));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_makes_the_client_ping_distant_validators_again() {
+    use proofledger_types::{Chain, Parameters, Registry, Stake, testnet::TestnetSeed};
+
+    let mut genesis =
+        TestnetSeed(0).build_genesis(Parameters::default(), &[Stake(1); 4], &Registry::default());
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let api_url = format!("http://{}", listener.local_addr().unwrap());
+    genesis.validators.iter_mut().for_each(|entry| entry.api_url = api_url.clone());
+    let shared =
+        crate::Client::new(Chain::new(genesis).unwrap().into(), Default::default()).unwrap();
+    let shared = &shared.shared;
+    for (validator, ping_ms) in
+        shared.ping_queue.take_validators(4).into_iter().zip([1, 9, 10, 300])
+    {
+        shared.update_view(|view| view.record_ping(validator, Duration::from_millis(ping_ms)));
+    }
+    shared.spawn_task(shared.clone().run_waves());
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(shared.ping_queue.validators.lock().len(), 0);
+    shared.ping_queue.record_sent_bytes(BYTES_PER_WAVE);
+    // The listener answers nothing, so each validator that is pinged returns to the queue.
+    let mut pinged = std::collections::BTreeSet::new();
+    for _ in 0..600 {
+        sleep(Duration::from_millis(100)).await;
+        pinged.extend(
+            shared.ping_queue.validators.lock().iter().map(|&it| shared.view.load().get_ping(it)),
+        );
+    }
+    assert_eq!(pinged, [10, 300].map(|ping_ms| Some(Duration::from_millis(ping_ms))).into());
 }

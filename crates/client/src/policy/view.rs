@@ -192,12 +192,18 @@ impl NetworkView {
         self.pings.first().is_some_and(|lowest| lowest.0 <= NEARBY_MARGIN)
     }
 
+    /// Iterates over the validators that have a ping and are not nearby, nearest first.
+    pub fn iter_distant(&self) -> impl Iterator<Item = ValidatorId> {
+        let max_ping = self.pings.first().map_or(Duration::ZERO, |lowest| lowest.0 + NEARBY_MARGIN);
+        self.pings.iter().filter(move |entry| entry.0 > max_ping).map(|entry| entry.1)
+    }
+
     /// Forgets the pings to `validator`, which has moved.
     pub fn remove_ping(&mut self, validator: ValidatorId) {
         Arc::make_mut(&mut self.pings).retain(|entry| entry.1 != validator);
     }
 
-    pub(super) fn get_ping(&self, validator: ValidatorId) -> Option<Duration> {
+    pub fn get_ping(&self, validator: ValidatorId) -> Option<Duration> {
         self.pings.iter().find(|entry| entry.1 == validator).map(|entry| entry.0)
     }
 
