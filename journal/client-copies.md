@@ -44,3 +44,9 @@ On the scale model, in the dev profile, with both builds side by side on six cor
 | `starved-double` | 3,670; 2,671 | 5,763; 4,911 | 32,443; 25,188 | 1.26; 1.13 |
 
 With 1,000 providers that each have their own client, `pause` gave a p99 of 562 ms, a worst 5 s of 750 and 1.03 sends, on later validators. 4,000 such clients need more than six cores in the generator, and that run measured only the generator.
+
+## A p99 of 3.5 s that no provider had
+
+`byzantine` gave 3.0 s before and 3.5 s after, but 600 to 800 ms while its faults were active. The high figures were those of the seconds in which every validator behaved. `bench` takes such a validator to be dishonest for the whole run,
+and ended a response's latency at its final confirmation, which waits for a status. The response had a covering certified receipt all that time, exactly like one from an honest author.
+`bench` now counts that receipt, if the confirmation upholds it without new evidence. **That corrects the measurement, and is no gain.**

@@ -31,6 +31,8 @@ struct PendingSubmission {
     due: Instant,
     start_round: Round,
     confirmed_at: Option<Instant>,
+    /// When a certified receipt covered the latest evidence under streamed terms.
+    covered_at: Option<Instant>,
     /// That of the first choice or, if the SDK chooses, of the first validator that signs a receipt.
     region: Option<u8>,
     /// Rates and latencies count a response once for each challenge that it answers.
@@ -39,6 +41,8 @@ struct PendingSubmission {
     is_receipted: bool,
     /// A Byzantine validator signed a receipt, or a copy outside the session got one.
     has_extra_receipt: bool,
+    /// Its confirmation has entered the rate of receipts.
+    is_in_rate: bool,
 }
 
 impl Recorder {
@@ -86,10 +90,12 @@ impl Recorder {
                 due,
                 start_round: self.context.monitor.get_round(),
                 confirmed_at: None,
+                covered_at: None,
                 region: region.map(|region| region as u8),
                 obligation_count,
                 is_receipted: false,
                 has_extra_receipt: false,
+                is_in_rate: false,
             };
             self.pending.insert(obligation, pending);
         }
@@ -122,9 +128,17 @@ impl Recorder {
         } else {
             self.record_wait(pending, now);
         }
-        self.measurements.counts.receipted_in_stampede +=
-            self.count_if_stampede(pending.obligation_count);
+        if !pending.is_in_rate {
+            self.measurements.counts.receipted_in_stampede +=
+                self.count_if_stampede(pending.obligation_count);
+        }
         self.record_receipt_latency(pending, Some(now));
+    }
+
+    /// Records a provisional confirmation, or with `None` that the evidence is built again. If a
+    /// confirmation follows the former, that receipt has ruled out a slash, whoever its author was.
+    pub fn record_cover(&mut self, obligation: Obligation, time: Option<Instant>) {
+        self.pending.entry(obligation).and_modify(|pending| pending.covered_at = time);
     }
 
     /// Records a certified `outcome`: `CONFIRMED` or `TOO_LATE`.
@@ -139,8 +153,12 @@ impl Recorder {
                 .confirmation
                 .record_repeated(Some(now - pending.due), pending.obligation_count);
             if !pending.is_receipted {
-                self.pending
-                    .insert(obligation, PendingSubmission { confirmed_at: Some(now), ..pending });
+                let is_in_rate = pending.has_extra_receipt;
+                self.measurements.counts.receipted_in_stampede +=
+                    self.count_if_stampede(pending.obligation_count * u32::from(is_in_rate));
+                let confirmed =
+                    PendingSubmission { confirmed_at: Some(now), is_in_rate, ..pending };
+                self.pending.insert(obligation, confirmed);
             }
         } else if !pending.is_receipted {
             self.record_receipt_latency(pending, Some(now));
@@ -219,8 +237,9 @@ impl Recorder {
                 self.measurements.confirmation.record_repeated(None, pending.obligation_count);
             }
             if !pending.is_receipted {
-                // The confirmation is the first honest statement that the session got.
-                let answered_at = pending.confirmed_at.filter(|_| pending.has_extra_receipt);
+                // A quorum's promises or a certificate are the first honest statement that the session got.
+                let answered_at = (pending.confirmed_at.filter(|_| pending.has_extra_receipt))
+                    .map(|confirmed_at| pending.covered_at.unwrap_or(confirmed_at));
                 self.record_receipt_latency(pending, answered_at);
                 let counts = &mut self.measurements.counts;
                 let count_if =
