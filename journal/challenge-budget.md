@@ -41,5 +41,11 @@ We expected the last row to win, as in the model. It filed no more, and receipts
 
 **Cost.** The hold is no longer idle, so it is renewed more often, and a flood delays verdicts for longer, within `max_pause_rounds`.
 
+**Most refusals had another cause.** With the bucket, the scale model still refused 791 challenges in `starved-pause` and 1,316 in `starved-double`. A temporary log showed that 3,183 of 3,250 refused items had met the ledger's
+limit on one provider's openings, nearly all without any congestion. The largest provider is at about 92% of its limit (computed), and an opening counted for a number of rounds, so slow rounds lowered the allowed rate.
+Version 5 now scales the count by the commit time that the unclosed challenges span. The unanswered ones still count in full, so no backlog grows. A moving average of the round time would have needed less state, but
+has forgotten two thirds of a slow phase while its openings still count. Letting every provider that keeps up have twice the limit would have let customers starve its proofs.
+Both scenarios then refused none, in one run each.
+
 **The reserve was missed.** Without it, the other customers beside a flood filed 68 challenges in `customer_that_fills_the_limit_on_openings_displaces_no_other`, against 110 before. Admission now stops the customer that holds
 twice the room left under the ledger's limit, and the others file 190. The ledger rejects 12 of theirs, which admission had refused before, so the test now counts what they file.

@@ -3,6 +3,7 @@
 mod capacity;
 mod deadlines;
 mod encoding;
+mod filing_times;
 mod openings;
 mod provider_index;
 mod replay_set;
@@ -20,6 +21,7 @@ use proofledger_types::{
 use self::capacity::{CustomerUsage, UnclosedOpenings};
 pub use self::deadlines::ChallengeClock;
 pub use self::encoding::ChallengeTimes;
+pub use self::filing_times::FilingTimes;
 pub use self::openings::Target;
 use self::openings::{OpeningNumber, OpeningState, Openings, compute_interval_end};
 use self::replay_set::ReplaySet;
@@ -257,7 +259,7 @@ impl ChallengeQueue {
     pub fn has_provider_capacity(
         &self,
         config: &ProtocolConfig,
-        (accounts, seeds): (&Accounts, &SeedChain),
+        (accounts, seeds, filing_times): (&Accounts, &SeedChain, &FilingTimes),
         (customer, customer_count): (CustomerId, u32),
         target: Target,
         leader_round: Round,
@@ -265,10 +267,16 @@ impl ChallengeQueue {
         let account = accounts.get_account(target.provider).expect("an owner is registered");
         let limit = config.compute_opening_limit(account.owed_slots.len());
         let window_index = leader_round.0 / config.parameters.response_window_rounds;
+        let mut count = self.unclosed_openings.count_openings(target.provider);
+        if count >= limit {
+            // Only answered openings may exceed the limit, so a provider's backlog never does.
+            count = (filing_times.scale_to_window(&config.parameters, self.closed_end, count))
+                .max(self.openings.open().count_provider_entries(target.provider));
+        }
         self.unclosed_openings.has_capacity(
             target.provider,
             (customer, customer_count),
-            limit,
+            (count, limit),
             window_index,
         ) || self.has_joinable_opening(config, seeds, target)
     }

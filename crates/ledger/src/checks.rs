@@ -312,7 +312,8 @@ impl Ledger {
         let state = &self.state;
         let target = Target { slot: request.slot, period: state.open_period.period, provider };
         let filer = (request.customer, state.market.count_customers());
-        let (config, indexes) = (self.epoch.config(), (&self.accounts, &state.seeds));
+        let (config, indexes) =
+            (self.epoch.config(), (&self.accounts, &state.seeds, &state.version5.filing_times));
         state.challenges.has_provider_capacity(config, indexes, filer, target, leader_round)
     }
 

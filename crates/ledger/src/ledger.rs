@@ -161,6 +161,14 @@ impl Ledger {
             self.state.closure.settled_round = commit.settled_round;
             self.state.overload.start_commit(&self.epoch, commit, round_count);
         }
+        if self.epoch.config().limits_openings_by_time {
+            let State { challenges, version5, .. } = &mut self.state;
+            version5.filing_times.start_commit(
+                challenges.closed_end(),
+                challenges.get_next_id(),
+                time_ms,
+            );
+        }
         self.add_delayed_digest();
         self.postpone_unannounced_period();
         let mut evidence = CountedEvidence::default();

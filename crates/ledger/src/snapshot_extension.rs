@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode};
 
 use crate::authority::AuthorityState;
-use crate::challenges::ChallengeTimes;
+use crate::challenges::{ChallengeTimes, FilingTimes};
 use crate::credited_deposits::CreditedDeposits;
 use crate::deadlines::Closure;
 use crate::deposit_references::{DepositReferences, ReferenceHash};
@@ -152,4 +152,5 @@ pub struct Version5State {
     pub quotas: Quotas,
     /// The sequence numbers of the refunded slashes.
     pub refunded_slashes: BTreeSet<u64>,
+    pub filing_times: FilingTimes,
 }

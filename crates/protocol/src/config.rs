@@ -132,6 +132,8 @@ pub struct ProtocolConfig {
     pub max_status_openings: usize,
     /// The ledger enforces [`Self::compute_opening_limit`].
     pub limits_provider_openings: bool,
+    /// Answered openings count toward that limit by commit time, so slow rounds do not lower its rate.
+    pub limits_openings_by_time: bool,
 
     /// Checkpoints have a detail tree and a slash tree, and slashes have a time.
     pub has_verdict_details: bool,
@@ -240,6 +242,7 @@ impl ProtocolConfig {
                 .min(parameters.response_window_rounds),
             max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
             limits_provider_openings: version >= 4,
+            limits_openings_by_time: version >= 5,
 
             has_verdict_details: version >= 2,
             names_missing_providers: version >= 3,

@@ -63,7 +63,11 @@ pub struct UnclosedOpenings {
 }
 
 impl UnclosedOpenings {
-    /// Returns whether `customer` may start another opening of `provider`.
+    pub fn count_openings(&self, provider: ProviderId) -> usize {
+        self.by_provider.get_count(provider)
+    }
+
+    /// Returns whether `customer` may start another opening of `provider`, of which `total_count` count.
     ///
     /// A reserve above `limit` goes to the customers that have started few, so that a provider
     /// cannot have one customer fill the limit and so exclude the others. Many customers can fill
@@ -72,11 +76,10 @@ impl UnclosedOpenings {
         &self,
         provider: ProviderId,
         (customer, customer_count): (CustomerId, u32),
-        limit: usize,
+        (total_count, limit): (usize, usize),
         window_index: u64,
     ) -> bool {
-        let (total_count, reserved_count) =
-            (self.by_provider.get_count(provider), limit / RESERVE_DIVISOR);
+        let reserved_count = limit / RESERVE_DIVISOR;
         if total_count < limit {
             return true;
         }

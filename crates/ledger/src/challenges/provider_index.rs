@@ -19,6 +19,10 @@ impl<K: Copy + Ord, V: Copy> ProviderIndex<K, V> {
         self.entry_count
     }
 
+    pub fn count_provider_entries(&self, provider: ProviderId) -> usize {
+        self.maps.get(provider.to_usize()).map_or(0, BTreeMap::len)
+    }
+
     pub fn insert_entry(&mut self, provider: ProviderId, key: K, value: V) {
         if provider.to_usize() >= self.maps.len() {
             self.maps.resize_with(provider.to_usize() + 1, BTreeMap::new);

@@ -109,6 +109,8 @@ pub struct Harness {
     pub records: Vec<CheckpointRecord>,
     /// Whether the leaders of the next commits add their reveals.
     pub is_revealing: bool,
+    /// Added to the time of each commit, which is otherwise 100 ms a round.
+    pub extra_time_ms: u64,
     /// What the next commits of protocol version 3 report.
     pub streams: StreamState,
 }
@@ -160,6 +162,7 @@ impl Harness {
             executor,
             records: Vec::new(),
             is_revealing: true,
+            extra_time_ms: 0,
             streams: StreamState::default(),
         }
     }
@@ -386,7 +389,7 @@ impl Harness {
             index: self.get_status().commit_index + 1,
             digest: derive_commit_digest(leader_round),
             leader_round,
-            time_ms: leader_round.0 * 100,
+            time_ms: leader_round.0 * 100 + self.extra_time_ms,
             is_first_rank: true,
             blocks: authors.zip(payloads.iter().map(Vec::as_slice)).chain(leader_block).collect(),
             ..OrderedCommit::default()

@@ -124,3 +124,30 @@ fn migration_limits_the_openings_that_version_3_files_without_a_limit() {
     };
     assert_eq!([false, true].map(count_filed), [SLOT_COUNT.into(), LIMIT]);
 }
+
+/// Fills the limit, and returns the challenges that three later commits with slow rounds file.
+fn file_in_slow_windows(version: ProtocolVersion, is_answered: bool) -> [u64; 3] {
+    let mut harness = start_market(version, 1);
+    assert_eq!(harness.file_challenges(Round(12), &build_challenges(0, 0..SLOT_COUNT, 12)), LIMIT);
+    harness.certify_each_round(Round(28));
+    let responses = (0..LIMIT).filter(|_| is_answered).map(|id| harness.build_response(id));
+    harness.commit_bodies(Round(29), &Vec::from_iter(responses));
+    // From here on, a round takes 1.1 s instead of 0.1 s.
+    [(30, 1000), (31, 1700), (35, 2400)].map(|(round, first_slot)| {
+        harness.extra_time_ms = 1000 * (round - 29);
+        let challenges = build_challenges(0, first_slot..first_slot + 700, round);
+        harness.file_challenges(Round(round), &challenges)
+    })
+}
+
+#[test]
+fn slow_rounds_lower_no_rate_of_answered_openings_until_a_window_has_doubled() {
+    // The openings span 2.8 s, 3.9 s and over 4 s, in a window of 2 s.
+    assert_eq!(file_in_slow_windows(5, true), [245, 337, 30]);
+    assert_eq!(file_in_slow_windows(4, true), [0; 3]);
+}
+
+#[test]
+fn slow_rounds_raise_no_backlog_of_unanswered_openings() {
+    assert_eq!(file_in_slow_windows(5, false), [0; 3]);
+}

@@ -11,6 +11,7 @@ pub struct Challenge {
     pub miss: MissedChallenge,
     customer: CustomerId,
     commit_round: Round,
+    commit_time_ms: u64,
     interval_end: Round,
     /// The number of reveals after the commit that ended the interval.
     reveal_count: Option<u64>,
@@ -89,6 +90,7 @@ impl ReferenceLedger {
             miss,
             customer,
             commit_round: leader_round,
+            commit_time_ms: self.seeds.commit_state.time_ms(),
             interval_end: joined.map_or(interval_end, |other| other.interval_end),
             reveal_count: joined.and_then(|other| other.reveal_count),
             seed: None,
@@ -222,7 +224,14 @@ impl ReferenceLedger {
         let window_index = (self.last_commit.2.0 / parameters.response_window_rounds) as usize;
         let is_in_group = customer.to_usize() % group_count == window_index % group_count;
         let reserve_count = usize::from(has_share) + usize::from(is_in_group && own_count == 0);
-        unclosed.count() < limit + reserve_count * (limit / 4)
+        let oldest = self.challenges.get(self.closed_challenge_count);
+        let now_ms = self.seeds.commit_state.time_ms();
+        let elapsed_ms =
+            oldest.map_or(0, |each| now_ms.saturating_sub(each.commit_time_ms)) as usize;
+        let unanswered_count = unclosed.clone().filter(|each| !each.is_answered).count();
+        let scaled_count =
+            unclosed.count() * window_ms / elapsed_ms.clamp(window_ms, 2 * window_ms);
+        scaled_count.max(unanswered_count) < limit + reserve_count * (limit / 4)
     }
 
     fn has_challenge_capacity(&self, customer: CustomerId) -> bool {
