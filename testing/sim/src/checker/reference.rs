@@ -289,6 +289,7 @@ impl ReferenceLedger {
             }
             groups.push((submissions, fragment.is_delayed));
         }
+        self.market.settled_index = self.announcements.index;
         self.seeds.finish_commit(&self.epoch, commit);
         for (submissions, is_delayed) in groups {
             submissions.iter().flatten().for_each(|each| self.apply_submission(each, is_delayed));

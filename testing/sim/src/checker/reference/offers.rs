@@ -24,6 +24,8 @@ pub struct Market {
     offer_count: u64,
     slashes: Vec<Slash>,
     pub refunded_slashes: BTreeSet<u64>,
+    /// The last checkpoint whose misses are all processed.
+    pub settled_index: CheckpointIndex,
 }
 
 impl Market {
@@ -93,7 +95,12 @@ impl ReferenceLedger {
     ) -> Amount {
         let account = &self.market.accounts[provider.to_usize()];
         let exposed = pairs.union(&account.misses).filter(|pair| !account.slashed.contains(pair));
-        let reserved_amount = self.epoch.parameters().slash_amount * exposed.count() as u64;
+        let first_epoch = self.chain.find_certifying_epoch(self.market.settled_index + 1).index();
+        let earlier = (first_epoch.0..self.epoch.index().0)
+            .filter_map(|index| self.chain.get_epoch(EpochIndex(index)));
+        let amounts = earlier.map(|epoch| epoch.parameters().slash_amount);
+        let slash_amount = amounts.fold(self.epoch.parameters().slash_amount, Amount::max);
+        let reserved_amount = slash_amount * exposed.count() as u64;
         account.collateral.saturating_sub(reserved_amount + account.debt)
     }
 
@@ -134,6 +141,9 @@ impl ReferenceLedger {
             account.debt += epoch.parameters().slash_amount - slash.amount;
             account.slashed.insert((slash.slot, slash.period));
             self.market.slashes.push(*slash);
+        }
+        if let Some(last) = slashes.get(self.epoch.limits().slashes_per_checkpoint - 1) {
+            self.market.settled_index = last.checkpoint - 1;
         }
         Ok(())
     }
