@@ -240,14 +240,9 @@ async fn main() -> std::io::Result<()> {
     let ledger = build_ledger(&genesis, registry, period_count);
     let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(ValidatorId(0))).signing_key;
     let context = ApiContext {
-        admission: Admission::new(
-            chain.genesis_epoch().clone(),
-            ValidatorIndex(0),
-            key,
-            ledger.clone(),
-        ),
+        public_key: key.public_key(),
+        admission: Admission::new(chain.genesis_epoch().clone(), key, ledger.clone()),
         chain,
-        validator: ValidatorId(0),
         ledger,
         history,
         sequencing: Arc::new(IdleSequencer),

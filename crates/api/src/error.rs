@@ -26,6 +26,7 @@ pub enum ErrorCode {
     Overloaded,
     NotReady,
     HistoryIncomplete,
+    NotAValidator,
 }
 
 impl ErrorCode {
@@ -56,6 +57,7 @@ impl ErrorCode {
             Self::HistoryFailed => (StatusCode::INTERNAL_SERVER_ERROR, "history_failed"),
             Self::Overloaded => (StatusCode::SERVICE_UNAVAILABLE, "overloaded"),
             Self::NotReady => (StatusCode::SERVICE_UNAVAILABLE, "not_ready"),
+            Self::NotAValidator => (StatusCode::MISDIRECTED_REQUEST, "not_a_validator"),
             Self::HistoryIncomplete => (StatusCode::SERVICE_UNAVAILABLE, "history_incomplete"),
         }
     }

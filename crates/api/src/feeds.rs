@@ -3,10 +3,13 @@
 //! A feed carries wake-ups and no events. A stream that wakes reads the ledger or the history from
 //! its own cursor, so a slow consumer needs no queue and loses nothing.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use proofledger_types::api::ChallengeInfo;
+use proofledger_types::{EquivocationEvidence, ValidatorId};
 use proofledger_validator::CertifiedView;
 use tokio::sync::watch;
 
@@ -26,6 +29,10 @@ pub struct Feeds {
     certified_view: Mutex<Option<Arc<CertifiedView>>>,
     history_changes: watch::Sender<()>,
     stall: RwLock<Option<Arc<Stall>>>,
+    /// The latest result of `Chain::compute_committee_tag`.
+    pub committee_tag: AtomicU64,
+    /// The first proof of equivocation against each validator.
+    pub equivocations: RwLock<BTreeMap<ValidatorId, EquivocationEvidence>>,
 }
 
 impl Feeds {

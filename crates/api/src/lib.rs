@@ -26,7 +26,7 @@ use std::sync::Arc;
 use proofledger_ledger::SharedLedger;
 use proofledger_storage::History;
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
-use proofledger_types::{Chain, ProviderId, ValidatorId};
+use proofledger_types::{Chain, ProviderId, PublicKey, ValidatorId};
 use proofledger_validator::{Admission, Batch, BatchOutcome, Congestion};
 use tokio::sync::oneshot;
 
@@ -52,7 +52,8 @@ pub trait Sequencing: Send + Sync {
 /// The parts of the node that the API reads or drives.
 pub struct ApiContext {
     pub chain: Arc<Chain>,
-    pub validator: ValidatorId,
+    /// The key with which the node signs blocks while it is a member.
+    pub public_key: PublicKey,
     pub admission: Admission,
     pub ledger: SharedLedger,
     pub history: Arc<History>,
@@ -61,6 +62,19 @@ pub struct ApiContext {
 }
 
 impl ApiContext {
+    /// Returns [`ValidatorId::NONE`] until a committee has included the node.
+    fn get_own_id(&self) -> ValidatorId {
+        self.chain.find_validator_id(&self.public_key).unwrap_or(ValidatorId::NONE)
+    }
+
+    /// Returns how error messages name the node.
+    fn describe_node(&self) -> String {
+        match self.get_own_id() {
+            ValidatorId::NONE => "this node".into(),
+            id => format!("validator {id}"),
+        }
+    }
+
     /// Returns the phase that decides which requests are refused.
     fn get_serving_phase(&self) -> NodePhase {
         match self.feeds.get_stall() {

@@ -71,9 +71,9 @@ pub async fn refuse_unconfirmed_history(
         return next.run(request).await;
     }
     let message = format!(
-        "validator {} has not heard from more than 2/3 of stake since its start, so a recovery may \
+        "{} has not heard from more than 2/3 of stake since its start, so a recovery may \
          have abandoned its data; ask another validator",
-        state.context.validator
+        state.context.describe_node()
     );
     ErrorCode::NotReady.with_message(message).into_response()
 }

@@ -1,5 +1,6 @@
 //! Assembles the router and, from the same handlers, the OpenAPI document.
 
+mod committee;
 mod deposits;
 mod explorer;
 mod heartbeats;
@@ -131,10 +132,12 @@ fn build_router(state: SharedState) -> Router {
         .merge(submit::build_routes())
         .merge(heartbeats::build_routes())
         .merge(node::build_routes())
+        .merge(committee::build_routes())
         .split_for_parts();
     let document = ([(header::CONTENT_TYPE, JSON_CONTENT_TYPE)], render_document(document));
     router
         .route_layer(from_fn_with_state(state.clone(), mark_stale))
+        .route_layer(from_fn_with_state(state.clone(), committee::add_committee_tag))
         .route_layer(from_fn_with_state(state.clone(), refuse_outdated_daemon))
         .route("/v1/openapi.json", get(document))
         .merge(explorer::build_routes())

@@ -78,7 +78,7 @@ impl ApiState {
     }
 
     pub fn get_node_status(&self) -> NodeStatus {
-        let ApiContext { chain, validator, ledger, sequencing, feeds, .. } = &self.context;
+        let ApiContext { chain, ledger, sequencing, feeds, .. } = &self.context;
         let (ledger, protocol) = {
             let ledger = ledger.read();
             (ledger.get_status(), Some(ledger.get_protocol_status()))
@@ -93,7 +93,7 @@ impl ApiState {
             .saturating_mul(chain.latest_epoch().parameters().min_round_interval_ms);
         NodeStatus {
             chain_id: chain.id(),
-            validator: *validator,
+            validator: self.context.get_own_id(),
             consensus,
             ledger,
             certified_checkpoint_index: self.history_head.borrow().index,
@@ -113,6 +113,7 @@ impl ApiState {
         let status = self.context.sequencing.get_consensus_status();
         let stall = self.context.feeds.get_stall();
         let stall = stall.map(|stall| format!("is stalled: {}", stall.cause));
+        let membership = format!("is {}", status.membership);
         let cause = stall.as_deref().or(match status.phase {
             NodePhase::Ready => None,
             _ if matches!(status.recovery_wait, Some(RecoveryWait::RestartVotes { .. })) => {
@@ -121,6 +122,7 @@ impl ApiState {
             NodePhase::Starting => {
                 Some("is asking its peers whether its data directory is current")
             }
+            NodePhase::Standby => Some(&membership[..]),
             NodePhase::CatchingUp => Some("is catching up"),
             NodePhase::Recovering => Some("is recovering from an empty or stale data directory"),
             NodePhase::Isolated => {
@@ -129,8 +131,10 @@ impl ApiState {
         })?;
         let wait = status.recovery_wait.map(|wait| format!(": {wait}")).unwrap_or_default();
         Some(format!(
-            "validator {} {cause} (commit_index {}, network_commit_index {}){wait}",
-            self.context.validator, status.commit_index, status.network_commit_index
+            "{} {cause} (commit_index {}, network_commit_index {}){wait}",
+            self.context.describe_node(),
+            status.commit_index,
+            status.network_commit_index
         ))
     }
 
@@ -154,8 +158,8 @@ impl ApiState {
         match self.history_head.borrow().index {
             index if index >= declared_index => Ok(()),
             index => Err(ErrorCode::NotReady.with_message(format_args!(
-                "validator {} is storing the checkpoints {} to {declared_index}",
-                self.context.validator,
+                "{} is storing the checkpoints {} to {declared_index}",
+                self.context.describe_node(),
                 index + 1
             ))),
         }

@@ -48,6 +48,7 @@ pub(crate) struct Findings {
     pub void_period_count: u64,
     pub postponed_rounds: u64,
     pub paused_rounds: u64,
+    pub committee_change_count: u64,
     pub close_delay_rounds_max: u64,
     pub certificate_lags: Vec<CertificateLag>,
     /// Checkpoints whose timing every validator lost in a crash before it was sampled.
@@ -73,6 +74,9 @@ pub(crate) fn check_history(scenario: &Scenario, chain: &Chain, history: &Histor
         findings.errors.push("no validator served a history, so no verdict was checked".to_owned());
         return findings;
     };
+    let successions = chain.iter_epochs().zip(chain.iter_epochs().skip(1));
+    findings.committee_change_count =
+        successions.filter(|(it, next)| !it.has_committee_of(next)).count() as u64;
     certificates::check_certificates(chain, history, ledger, &mut findings);
     certificates::check_certificate_lags(chain, history, ledger, &mut findings);
     let period_count = scenario.workload.get_end_period();

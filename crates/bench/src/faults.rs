@@ -26,6 +26,7 @@ use victims::Victims;
 
 use crate::history::FaultRecord;
 use crate::monitor::Monitor;
+use crate::replacement::{Replacement, plan_replacements};
 use crate::scenario::Scenario;
 use crate::workload::{Fault, FaultKind};
 
@@ -39,6 +40,9 @@ pub(crate) struct FaultInjector {
     devnet: Option<Devnet>,
     leader_source: LeaderSource,
     schedule: Vec<ScheduledFault>,
+    replacements: Vec<Replacement>,
+    /// The validators that run because of the committee, unless a fault stops them.
+    needed_validators: BTreeSet<ValidatorId>,
     /// Validators whose fault has ended, with the time and the network's commit index at the end.
     catching_up: BTreeMap<ValidatorId, (Instant, CommitIndex)>,
     record: FaultRecord,
@@ -69,10 +73,16 @@ impl FaultInjector {
         leader_source: LeaderSource,
     ) -> Result<Self> {
         let committee = monitor.client.chain().latest_epoch().roster();
+        let (replacements, needed_validators) = (plan_replacements(&scenario), BTreeSet::new());
         let schedule =
             scenario.workload.faults.iter().enumerate().map(|(index, fault)| ScheduledFault {
                 fault: fault.clone(),
-                victims: victims::select_fixed_victims(&scenario, committee, index),
+                victims: match replacements.iter().find(|it| it.fault_index == index) {
+                    Some(it) => {
+                        Some(Victims { validators: it.victims.clone(), providers: Vec::new() })
+                    }
+                    None => victims::select_fixed_victims(&scenario, committee, index),
+                },
                 stage: if fault.age_seconds.is_some() {
                     Stage::AwaitingBackup
                 } else {
@@ -81,8 +91,17 @@ impl FaultInjector {
             });
         let (schedule, catching_up, record) =
             (schedule.collect(), BTreeMap::new(), FaultRecord::default());
-        let mut injector =
-            Self { scenario, monitor, devnet, leader_source, schedule, catching_up, record };
+        let mut injector = Self {
+            scenario,
+            monitor,
+            devnet,
+            leader_source,
+            schedule,
+            replacements,
+            needed_validators,
+            catching_up,
+            record,
+        };
         injector.assign_byzantine_binary(&binary.with_file_name(BYZANTINE_BINARY_NAME))?;
         injector.apply_conditions()?;
         Ok(injector)
@@ -121,8 +140,30 @@ impl FaultInjector {
                 _ => {}
             }
         }
+        if !self.replacements.is_empty() && self.list_needed_validators() != self.needed_validators
+        {
+            self.apply_conditions()?;
+        }
         self.update_record();
         Ok(())
+    }
+
+    /// Returns the members, the successors whose fault has fired, and the victims that no certificate of
+    /// their successors has released yet.
+    fn list_needed_validators(&self) -> BTreeSet<ValidatorId> {
+        let chain = self.monitor.client.chain();
+        let certified_index = self.monitor.get_head().map(|head| head.certified_checkpoint_index);
+        let epoch = chain.find_certifying_epoch(certified_index.unwrap_or_default());
+        let later_epochs = chain.iter_epochs().filter(|later| later.index() >= epoch.index());
+        let fired = self
+            .replacements
+            .iter()
+            .filter(|it| self.monitor.faults.get_fire_time(it.fault_index).is_some());
+        let candidates = fired
+            .flat_map(|it| &it.successors)
+            .map(|&(id, _)| id)
+            .filter(|&id| chain.find_member(id).is_none());
+        later_epochs.flat_map(|epoch| epoch.roster().iter_validators()).chain(candidates).collect()
     }
 
     /// Cancels the faults that have not fired.
@@ -235,6 +276,9 @@ impl FaultInjector {
         let victims = byzantine_faults.flat_map(|scheduled| &scheduled.victims);
         self.record.byzantine_validators =
             victims.flat_map(|victims| &victims.validators).copied().collect();
+        self.needed_validators = self.list_needed_validators();
+        let successor_count: usize = self.replacements.iter().map(|it| it.successors.len()).sum();
+        let validator_count = self.scenario.workload.count_validators() + successor_count;
         let conditions = get_conditions(&self.schedule);
         self.monitor.faults.publish_conditions(&conditions, &self.record.byzantine_validators);
 
@@ -256,11 +300,11 @@ impl FaultInjector {
             }
             process.set_control(conditions.build_control(
                 &self.scenario.emulated_network,
-                committee,
+                validator_count,
                 validator,
             ))?;
             process.set_cpu_fraction(conditions.get_cpu_fraction(validator))?;
-            if conditions.is_killed(validator) {
+            if conditions.is_killed(validator) || !self.needed_validators.contains(&validator) {
                 process.kill()?;
             } else {
                 process.start()?;

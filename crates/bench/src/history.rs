@@ -8,8 +8,8 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Amount, CertifiedCheckpoint, ChallengeId, Checkpoint, Digest, Genesis, MissedChallenge,
-    Obligation, Period, Round, Slash, SlotId, ValidatorId,
+    Amount, CertifiedCheckpoint, ChallengeId, Checkpoint, Digest, Genesis, Handover,
+    MissedChallenge, Obligation, Period, Round, Slash, SlotId, ValidatorId,
 };
 
 use crate::load::Shard;
@@ -123,6 +123,7 @@ pub(crate) struct History {
     pub workload_digest: Digest,
     pub shard: Shard,
     pub genesis: Genesis,
+    pub handovers: Vec<Handover>,
     /// Failures of the run itself, such as a timeout or the exit of a validator.
     pub errors: Vec<String>,
     pub obligations: ObligationRecord,

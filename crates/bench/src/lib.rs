@@ -19,6 +19,7 @@ mod measurements;
 mod monitor;
 mod proxy;
 mod random;
+mod replacement;
 mod report;
 mod run;
 mod samples;

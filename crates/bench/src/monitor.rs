@@ -15,6 +15,7 @@ use tokio::time::{Interval, MissedTickBehavior};
 use crate::faults::FaultState;
 use crate::foreign_network::check_same_network;
 use crate::proxy::bypass_outages;
+use crate::replacement::count_candidates;
 use crate::samples::ProofCount;
 use crate::scenario::Scenario;
 use crate::workload::FaultKind;
@@ -67,8 +68,10 @@ impl Monitor {
         poll_gap: Duration,
     ) -> Result<Arc<Self>> {
         let workload = &scenario.workload;
-        let faults =
-            FaultState::new(workload.count_validators(), workload.market.providers as usize);
+        let faults = FaultState::new(
+            workload.count_validators() + count_candidates(scenario),
+            workload.market.providers as usize,
+        );
         let monitored_chain = match workload.has_fault(FaultKind::ApiOutage) {
             true => bypass_outages(&chain)?,
             false => chain.clone(),
@@ -94,11 +97,35 @@ impl Monitor {
             round: 0.into(),
             state: Mutex::default(),
         });
-        for validator in committee.iter_validators() {
-            let timer = create_staggered_timer(validator, committee.size(), poll_gap);
-            tokio::spawn(monitor.clone().poll_status(validator, timer));
-        }
+        let owner = monitor.clone();
+        tokio::spawn(monitor.clone().spawn_for_members(move |validator| {
+            owner.clone().poll_status(
+                validator,
+                create_staggered_timer(validator, committee.size(), poll_gap),
+            )
+        }));
         monitor
+    }
+
+    /// Runs a task for each validator from when it is a member until it has left. It never completes.
+    pub async fn spawn_for_members<F: Future<Output = ()> + Send + 'static>(
+        self: Arc<Self>,
+        create_task: impl Fn(ValidatorId) -> F,
+    ) {
+        let (chain, mut tasks) =
+            (self.client.chain(), BTreeMap::<_, tokio::task::JoinHandle<()>>::new());
+        loop {
+            let epoch = chain.latest_epoch();
+            tasks
+                .extract_if(.., |&id, _| !epoch.roster().contains(id))
+                .for_each(|(_, task)| task.abort());
+            for validator in epoch.roster().iter_validators() {
+                tasks.entry(validator).or_insert_with(|| tokio::spawn(create_task(validator)));
+            }
+            while chain.latest_epoch().has_committee_of(epoch) {
+                tokio::time::sleep(10 * CONDITION_INTERVAL).await;
+            }
+        }
     }
 
     /// Returns the highest round that an honest validator has reported.
@@ -175,7 +202,7 @@ pub(crate) fn create_staggered_timer(
     validator_count: usize,
     gap: Duration,
 ) -> Interval {
-    let start = tokio::time::Instant::now() + gap * validator.0.into();
+    let start = tokio::time::Instant::now() + gap * (validator.to_usize() % validator_count) as u32;
     let mut timer = tokio::time::interval_at(start, gap * validator_count as u32);
     timer.set_missed_tick_behavior(MissedTickBehavior::Skip);
     timer

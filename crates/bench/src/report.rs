@@ -45,6 +45,8 @@ pub struct Report {
     /// How far the deadline of the load's last period moved.
     pub postponed_rounds: u64,
     pub paused_rounds: u64,
+    /// The handovers that changed the committee.
+    pub committee_changes: u64,
     /// The most rounds by which a period or a challenge closed after its deadline's checkpoint.
     pub close_delay_rounds_max: u64,
     pub faults_fired: u64,
@@ -116,6 +118,7 @@ pub struct SlashCounts {
 
 pub(crate) fn evaluate_history(scenario: &Scenario, history: &History) -> Result<Outcome> {
     let chain = Arc::new(Chain::new(history.genesis.clone())?);
+    chain.add_handovers(&history.handovers)?;
     let findings = check_history(scenario, &chain, history);
     Ok(Outcome {
         report: build_report(scenario, history, &findings),
@@ -147,6 +150,7 @@ fn build_report(scenario: &Scenario, history: &History, findings: &Findings) -> 
         void_periods: findings.void_period_count,
         postponed_rounds: findings.postponed_rounds,
         paused_rounds: findings.paused_rounds,
+        committee_changes: findings.committee_change_count,
         close_delay_rounds_max: findings.close_delay_rounds_max,
         faults_fired: history.faults.fired_count,
         fault_events: history.faults.events.clone(),

@@ -14,6 +14,7 @@ use crate::file_limit::{count_generator_processes, raise_file_limit};
 use crate::foreign_network::check_first_status;
 use crate::history::{History, LedgerRecord};
 use crate::load::{ChildGenerator, Generator, GeneratorState, Shard};
+use crate::replacement::replace_validators;
 use crate::report::{Outcome, evaluate_history};
 use crate::samples::{Samples, SharedSamples, sample_validator};
 use crate::scenario::Scenario;
@@ -188,6 +189,7 @@ async fn record_history(
         workload_digest: scenario.compute_workload_digest(),
         shard,
         genesis: monitor.chain.genesis().clone(),
+        handovers: monitor.client.chain().iter_handovers().cloned().collect(),
         errors: [errors, generator_errors].concat(),
         obligations,
         measurements,
@@ -234,14 +236,21 @@ async fn offer_load(
     supervisor.start_fault_clock();
     supervisor.report_event(format!("started the load in round {}", monitor.get_round()));
     if let Some(samples) = samples {
-        for validator in monitor.client.chain().latest_epoch().roster().iter_validators() {
-            tokio::spawn(sample_validator(monitor.clone(), validator, load_start, samples.clone()));
-        }
+        let (owner, samples) = (monitor.clone(), samples.clone());
+        tokio::spawn(monitor.clone().spawn_for_members(move |validator| {
+            sample_validator(owner.clone(), validator, load_start, samples.clone())
+        }));
     }
+    let replacing = samples
+        .map(|_| tokio::spawn(replace_validators(supervisor.scenario.clone(), monitor.clone())));
 
     wait_for_generator(supervisor, generator, "the end of the load", |state| state.is_load_offered)
         .await?;
     let validator = supervisor.wait_for_verdicts().await?;
+    if let Some(task) = replacing {
+        task.abort();
+        task.await.unwrap_or(Ok(()))?;
+    }
     let mut record = None;
     if samples.is_some() {
         let (client, scenario) =

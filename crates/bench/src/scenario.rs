@@ -17,6 +17,7 @@ use rand::distr::weighted::WeightedIndex;
 use crate::history::ObligationFlags;
 use crate::market::Market;
 use crate::random::RandomSource;
+use crate::replacement::count_candidates;
 use crate::slot_files::SlotFiles;
 use crate::workload::{NetworkSection, Workload};
 
@@ -165,6 +166,7 @@ impl Scenario {
         let (parameters, stakes) =
             (self.workload.derive_parameters(), self.workload.derive_stakes());
         DevnetConfig {
+            candidate_count: count_candidates(self),
             node_settings: self.workload.node.clone(),
             core_limit: self.workload.committee.cores,
             api_tls: self.get_tls_identity().cloned(),

@@ -83,8 +83,14 @@ impl Workload {
         workload.validate_load()?;
         workload.network.validate()?;
         workload.node.clone().try_into::<NodeConfig>().context("[node]")?;
+        // A fault may name the successor of a validator that another one names.
+        let replacements =
+            workload.faults.iter().filter(|it| it.kind == FaultKind::ReplaceValidators);
+        let successor_count =
+            replacements.flat_map(|fault| fault.validators.iter().flatten()).count();
         for (index, fault) in workload.faults.iter().enumerate() {
-            let result = fault.validate(workload.count_validators(), &workload.market);
+            let result =
+                fault.validate(workload.count_validators() + successor_count, &workload.market);
             result.with_context(|| format!("[[fault]] number {}", index + 1))?;
         }
         workload.first_period = workload.count_growth_periods();

@@ -111,11 +111,15 @@ impl Connection {
         first_choice: Option<ValidatorId>,
         timeouts: SurveyTimeouts,
     ) -> Result<Self> {
-        let Survey { statuses, barrier, .. } = Survey::run(client, timeouts).await?;
+        // The answers can show that the genesis file lacks the current committee.
+        let survey = client.repeat_until_current(|_| false, || Survey::run(client, timeouts));
+        let Survey { statuses, barrier, .. } = survey.await?;
         let chain = client.chain();
-        let mut validators = Vec::from_iter(chain.latest_epoch().roster().iter_validators());
+        let mut validators = Vec::from_iter(statuses.keys().copied());
         validators.shuffle(&mut rand::rng());
-        validators.retain(|validator| barrier.is_some() || statuses.contains_key(validator));
+        let silent =
+            chain.latest_epoch().roster().iter_validators().filter(|id| !statuses.contains_key(id));
+        validators.extend(silent.filter(|_| barrier.is_some()));
         validators.sort_by_key(|&validator| {
             let rank = statuses.get(&validator).map(|status| match barrier {
                 Some(barrier) => u64::from(barrier.is_passed(status)),

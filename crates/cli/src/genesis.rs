@@ -13,7 +13,8 @@ use proofledger_types::{
     SignatureMode, SlotRecord, ValidatorEntry, files,
 };
 
-use self::input::{Identifiers, read_records, read_validators};
+pub use self::input::read_validators;
+use self::input::{Identifiers, read_records};
 use self::market_checks::{
     check_unique_keys, warn_about_dominant_provider, warn_about_uncovered_slots,
 };

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use proofledger_node::{Initialization, NodeConfig};
 
-/// Create a validator's data directory, once, before a new network first starts
+/// Create a validator's data directory, once, before a founder or a candidate first starts
 ///
 /// Do not run it after losing a disk. Start `node` on the empty directory instead: it then recovers
 /// from its peers without signing any round twice.

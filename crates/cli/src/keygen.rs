@@ -14,7 +14,7 @@ use crate::output::print_json;
 ///
 /// Providers, customers and the market need only KEY_FILE. With --validator, a second file is
 /// written with the extension .public.json. It holds the validator's public keys, proof of
-/// possession and addresses: send it to the founder of the network. Never send KEY_FILE.
+/// possession and addresses: send it to the founder, or to the market if the network runs. Never send KEY_FILE.
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger keygen provider.key
@@ -55,7 +55,10 @@ impl KeygenArguments {
             let mut entry = ValidatorKeys::from_seed(&seed).build_entry(name, self.stake);
             (entry.peer_address, entry.api_url) = (peer_address, api_url);
             files::write_json(&public_file, &entry)?;
-            print_diagnostic!("Wrote {}. Send it to the founder.", public_file.display());
+            print_diagnostic!(
+                "Wrote {}. Send it to the founder, or to the market.",
+                public_file.display()
+            );
         }
         Ok(print_line!("{}", seed.to_signing_key().public_key())?)
     }

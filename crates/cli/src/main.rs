@@ -8,6 +8,7 @@ mod error;
 mod certified_log;
 mod challenge;
 mod commitment;
+mod committee;
 mod connection;
 mod customer;
 mod demo;
@@ -35,6 +36,7 @@ mod slashes;
 mod slots;
 mod table;
 mod unmask;
+mod validators;
 mod verify;
 mod withdrawals;
 
@@ -95,6 +97,8 @@ enum Command {
     #[command(flatten)]
     Query(query::QueryCommand),
     #[command(flatten)]
+    Committee(committee::CommitteeCommand),
+    #[command(flatten)]
     Customer(customer::CustomerCommand),
     Bench(proofledger_bench::BenchArguments),
 }
@@ -125,6 +129,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Verify(arguments) => return arguments.run(),
         Command::Slashes(arguments) => run_async(arguments.run()),
         Command::Query(command) => run_async(command.run()),
+        Command::Committee(command) => run_async(command.run()),
         Command::Customer(command) => run_async(command.run()),
         Command::Bench(arguments) => return Ok(arguments.run()),
     }?;

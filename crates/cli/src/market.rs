@@ -12,6 +12,7 @@ mod log;
 mod payments;
 mod plan;
 mod preconditions;
+mod proposals;
 mod reference;
 mod refunds;
 mod request;
@@ -129,6 +130,8 @@ enum MarketCommand {
     },
     #[command(flatten)]
     Authority(authority::AuthorityCommand),
+    #[command(flatten)]
+    Proposal(proposals::ProposalCommand),
 }
 
 impl MarketArguments {
@@ -153,6 +156,7 @@ impl MarketArguments {
             MarketCommand::AdoptCompact(options) => self.adopt_compact(options).await,
             MarketCommand::EndGrace => self.end_grace().await,
             MarketCommand::RotateKey { file } => self.rotate_key(file).await,
+            MarketCommand::Proposal(command) => self.run_proposal_command(command).await,
             MarketCommand::Authority(command) => self.run_authority_command(command).await,
             MarketCommand::CancelUpgrade => self.change_schedule(None).await,
         }

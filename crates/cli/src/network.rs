@@ -1,6 +1,6 @@
 //! What the commands that talk to validators share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -19,6 +19,10 @@ pub struct GenesisOption {
 }
 
 impl GenesisOption {
+    pub fn path(&self) -> &Path {
+        &self.genesis
+    }
+
     pub fn read_chain(&self) -> Result<Chain> {
         files::read_chain(&self.genesis)
             .context("cannot read the genesis file (set --genesis or PROOFLEDGER_GENESIS)")
@@ -31,7 +35,7 @@ pub struct NetworkOptions {
     #[command(flatten)]
     pub genesis: GenesisOption,
     /// The validator to ask first; others are tried if it fails [default: a random one]
-    #[arg(long, value_name = "INDEX", global = true)]
+    #[arg(long, value_name = "ID", global = true)]
     pub validator: Option<ValidatorId>,
     /// An additional root certificate (PEM) for validators with https URLs
     #[arg(long, value_name = "FILE", env = "PROOFLEDGER_ROOT_CERTIFICATE", global = true)]
@@ -42,12 +46,12 @@ impl NetworkOptions {
     pub fn create_client(&self) -> Result<Client> {
         let chain = self.genesis.read_chain()?;
         if let Some(validator) = self.validator {
-            let last_index = chain.latest_epoch().roster().size() - 1;
-            let is_member = chain.latest_epoch().roster().contains(validator);
+            let last_id =
+                chain.latest_epoch().get_next_validator_id(&chain.list_retired_members()).0 - 1;
             ensure_coded!(
-                is_member,
+                chain.find_member(validator).is_some(),
                 InvalidInput,
-                "--validator is {validator}, but must be from 0 to {last_index}"
+                "--validator is {validator}, but must be from 0 to {last_id}; `proofledger update-genesis` adds the validators that have joined"
             );
         }
         let root_certificate_pem = self.root_certificate.as_ref().map(|path| {

@@ -2,6 +2,7 @@
 
 mod description;
 mod file;
+mod proposals;
 
 use std::path::{Path, PathBuf};
 
@@ -16,6 +17,8 @@ use self::description::list_operation_fields;
 pub use self::description::list_values;
 pub use self::file::{create_document, read_document};
 use self::file::{read_operation, replace_operation};
+use self::proposals::describe_missing_validators;
+pub use self::proposals::{describe_committee, describe_parameters};
 use crate::connection::Connection;
 use crate::error::ErrorCode;
 use crate::network::{GenesisOption, NetworkOptions};
@@ -202,7 +205,7 @@ impl AuthorityState {
         Ok(())
     }
 
-    /// Fails unless the threshold of the authority and every new key have signed.
+    /// Fails unless the threshold of the authority, every new key and, for a proposal, a quorum have signed.
     fn check_signers(&self, operation: &AuthorityOperation) -> Result<()> {
         let authority = &self.status.authority;
         let list_absent = |keys: &[_]| {
@@ -220,6 +223,7 @@ impl AuthorityState {
         if !new_keys.is_empty() {
             causes.push(format!("each of these new keys: {new_keys}"));
         }
+        causes.extend(describe_missing_validators(self.connection.client.chain(), operation)?);
         if causes.is_empty() {
             return Ok(());
         }

@@ -7,13 +7,8 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
-use proofledger_types::api::{
-    HeartbeatStatus, NodePhase, NodeStatus, PeerStatus, RecoveryWait, SlotInfo,
-};
-use proofledger_types::{
-    CheckpointIndex, Offer, OfferOrigin, Period, QueueDelay, SlotId, ValidatorEntry,
-};
-use serde_json::json;
+use proofledger_types::api::{HeartbeatStatus, NodePhase, NodeStatus, RecoveryWait, SlotInfo};
+use proofledger_types::{CheckpointIndex, Offer, OfferOrigin, Period, QueueDelay, SlotId};
 
 use crate::connection::fetch_own_status;
 use crate::listing::ListFormat;
@@ -22,6 +17,7 @@ use crate::missing::MissingArguments;
 use crate::network::NetworkOptions;
 use crate::output::{format_duration, print_fields, print_json};
 use crate::rows::read_slots;
+use crate::validators::{ValidatorsArguments, print_restart_votes};
 use crate::verify::verify_checkpoint;
 
 #[derive(Args)]
@@ -43,8 +39,10 @@ pub enum QueryCommand {
     /// List the validators with their stake and health, as one of them sees it
     ///
     /// With --validator, only that validator is asked.
-    #[command(after_help = "Example:\n  proofledger validators")]
-    Validators(QueryOptions),
+    #[command(
+        after_help = "Examples:\n  proofledger validators\n  proofledger validators --evidence 2 > proof.json"
+    )]
+    Validators(ValidatorsArguments),
     /// Show a slot's provider, customer, content and proof in the open period
     #[command(after_help = "Example:\n  proofledger slot 7")]
     Slot {
@@ -81,7 +79,7 @@ impl QueryCommand {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Status(options) => print_status(options).await,
-            Self::Validators(options) => print_validators(options).await,
+            Self::Validators(arguments) => arguments.run().await,
             Self::Slot { slot: Some(slot), options, .. } => print_slot(slot, options).await,
             Self::Slot { from_csv, csv, options, .. } => {
                 let slots = read_slots(&from_csv.expect("clap requires the slot or the file"))?;
@@ -182,56 +180,6 @@ async fn print_status(options: QueryOptions) -> Result<()> {
     if let Some(RecoveryWait::RestartVotes { .. }) = consensus.recovery_wait {
         let client = options.network.create_client()?.with_validator(status.validator);
         print_restart_votes(&client).await?;
-    }
-    Ok(())
-}
-
-async fn print_restart_votes(client: &Client) -> Result<()> {
-    print_line!("\nvalidator  stake       generation  manifest          name")?;
-    let entries = &client.chain().genesis().validators;
-    for (peer, ValidatorEntry { name, stake, .. }) in
-        client.get_validators().await?.iter().zip(entries)
-    {
-        let (generation, manifest) = match peer.restart_vote {
-            Some(vote) => (vote.generation.to_string(), vote.checkpoint_digest.to_string()),
-            None if peer.is_connected => ("-".into(), "not applied".into()),
-            None => ("-".into(), "disconnected".into()),
-        };
-        let (validator, name) = (peer.validator, name.escape_debug());
-        print_line!("{validator:<9}  {stake:<10}  {generation:<10}  {manifest:<16.16}  {name}")?;
-    }
-    Ok(())
-}
-
-async fn print_validators(options: QueryOptions) -> Result<()> {
-    let client = match options.network.validator {
-        Some(validator) => {
-            let client = options.network.create_client()?.with_validator(validator);
-            fetch_own_status(&client, validator).await.map(|_| client)?
-        }
-        None => options.network.connect().await?.current_client,
-    };
-    let peers = client.get_validators().await?;
-    if !options.json {
-        print_line!("validator  stake       round       health        name")?;
-    }
-    for (peer, entry) in peers.into_iter().zip(&client.chain().genesis().validators) {
-        let PeerStatus { validator, round, .. } = peer;
-        let ValidatorEntry { name, stake, api_url, .. } = entry;
-        if options.json {
-            let mut row = json!(peer);
-            (row["name"], row["stake"], row["api_url"]) =
-                (json!(name), json!(stake), json!(api_url));
-            print_line!("{row}")?;
-        } else {
-            let health = match (peer.has_equivocated, peer.is_connected) {
-                (true, _) => "EQUIVOCATED",
-                (false, true) => "connected",
-                (false, false) => "disconnected",
-            };
-            let name = name.escape_debug();
-            print_line!("{validator:<9}  {stake:<10}  {round:<10}  {health:<12}  {name}")?;
-        }
     }
     Ok(())
 }

@@ -18,8 +18,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use clap::Args;
 use proofledger_client::escape_foreign_text;
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, CheckpointIndex, Digest, Handover, ProtocolVersion, Receipt,
-    SignatureMode, VerdictProof, files,
+    CertifiedCheckpoint, Chain, CheckpointIndex, Digest, EquivocationEvidence, Handover,
+    ProtocolVersion, Receipt, SignatureMode, VerdictProof, files,
 };
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -49,7 +49,8 @@ pub struct EvidenceFile {
     pub version: ProtocolVersion,
     pub proof: VerdictProof,
     pub receipts: Vec<Receipt>,
-    /// The restart manifests that precede `proof`. They join it with the evidence of earlier generations.
+    /// The handovers from genesis to the committee that has signed `proof`, and the later restart
+    /// manifests that precede it. Those join it with the evidence of earlier generations.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<Handover>,
     /// A verdict with the state of the same slot, if `proof` has none. It shows the slot's file.
@@ -79,10 +80,37 @@ impl EvidenceFile {
 
 /// Returns the handovers that evidence up to checkpoint `index` needs beside genesis.
 pub fn list_needed_handovers(chain: &Chain, index: CheckpointIndex) -> Vec<Handover> {
-    let manifests = chain.iter_handovers().filter(|handover| {
-        handover.get_restart().is_some() && handover.certified.checkpoint.index < index
-    });
-    manifests.map(Handover::clone_signed).collect()
+    let earlier =
+        Vec::from_iter(chain.iter_handovers().filter(|it| it.certified.checkpoint.index < index));
+    let epochs = Vec::from_iter(chain.iter_epochs().take(earlier.len() + 1));
+    let last_change = epochs.windows(2).rposition(|pair| !pair[0].has_committee_of(pair[1]));
+    let is_needed = |&(index, handover): &(usize, &Handover)| {
+        Some(index) <= last_change || handover.get_restart().is_some()
+    };
+    let needed = earlier.into_iter().enumerate().filter(is_needed);
+    needed.map(|(_, handover)| handover.clone_signed()).collect()
+}
+
+/// The proof that a validator has signed two blocks for one round.
+#[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EquivocationFile {
+    pub equivocation: EquivocationEvidence,
+    /// Those from genesis to the epoch of `equivocation`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
+}
+
+impl EquivocationFile {
+    /// Returns `None` unless `equivocation` is valid in an epoch of `chain`.
+    pub fn new(chain: &Chain, equivocation: EquivocationEvidence) -> Option<Self> {
+        let epoch = chain.find_epoch(&equivocation.identity)?;
+        let handovers = chain.iter_handovers().take(epoch.index().to_usize());
+        proofledger_consensus::verify_evidence(epoch, &equivocation).then(|| Self {
+            equivocation,
+            handovers: handovers.map(Handover::clone_signed).collect(),
+        })
+    }
 }
 
 /// Check certificates, verdicts, receipts, handovers and evidence files offline
@@ -101,7 +129,7 @@ pub fn list_needed_handovers(chain: &Chain, index: CheckpointIndex) -> Vec<Hando
   proofledger verify --strict certificate.json
   proofledger verify verdict.json receipt.json --genesis network/genesis.json")]
 pub struct VerifyArguments {
-    /// JSON files from `explain`, `report`, `certificate --json` or the HTTP API
+    /// JSON files from `explain`, `report`, `certificate --json`, `validators --evidence` or the HTTP API
     #[arg(value_name = "FILE", required = true)]
     files: Vec<PathBuf>,
     #[command(flatten)]

@@ -123,6 +123,11 @@ fn censors_get_no_honest_provider_slashed() {
 }
 
 #[test]
+fn every_validator_is_replaced_under_load() {
+    assert_eq!(run_repository_workload("committee", 6)["committee_changes"], 5);
+}
+
+#[test]
 fn validators_catch_up_from_empty_stale_and_old_disks() {
     run_repository_workload("catch-up", 7);
 }

@@ -27,6 +27,7 @@ impl Shared {
         certified: &CertifiedCheckpoint,
     ) -> Result<(), ClientError> {
         source.fetch_checkpoint_epoch(&self.chain, &certified.checkpoint).await?;
+        self.apply_committee();
         let mut keys = self.verified.lock().await;
         if !keys.contains(&key) {
             certified
@@ -60,6 +61,16 @@ impl Shared {
         let checkpoint = &certified.checkpoint;
         self.verify_once(source, checkpoint.compute_digest(), certified).await?;
         self.check_generation(source, checkpoint.get_incarnation().generation)?;
+        if let Err(error) = self.chain.check_current_committee(checkpoint) {
+            // An honest validator serves such a checkpoint until it has crossed the boundary.
+            let (code, message) = ("not_ready".into(), error.to_string());
+            return Err(ClientError::Api {
+                validator: source.validator,
+                status: 503,
+                code,
+                message,
+            });
+        }
         self.observe_checkpoint(checkpoint);
         Ok(())
     }

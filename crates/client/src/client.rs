@@ -5,11 +5,12 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
+use append_only_vec::AppendOnlyVec;
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use proofledger_resolver::NameService;
 use proofledger_types::api::Account;
-use proofledger_types::{Chain, SigningKey, ValidatorId};
+use proofledger_types::{Chain, SigningKey, ValidatorId, VerificationError};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::Instant;
@@ -18,6 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::ClientError;
 use crate::certificates::VerifiedCache;
 use crate::challenge_batches::ChallengeQueues;
+use crate::committee::CommitteeTags;
 use crate::connection::{ConnectionPool, ConnectionSettings};
 use crate::credentials::Credentials;
 use crate::downloads::Downloads;
@@ -101,6 +103,8 @@ pub(crate) struct Link {
     current_endpoint: OnceLock<Endpoint>,
     pub checks: Mutex<CheckHistory>,
     pub probe_request: Notify,
+    /// Held during each heartbeat, so that none overtakes the last one.
+    pub heartbeat_lock: tokio::sync::Mutex<()>,
     pub submit_queues: SubmitQueues,
     pub sessions: SessionLinks,
 }
@@ -109,7 +113,10 @@ pub(crate) struct Shared {
     pub chain: Arc<Chain>,
     pub config: ClientConfig,
     pub timing: Timing,
-    pub links: Vec<Link>,
+    /// By identifier. It grows on demand, and keeps the validators that have left.
+    links: AppendOnlyVec<Link>,
+    link_writer: Mutex<()>,
+    pub committee_tags: Arc<CommitteeTags>,
     pub connection_settings: ConnectionSettings,
     pub credentials: Arc<Credentials>,
     pub downloads: Arc<Downloads>,
@@ -145,7 +152,31 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn get_link(&self, validator: ValidatorId) -> &Link {
+        while self.links.len() <= validator.to_usize() {
+            let _writer = self.link_writer.lock();
+            self.links.push(self.create_link(ValidatorId(self.links.len() as u16)));
+        }
         &self.links[validator.to_usize()]
+    }
+
+    fn create_link(&self, validator: ValidatorId) -> Link {
+        let (settings, credentials) = (self.connection_settings.clone(), self.credentials.clone());
+        let pool = ConnectionPool::new(
+            validator,
+            &self.chain.get_addresses(validator),
+            settings,
+            credentials,
+        );
+        let (downloads, tags) = (self.downloads.clone(), self.committee_tags.clone());
+        Link {
+            endpoint: Endpoint::new(pool, downloads, tags, &self.config),
+            current_endpoint: OnceLock::new(),
+            checks: Mutex::default(),
+            probe_request: Notify::new(),
+            heartbeat_lock: tokio::sync::Mutex::default(),
+            submit_queues: SubmitQueues::default(),
+            sessions: SessionLinks::default(),
+        }
     }
 
     pub fn get_time(&self) -> Duration {
@@ -225,28 +256,12 @@ impl Client {
         let credentials = Arc::new(Credentials::new(chain.clone(), network_time.clone()));
         let created_at = Instant::now();
         let downloads = Arc::new(Downloads::new(view.download_rates.clone(), created_at));
-        let validators = chain.latest_epoch().roster().iter_validators();
-        let links = validators.map(|index| Link {
-            endpoint: Endpoint::new(
-                ConnectionPool::new(
-                    index,
-                    &chain.get_addresses(index),
-                    connection_settings.clone(),
-                    credentials.clone(),
-                ),
-                downloads.clone(),
-                &config,
-            ),
-            current_endpoint: OnceLock::new(),
-            checks: Mutex::default(),
-            probe_request: Notify::new(),
-            submit_queues: SubmitQueues::default(),
-            sessions: SessionLinks::default(),
-        });
         let shutdown = CancellationToken::new();
         let shared = Arc::new(Shared {
-            links: links.collect(),
-            heartbeats: Heartbeats::new(view.committee().size()),
+            links: AppendOnlyVec::new(),
+            link_writer: Mutex::default(),
+            committee_tags: Arc::default(),
+            heartbeats: Heartbeats::default(),
             connection_settings,
             credentials,
             downloads,
@@ -277,7 +292,9 @@ impl Client {
             created_at,
             shutdown: shutdown.clone(),
         });
+        shared.apply_committee();
         shared.spawn_task(shared.clone().run_syncs());
+        shared.spawn_task(shared.clone().follow_tags());
         Ok(Self {
             first_choice: shared.config.first_choice,
             shared,
@@ -296,7 +313,7 @@ impl Client {
     /// Returns a clone that asks `validator` first, and fails over to the others.
     ///
     /// # Panics
-    /// If `validator` is not in genesis.
+    /// If `validator` is in no known committee.
     pub fn with_first_choice(&self, validator: ValidatorId) -> Self {
         check_member(self.chain(), validator).unwrap_or_else(|error| panic!("{error}"));
         Self { first_choice: Some(validator), is_pinned: false, ..self.clone() }
@@ -305,7 +322,7 @@ impl Client {
     /// Returns a clone that asks only `validator`, and does not retry.
     ///
     /// # Panics
-    /// If `validator` is not in genesis.
+    /// If `validator` is in no known committee.
     pub fn with_validator(&self, validator: ValidatorId) -> Self {
         Self { is_pinned: true, ..self.with_first_choice(validator) }
     }
@@ -322,7 +339,7 @@ impl Client {
         Self { has_limited_failover: true, ..self.clone() }
     }
 
-    /// Takes the `api_url`s from `chain`, which is a later copy of the genesis file. Running sessions
+    /// Takes the `api_url`s and the handovers from `chain`, which is a later copy of the genesis file. Running sessions
     /// and streams follow. Returns the validators whose URL has changed, with the new one.
     ///
     /// It fails, and changes nothing, if `chain` has another identifier.
@@ -330,22 +347,12 @@ impl Client {
         &self,
         chain: &Chain,
     ) -> Result<Vec<(ValidatorId, String)>, ClientError> {
-        let (expected, actual) = (self.chain().id(), chain.id());
-        if actual != expected {
-            let message = format!("the genesis describes chain {actual}, not chain {expected}");
-            return Err(ClientError::InvalidArgument(message));
-        }
-        let mut changes = Vec::new();
-        for Link { endpoint, probe_request, .. } in &self.shared.links {
-            let validator = endpoint.validator;
-            if endpoint.pool.set_api_url(&chain.get_addresses(validator)) {
-                self.shared.update_view(|view| view.remove_ping(validator));
-                self.shared.ping_queue.add_validator(validator);
-                probe_request.notify_waiters();
-                changes.push((validator, endpoint.pool.get_api_url()));
-            }
-        }
-        Ok(changes)
+        let to_error = |error: VerificationError| ClientError::InvalidArgument(error.to_string());
+        self.chain().reload_addresses(chain).map_err(to_error)?;
+        // The file may predate a restart that the client has followed.
+        _ = self.chain().add_handovers(&chain.genesis().handovers);
+        let moved = self.shared.apply_committee().into_iter();
+        Ok(moved.map(|id| (id, self.shared.get_link(id).endpoint.pool.get_api_url())).collect())
     }
 
     pub(crate) fn get_endpoint(&self, validator: ValidatorId) -> &Endpoint {
@@ -359,7 +366,7 @@ impl Client {
     /// Returns the bytes that have arrived from `validator` on all connections of the client so far.
     ///
     /// # Panics
-    /// If `validator` is not in genesis.
+    /// If `validator` is in no known committee.
     pub fn count_received_bytes(&self, validator: ValidatorId) -> u64 {
         self.shared.get_link(validator).endpoint.pool.count_received_bytes()
     }
@@ -384,9 +391,9 @@ impl Client {
 
 fn check_member(chain: &Chain, validator: ValidatorId) -> Result<(), ClientError> {
     let size = chain.latest_epoch().roster().size();
-    chain.latest_epoch().roster().contains(validator).then_some(()).ok_or_else(|| {
+    chain.find_member(validator).map(drop).ok_or_else(|| {
         ClientError::InvalidArgument(format!(
-            "validator {validator} is not in genesis, which has {size} validators"
+            "validator {validator} is not in genesis or a known later committee; the latest has {size} validators"
         ))
     })
 }

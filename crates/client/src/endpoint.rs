@@ -12,14 +12,15 @@ use hyper::body::Body;
 use hyper::header::{ACCEPT, CONTENT_TYPE};
 use hyper::{Method, Request};
 use proofledger_types::api::{
-    BINARY_CONTENT_TYPE, CertifiedResponse, ConsensusStatus, ErrorBody, LoadTable, NodeStatus,
-    PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions,
+    BINARY_CONTENT_TYPE, COMMITTEE_TAG_HEADER, CertifiedResponse, ConsensusStatus, ErrorBody,
+    LoadTable, NodeStatus, PROTOCOL_VERSION_HEADER, STALE_HEADER, SubmitOptions,
 };
 use proofledger_types::{DecodeError, LATEST_PROTOCOL_VERSION, MAX_VALIDATORS, ValidatorId};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::byte_budget::ByteBudget;
+use crate::committee::CommitteeTags;
 use crate::connection::{ConnectionPool, ConnectionUse, ResponseBody};
 use crate::downloads::Downloads;
 use crate::local_delay::await_answer;
@@ -42,6 +43,7 @@ pub(crate) struct Endpoint {
     refuses_stale_answers: bool,
     usage: ConnectionUse,
     pub downloads: Arc<Downloads>,
+    tags: Arc<CommitteeTags>,
     pub pool: Arc<ConnectionPool>,
 }
 
@@ -49,6 +51,7 @@ impl Endpoint {
     pub fn new(
         pool: Arc<ConnectionPool>,
         downloads: Arc<Downloads>,
+        tags: Arc<CommitteeTags>,
         config: &ClientConfig,
     ) -> Self {
         Self {
@@ -57,6 +60,7 @@ impl Endpoint {
             refuses_stale_answers: false,
             usage: ConnectionUse { idle_timeout: config.idle_timeout, is_background: false },
             downloads,
+            tags,
             pool,
         }
     }
@@ -96,6 +100,10 @@ impl Endpoint {
         let request = request.map_err(|error| self.to_transport_error(&error))?;
         let response = self.pool.send_request(request, self.usage).await;
         let (head, body) = response.map_err(|error| self.to_transport_error(&*error))?.into_parts();
+        let tag = head.headers.get(COMMITTEE_TAG_HEADER).and_then(|tag| tag.to_str().ok());
+        if let Some(tag) = tag.and_then(|tag| tag.parse().ok()) {
+            self.tags.record_tag(self.validator, tag);
+        }
         if let Some(reason) = head.headers.get(STALE_HEADER).filter(|_| self.refuses_stale_answers)
         {
             let message = escape_foreign_text(reason.to_str().unwrap_or("stale"));

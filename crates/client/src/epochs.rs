@@ -14,7 +14,11 @@ const PAGE_ITEMS: usize = 16;
 impl Endpoint {
     /// Adds to `chain` the handovers up to `epoch`. Each request adds a verified epoch or is the last,
     /// so a false claim costs one request.
-    async fn fetch_handovers(&self, chain: &Chain, epoch: EpochIndex) -> Result<(), ClientError> {
+    pub async fn fetch_handovers(
+        &self,
+        chain: &Chain,
+        epoch: EpochIndex,
+    ) -> Result<(), ClientError> {
         while let known = chain.latest_epoch().index()
             && known < epoch
         {

@@ -144,6 +144,19 @@ impl Client {
         &'a self,
         fetch: impl Fn(&'a Endpoint) -> F,
     ) -> Result<T, ClientError> {
+        self.repeat_until_current(|result| self.is_final(result), || self.race_validators(&fetch))
+            .await
+    }
+
+    /// Returns whether no other committee could improve `result`.
+    fn is_final<T>(&self, result: &Result<T, ClientError>) -> bool {
+        self.is_pinned || result.is_ok()
+    }
+
+    async fn race_validators<'a, T, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        fetch: &impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, ClientError> {
         let committee = self.chain().latest_epoch().roster();
         let timeout = self.shared.config.request_timeout * ATTEMPT_TIMEOUT_FACTOR;
         let copy_interval = self.shared.timing.poll_interval.min(timeout) / 8;
@@ -227,6 +240,18 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
+        self.repeat_until_current(
+            |result| self.is_final(result),
+            || self.tally_answers(is_enough, &fetch),
+        )
+        .await
+    }
+
+    async fn tally_answers<'a, T: PartialEq, F: Future<Output = Result<T, ClientError>>>(
+        &'a self,
+        is_enough: fn(&Roster, Stake) -> bool,
+        fetch: &impl Fn(&'a Endpoint) -> F,
+    ) -> Result<T, ClientError> {
         let committee = self.chain().latest_epoch().roster();
         let (mut candidates, mut attempts) =
             (self.list_candidates().into_iter(), FuturesUnordered::new());

@@ -70,7 +70,9 @@ impl Client {
     /// Returns the validators that the client avoids, in index order. It learns of a failure only by
     /// a request, and most validators of a large committee get none.
     pub fn list_failures(&self) -> Vec<ValidatorFailure> {
-        let failures = self.shared.links.iter().filter_map(|link| {
+        let members = self.shared.view.load().committee().iter_validators();
+        let failures = members.filter_map(|validator| {
+            let link = self.shared.get_link(validator);
             let (failed_at, cause) = link.checks.lock().failure.clone()?;
             let duration = self.shared.get_time() - failed_at;
             Some(ValidatorFailure { validator: link.endpoint.validator, cause, duration })
@@ -160,7 +162,7 @@ impl Shared {
         let max_delay = (self.timing.poll_interval / 2).max(MIN_PROBE_DELAY);
         let (mut delay, mut backoff) =
             (add_jitter(first_delay), Backoff::new(2 * first_delay, max_delay));
-        loop {
+        while self.view.load().committee().contains(validator) {
             // A requested probe needs no token, because it finds the connection open.
             let request = link.probe_request.notified();
             sleep(delay.min(MIN_PROBE_DELAY)).await;
@@ -178,7 +180,8 @@ impl Shared {
             let sent_at = self.get_time();
             let cause = match endpoint.fetch_consensus_status().await {
                 Ok(status) if status.phase == NodePhase::Ready => {
-                    break self.record_ping(validator, sent_at);
+                    self.record_ping(validator, sent_at);
+                    break;
                 }
                 Ok(_) => format!("validator {validator} is not ready"),
                 Err(error) => error.to_string(),

@@ -13,6 +13,7 @@ mod byte_budget;
 mod certificates;
 mod challenge_batches;
 mod client;
+mod committee;
 mod connection;
 mod credentials;
 mod customer;

@@ -89,7 +89,7 @@ impl Shared {
             let addresses = pool.get_addresses();
             let pool =
                 ConnectionPool::new(validator, &addresses, settings.clone(), credentials.clone());
-            let endpoint = Endpoint::new(pool, downloads.clone(), &self.config);
+            let endpoint = Endpoint::new(pool, downloads.clone(), Arc::default(), &self.config);
             let certified: CertifiedCheckpoint =
                 endpoint.fetch_binary("/v1/certificates/latest").await.ok()?;
             certified.verify(&self.chain).ok()?;

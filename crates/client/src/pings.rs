@@ -17,7 +17,7 @@ use tokio::time::sleep;
 
 use crate::ClientError;
 use crate::client::Shared;
-use crate::policy::{Backoff, add_jitter};
+use crate::policy::{Backoff, NetworkView, add_jitter};
 
 /// The pause before each ping. The first opens the connection, and a busy start can delay the second.
 const PING_DELAYS_MS: [u64; 4] = [0, 0, 1000, 1500];
@@ -66,9 +66,10 @@ impl PingQueue {
         self.wave_request.notify_waiters();
     }
 
-    fn take_validators(&self, max_count: usize) -> Vec<ValidatorId> {
+    fn take_validators(&self, view: &NetworkView) -> Vec<ValidatorId> {
         let mut validators = self.validators.lock();
-        std::iter::from_fn(|| validators.pop_front()).take(max_count).collect()
+        validators.retain(|&validator| view.committee().contains(validator));
+        std::iter::from_fn(|| validators.pop_front()).take(view.get_sample_size()).collect()
     }
 }
 
@@ -88,7 +89,7 @@ impl Shared {
         let mut repeat_at = Duration::ZERO;
         for wave_count in 1.. {
             let request = self.ping_queue.wave_request.notified();
-            for validator in self.ping_queue.take_validators(self.view.load().get_sample_size()) {
+            for validator in self.ping_queue.take_validators(&self.view.load()) {
                 self.spawn_task(self.clone().ping_validator(validator));
             }
             let pause = async {
@@ -148,7 +149,7 @@ async fn evidence_makes_the_client_ping_distant_validators_again() {
         crate::Client::new(Chain::new(genesis).unwrap().into(), Default::default()).unwrap();
     let shared = &shared.shared;
     for (validator, ping_ms) in
-        shared.ping_queue.take_validators(4).into_iter().zip([1, 9, 10, 300])
+        shared.ping_queue.take_validators(&shared.view.load()).into_iter().zip([1, 9, 10, 300])
     {
         shared.update_view(|view| view.record_ping(validator, Duration::from_millis(ping_ms)));
     }

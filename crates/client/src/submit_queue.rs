@@ -322,8 +322,15 @@ impl Shared {
             self.ping_queue.record_sent_bytes(body.len());
         }
         let (endpoint, sent_at) = (&self.get_link(validator).endpoint, self.get_time());
-        let max_bytes = compute_max_receipt_bytes(submissions, self.links.len());
+        let max_bytes = compute_max_receipt_bytes(submissions, self.view.load().committee().size());
         let answer = endpoint.post_submissions(body.into(), options, max_bytes).await?;
+        if let Some(identity) =
+            answer.response.receipt.as_ref().and_then(|receipt| receipt.identity)
+            && self.chain.find_signing_epoch(&identity).is_err()
+        {
+            endpoint.fetch_epoch(&self.chain, &identity).await?;
+            self.apply_committee();
+        }
         self.verify_response(validator, submissions, &answer.response)
             .map_err(|cause| endpoint.to_invalid_response(cause))?;
         if let Some(receipt) = &answer.response.receipt {
@@ -362,7 +369,18 @@ impl Shared {
             self.check_generation(endpoint, identity.generation)?;
             verify_promises(epoch, receipt).map_err(|cause| endpoint.to_invalid_response(cause))?;
         }
-        Ok(certified.into_iter().map(|certified| certified.map(Arc::new)).collect())
+        self.apply_committee();
+        // Retired keys can promise anything. What their committee has really promised has counted, so
+        // the next copy gets a plain receipt.
+        let is_current = |certified: &CertifiedSubmission| {
+            let identity =
+                certified.certified_receipt.header.epoch.get_identity(self.chain.genesis_epoch());
+            identity.committee_digest == self.chain.latest_epoch().epoch_identity().committee_digest
+        };
+        Ok(certified
+            .into_iter()
+            .map(|certified| certified.filter(is_current).map(Arc::new))
+            .collect())
     }
 
     fn verify_response(

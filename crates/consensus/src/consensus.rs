@@ -16,7 +16,8 @@ use crate::verified_block::VerifiedBlock;
 use crate::view::{View, get_lowest_retained_round};
 use crate::waiting::ReceivedBlock;
 use crate::{
-    Block, BlockEnvelope, BlockRef, Commit, CommitState, Event, Message, build_repetition_filter,
+    Block, BlockEnvelope, BlockRef, Commit, CommitState, EquivocationProof, Event, Message,
+    build_repetition_filter,
 };
 
 /// Above the longest round trip of a worldwide network.
@@ -79,8 +80,6 @@ impl Consensus {
     /// Handles a message from the authenticated committee member `from`. Blocks are only queued
     /// for [`Self::advance`], and invalid ones are dropped.
     pub fn handle_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
-        let dag = &self.view.dag;
-        let limits = self.view.epoch.limits();
         match message {
             Message::Block(envelope) => self.queue_block(now, from, envelope, false),
             Message::FetchResponse(envelopes) => {
@@ -88,16 +87,6 @@ impl Consensus {
                 for envelope in envelopes.into_iter().filter(build_repetition_filter()) {
                     self.queue_block(now, from, envelope, true);
                 }
-            }
-            Message::FetchRequest(mut queries) => {
-                queries.truncate(limits.fetch_queries);
-                let nodes = select_queried(&self.view, queries);
-                let message = build_response(dag, limits.fetch_response_bytes, nodes);
-                self.view.events.push_back(Event::Send { to: from, message });
-            }
-            Message::ProbeRequest(request_count) => {
-                let message = Message::ProbeResponse(request_count);
-                self.view.events.push_back(Event::Send { to: from, message });
             }
             Message::ProbeResponse(request_count) => {
                 self.intake.fetcher.tracker.close_requests(from, request_count);
@@ -111,6 +100,25 @@ impl Consensus {
                     self.view.record_equivocation(author, round, || Some(*proof));
                 }
             }
+            Message::FetchRequest(_)
+            | Message::ProbeRequest(_)
+            | Message::HistoryRequest { .. } => {
+                let answer = self.answer_request(message);
+                self.view.events.extend(answer.map(|message| Event::Send { to: from, message }));
+            }
+        }
+    }
+
+    /// Returns the answer if `message` is a request. Its sender need not be a member.
+    pub fn answer_request(&mut self, message: Message) -> Option<Message> {
+        let limits = *self.view.epoch.limits();
+        match message {
+            Message::FetchRequest(mut queries) => {
+                queries.truncate(limits.fetch_queries);
+                let nodes = select_queried(&self.view, queries);
+                Some(build_response(&self.view.dag, limits.fetch_response_bytes, nodes))
+            }
+            Message::ProbeRequest(request_count) => Some(Message::ProbeResponse(request_count)),
             Message::HistoryRequest { known_rounds } => {
                 if let Some(own_index) = self.view.own_index {
                     self.view.dag.mark_own_history(own_index);
@@ -118,10 +126,15 @@ impl Consensus {
                 let dag = &self.view.dag;
                 let nodes =
                     select_history(dag, self.view.state.get_floor(&self.view.epoch), known_rounds);
-                let message = build_response(dag, limits.fetch_response_bytes, nodes);
-                self.view.events.push_back(Event::Send { to: from, message });
+                Some(build_response(dag, limits.fetch_response_bytes, nodes))
             }
+            _ => None,
         }
+    }
+
+    /// Iterates over the latest proof against each validator that has equivocated in this epoch.
+    pub fn iter_equivocation_proofs(&self) -> impl Iterator<Item = EquivocationProof> {
+        self.view.equivocators.iter_proofs(Round(0))
     }
 
     fn queue_block(

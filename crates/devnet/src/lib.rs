@@ -2,6 +2,7 @@
 //!
 //! A network directory holds `genesis.json`, `registry.bin`, `market.key` and one `validator-N`
 //! directory per local validator, with `validator.key`, `node.toml`, `node.log` and `data`.
+//! The directory of a candidate also holds `address.json` and `validator.public.json`.
 //! With TLS it also holds `certificate.pem` and `tls.key`.
 //! Dropping a [`Devnet`] kills its processes and keeps the directory.
 
@@ -45,6 +46,9 @@ pub struct DevnetConfig {
     pub parameters: Parameters,
     /// One entry per validator.
     pub stakes: Vec<Stake>,
+    /// Further validators that are not in genesis. Their identifiers follow those of the founders, if
+    /// proposals add them in this order.
+    pub candidate_count: usize,
     /// Keys that replace the defaults in every `node.toml`.
     pub node_settings: toml::Table,
     pub placement: Placement,
@@ -69,6 +73,7 @@ impl DevnetConfig {
             seed,
             parameters,
             stakes,
+            candidate_count: 0,
             node_settings: toml::Table::new(),
             placement: Placement::Loopback,
             core_limit: None,
@@ -95,8 +100,8 @@ impl Devnet {
         fs::create_dir_all(directory)
             .with_context(|| format!("cannot create {}", directory.display()))?;
 
-        let mut genesis =
-            config.seed.build_genesis(config.parameters.clone(), &config.stakes, registry);
+        let stakes = [config.stakes.clone(), vec![Stake(1); config.candidate_count]].concat();
+        let mut genesis = config.seed.build_genesis(config.parameters.clone(), &stakes, registry);
         let local_listeners = config.placement.assign_addresses(&mut genesis)?;
         if let Some(identity) = &config.api_tls {
             require_tls(&mut genesis);
@@ -104,6 +109,7 @@ impl Devnet {
             let api = api.as_table_mut().context("the node setting api is not a table")?;
             api.insert("tls".into(), identity.write_files(directory)?.into());
         }
+        let candidates = genesis.validators.split_off(config.stakes.len());
         let chain = Arc::new(Chain::new(genesis)?);
         files::write_json(&genesis_file, chain.genesis())?;
         files::write_registry(&directory.join(REGISTRY_FILE_NAME), registry)?;
@@ -111,10 +117,17 @@ impl Devnet {
         files::write_key_file(&directory.join(MARKET_KEY_FILE_NAME), &market_seed)?;
 
         let local_count = local_listeners.len();
-        let validators = local_listeners
+        let validators: Vec<_> = local_listeners
             .into_par_iter()
             .map(|listeners| ValidatorProcess::create(&config, listeners, local_count))
             .collect::<Result<_>>()?;
+        for process in &validators {
+            let index = process.index().to_usize().checked_sub(config.stakes.len());
+            if let Some(entry) = index.map(|index| &candidates[index]) {
+                process.publish_addresses(&entry.peer_address, &entry.api_url)?;
+                files::write_json(&process.get_public_file(), entry)?;
+            }
+        }
         let root_certificate_pem = config.api_tls.map(|identity| identity.certificate_pem.into());
         Ok(Self { directory: config.directory, chain, root_certificate_pem, validators })
     }
@@ -143,12 +156,16 @@ impl Devnet {
         process.unwrap_or_else(|| panic!("validator {validator} is not local"))
     }
 
-    /// Starts every local validator that is not running.
+    /// Starts every local founder that is not running.
     pub fn start_all(&mut self) -> Result<()> {
-        self.validators.par_iter_mut().try_for_each(ValidatorProcess::start)
+        let founders = self.chain.genesis_epoch().roster();
+        let processes = self.validators.par_iter_mut();
+        processes
+            .filter(|process| founders.contains(process.index()))
+            .try_for_each(ValidatorProcess::start)
     }
 
-    /// Waits until every local validator that runs accepts submissions and has a certificate.
+    /// Waits until every local member that runs accepts submissions and has a certificate.
     pub async fn wait_until_ready(&mut self, timeout: Duration) -> Result<()> {
         let root_certificate_pem = self.root_certificate_pem.clone();
         let config = ClientConfig { root_certificate_pem, ..ClientConfig::default() };
@@ -156,7 +173,8 @@ impl Devnet {
         let deadline = Instant::now() + timeout;
         for local_index in 0..self.validators.len() {
             let validator = self.validators[local_index].index();
-            while self.validators[local_index].get_pid().is_some() {
+            let is_member = self.chain.latest_epoch().roster().contains(validator);
+            while is_member && self.validators[local_index].get_pid().is_some() {
                 let state = match client.with_validator(validator).get_status().await {
                     Ok(status)
                         if status.consensus.phase == NodePhase::Ready

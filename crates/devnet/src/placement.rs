@@ -92,7 +92,7 @@ impl Placement {
     }
 }
 
-fn reserve_ports(index: usize, ip: IpAddr, ports: [u16; 2]) -> Result<Listeners> {
+pub(crate) fn reserve_ports(index: usize, ip: IpAddr, ports: [u16; 2]) -> Result<Listeners> {
     let [peer, api] = ports.map(|port| PortReservation::new(SocketAddr::new(ip, port)));
     Ok(Listeners { validator: ValidatorId(index as u16), peer: peer?, api: api? })
 }

@@ -15,7 +15,7 @@ use rustix::process::{
 };
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-use crate::placement::Listeners;
+use crate::placement::{Listeners, reserve_ports};
 use crate::throttle::Throttle;
 use crate::{Control, DevnetConfig, GENESIS_FILE_NAME, LinkConditions, REGISTRY_FILE_NAME};
 
@@ -33,6 +33,7 @@ pub struct ValidatorProcess {
     directory: PathBuf,
     binary: PathBuf,
     listeners: Listeners,
+    former_listeners: Vec<Listeners>,
     control: Control,
     cores: CpuSet,
     nice_value: i32,
@@ -55,11 +56,12 @@ impl ValidatorProcess {
         local_count: usize,
     ) -> Result<Self> {
         let index = listeners.validator;
-        let links = vec![LinkConditions::default(); config.stakes.len()];
+        let links = vec![LinkConditions::default(); config.stakes.len() + config.candidate_count];
         let process = Self {
             directory: config.directory.join(format!("validator-{index}")),
             binary: config.binary.clone(),
             listeners,
+            former_listeners: Vec::new(),
             control: Control { links, ..Control::default() },
             cores: select_cores(config.core_limit)?,
             nice_value: getpriority_process(None)?
@@ -97,6 +99,39 @@ impl ValidatorProcess {
 
     pub fn get_config_file(&self) -> PathBuf {
         self.directory.join(CONFIG_FILE_NAME)
+    }
+
+    /// Returns the file with the public keys of a candidate, which has stake 1.
+    pub fn get_public_file(&self) -> PathBuf {
+        self.directory.join("validator.public.json")
+    }
+
+    /// Runs `validator set-address`. The node publishes the record at its next start.
+    pub fn publish_addresses(&self, peer_address: &str, api_url: &str) -> Result<()> {
+        let arguments =
+            ["validator", "set-address", "--peer-address", peer_address, "--api-url", api_url];
+        let status = self.spawn_command(&arguments)?.wait()?;
+        ensure!(
+            status.success(),
+            "set-address of validator {} failed:\n{}",
+            self.index(),
+            self.read_log_tail()
+        );
+        Ok(())
+    }
+
+    /// Makes the next start listen on other ports of the same host, and publish them.
+    pub fn move_to_new_ports(&mut self) -> Result<()> {
+        let ip = self.listeners.peer.address.ip();
+        let listeners = reserve_ports(self.index().to_usize(), ip, [0, 0])?;
+        let (peer, api) = (listeners.peer.address, listeners.api.address);
+        let mut settings: toml::Table = fs::read_to_string(self.get_config_file())?.parse()?;
+        settings.insert("peer_listen_address".into(), peer.to_string().into());
+        settings.insert("api_listen_address".into(), api.to_string().into());
+        fs::write(self.get_config_file(), settings.to_string())?;
+        // The former ports stay reserved, so that no other process answers there.
+        self.former_listeners.push(std::mem::replace(&mut self.listeners, listeners));
+        self.publish_addresses(&peer.to_string(), &format!("http://{api}"))
     }
 
     pub fn get_data_directory(&self) -> PathBuf {

@@ -80,6 +80,7 @@ impl Ledger {
         let authority = self.get_authority();
         let has_threshold = authority.count_approvals(operation) >= authority.threshold.into();
         require(has_threshold, Rejection::MissingApproval)?;
+        self.check_validator_approvals(operation)?;
         self.check_cosigners(&authority, operation)
     }
 
@@ -115,6 +116,9 @@ impl Ledger {
                 let are_known = totals.iter().all(|total| total.provider.0 < provider_count);
                 require(are_known, Rejection::UnknownProvider)
             }
+            AuthorityAction::ProposeCommittee(_)
+            | AuthorityAction::ProposeParameters(_)
+            | AuthorityAction::CancelProposal { .. } => self.check_proposal(action),
         }
     }
 
@@ -127,6 +131,9 @@ impl Ledger {
             AuthorityAction::SetWithdrawnTotal { totals } => {
                 totals.iter().for_each(|&total| self.schedule_withdrawn_total(total));
             }
+            AuthorityAction::ProposeCommittee(_)
+            | AuthorityAction::ProposeParameters(_)
+            | AuthorityAction::CancelProposal { .. } => self.update_proposals(action),
         }
     }
 

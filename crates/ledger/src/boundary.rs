@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
     CheckpointExtension, CheckpointRecord, CheckpointTiming, Epoch, EpochDescriptor, EpochIndex,
-    ProtocolConfig, ProviderId, Round,
+    ProviderId, Round,
 };
 
 use crate::deadlines::Closure;
@@ -38,6 +38,7 @@ impl Ledger {
             let parameters = adoption.apply_to(&descriptor.parameters);
             descriptor.set_parameters(parameters, self.state.market.count_slots());
         }
+        self.state.version5.proposals.apply_closing(&mut descriptor);
         Some(descriptor)
     }
 
@@ -48,6 +49,7 @@ impl Ledger {
             self.state.commit.leader_round
         } else if self.get_imminent_version().is_some()
             || self.get_adoption(self.state.open_period.period + 1).is_some()
+            || self.has_imminent_proposal()
         {
             self.get_period_deadline()
         } else {
@@ -67,10 +69,14 @@ impl Ledger {
     /// Closes the next checkpoint round, and the epoch if that opens the first period of the next.
     pub(crate) fn close_checkpoint_or_epoch(&mut self) -> CheckpointRecord {
         let (due_version, deadline_round) = (self.get_due_version(), self.get_period_deadline());
+        // The opening of the next period must already know the parameters that it gets.
+        self.state.version5.proposals.closing = self.find_due_proposals();
         let mut record = self.close_checkpoint();
         if due_version.is_some() && record.checkpoint.closed_period.is_some() {
             self.state.upgrades.next_version = due_version;
             self.close_epoch(&mut record);
+        } else {
+            self.state.version5.proposals.closing = Default::default();
         }
         record.checkpoint.extension =
             self.build_extension(self.build_timing(&record.checkpoint, deadline_round));
@@ -107,6 +113,10 @@ impl Ledger {
             if config.uses_streams { self.get_closed_round() } else { record.checkpoint.round };
         let closing = (closed_round, record.checkpoint.index);
         self.state.challenges.suspend_deadlines(config, &mut self.accounts, &clock, closing);
+        if self.state.version5.proposals.closing.changes_committee {
+            // The responses in the mempool of a leaving validator are lost, so each gets a whole window.
+            self.state.challenges.revoke_announcements();
+        }
         self.state
             .slasher
             .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
@@ -119,17 +129,21 @@ impl Ledger {
         let actual = Some(epoch.descriptor().compute_digest());
         assert_eq!(actual, expected, "the closing checkpoint must name epoch {}", epoch.index());
         let previous = std::mem::replace(&mut self.epoch, epoch);
-        self.migrate_state(previous.config());
+        self.migrate_state(&previous);
         for provider in (0..self.state.market.count_providers()).map(ProviderId) {
             self.accounts.edit_account(provider).owed_digest.take();
         }
     }
 
     /// Converts the state from the `previous` rules to those of the current epoch.
-    fn migrate_state(&mut self, previous: &ProtocolConfig) {
-        self.state.upgrades.start_epoch(previous, self.epoch.config());
+    fn migrate_state(&mut self, previous: &Epoch) {
+        self.state.upgrades.start_epoch(previous, &self.epoch);
+        self.state.version5.proposals.start_epoch(previous);
+        if !self.epoch.has_committee_of(previous) {
+            self.state.version5.withholding_supporters.clear();
+        }
         self.state.version5.restart = None;
-        if !previous.uses_streams && self.epoch.config().uses_streams {
+        if !previous.config().uses_streams && self.epoch.config().uses_streams {
             self.start_streams();
         }
         self.start_heartbeat_samples();

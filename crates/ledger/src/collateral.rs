@@ -34,7 +34,7 @@ impl Ledger {
         let collateral = account.collateral + self.state.market.get_pending_deposit(provider);
         let claims = self.state.slasher.get_debt(provider).saturating_add(removed_amount);
         let net_amount = collateral.saturating_add(added_amount).saturating_sub(claims);
-        (self.epoch.config().count_covered_slots(net_amount), &account.owed_slots)
+        (net_amount.0 / self.get_covering_slash_amount().0, &account.owed_slots)
     }
 
     /// Returns whether `provider` covers one slot more than those that it owes or has accepted. Like

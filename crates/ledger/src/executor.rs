@@ -295,6 +295,10 @@ impl Executor {
                 Some((block.0, payload.as_ref()?.announced_version))
             });
         ledger.record_support(commit.leader_round, announcements);
+        let reports = commit.blocks.iter().zip(payloads).filter_map(|(block, payload)| {
+            Some((block.0, &payload.as_ref()?.ready_candidates[..]))
+        });
+        ledger.record_readiness(commit.leader_round, reports);
         let recoveries = commit.blocks.iter().zip(payloads).filter_map(|(block, payload)| {
             Some((block.0, payload.as_ref()?.announced_recovery_ms?))
         });

@@ -35,6 +35,7 @@ mod payload;
 mod payload_header;
 mod period;
 mod prefetch;
+mod proposals;
 mod provider_operations;
 mod queries;
 mod quotas;

@@ -9,8 +9,8 @@ use proofledger_types::compact::KeySignature;
 use proofledger_types::{
     Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
     KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProviderId,
-    ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody, Vote,
-    open_claims,
+    ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody, ValidatorId,
+    Vote, open_claims,
 };
 
 use crate::accounts::Placement;
@@ -69,6 +69,7 @@ pub struct ParsedPayload<'a> {
     pub certificate: Option<Certificate>,
     pub announced_version: Option<Announcement>,
     pub announced_recovery_ms: Option<u64>,
+    pub ready_candidates: Vec<ValidatorId>,
     /// The `is_delayed` of a fragment.
     pub is_delayed: bool,
     pub items: Vec<Item>,
@@ -139,6 +140,7 @@ impl<'a> Parser<'a, '_> {
                 payload.announced_recovery_ms =
                     header.votes.iter().filter_map(Vote::get_announced_recovery_ms).max();
                 payload.certificate = header.certificate;
+                payload.ready_candidates = header.ready_candidates;
                 payload.items.reserve(inline.len() / TYPICAL_SUBMISSION_BYTES);
                 self.add_submissions(index, iter_inline_submissions(inline))
             }

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    BlsSecretKey, BlsSignature, Certificate, Epoch, Limits, ProtocolConfig, ProtocolVersion, Round,
-    Vote, encode, hash_reveal, sign_reveal,
+    BlsSecretKey, BlsSignature, Certificate, Epoch, Limits, MAX_VALIDATORS, ProtocolConfig,
+    ProtocolVersion, Round, ValidatorId, Vote, encode, hash_reveal, sign_reveal,
 };
 
 /// What a validator adds to its block on its own behalf.
@@ -23,6 +23,8 @@ pub struct PayloadHeader {
     pub is_support_withheld: bool,
     /// The author asks that deadlines stop.
     pub is_pause_requested: bool,
+    /// The candidates of the pending proposal that have recently shown the author that they are current.
+    pub ready_candidates: Vec<ValidatorId>,
 }
 
 /// What a block states about the next protocol version.
@@ -99,7 +101,7 @@ impl PayloadHeader {
 }
 
 /// Returns the header and the rest of `payload`, or `None` if the header is malformed or has more
-/// than `block_votes` votes.
+/// than `block_votes` votes or [`MAX_VALIDATORS`] candidates.
 pub fn split_payload<'a>(
     mut payload: &'a [u8],
     config: &ProtocolConfig,
@@ -110,5 +112,7 @@ pub fn split_payload<'a>(
         let (votes, certificate) = BorshDeserialize::deserialize(&mut payload).ok()?;
         PayloadHeader { votes, certificate, ..PayloadHeader::default() }
     };
-    (header.votes.len() <= config.limits.block_votes).then_some((header, payload))
+    (header.votes.len() <= config.limits.block_votes
+        && header.ready_candidates.len() <= MAX_VALIDATORS)
+        .then_some((header, payload))
 }

@@ -18,6 +18,7 @@ use crate::ledger::State;
 use crate::market::RecentRejections;
 use crate::offers::OfferTable;
 use crate::overload::{AddedRounds, DelayedCounts, Overload, PeriodExtension, ResponseBacklog};
+use crate::proposals::Proposals;
 use crate::provider_operations::ProviderOperations;
 use crate::quotas::Quotas;
 use crate::releases::ScheduledReleases;
@@ -153,4 +154,5 @@ pub struct Version5State {
     /// The sequence numbers of the refunded slashes.
     pub refunded_slashes: BTreeSet<u64>,
     pub filing_times: FilingTimes,
+    pub proposals: Proposals,
 }

@@ -7,13 +7,14 @@ use std::mem::take;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{ProtocolStatus, Rejection};
 use proofledger_types::{
-    CompactAdoption, MarketOperation, Period, ProofScheme, ProtocolConfig, ProtocolVersion, Round,
+    CompactAdoption, Epoch, MarketOperation, Period, ProofScheme, ProtocolVersion, Round,
     ScheduledUpgrade, Stake, StakeTally, ValidatorIndex,
 };
 
 use crate::Ledger;
 use crate::checks::require;
 use crate::payload_header::Announcement;
+use crate::proposals::DueProposals;
 
 /// The oldest release that can have evaluated a commit of protocol version 1, by the latest version
 /// that it has. In version 1 these releases do not connect to each other, and none opens the data
@@ -46,8 +47,13 @@ pub struct Upgrades {
 }
 
 impl Upgrades {
-    /// Keeps what the start of an epoch with `config` has not fulfilled.
-    pub fn start_epoch(&mut self, previous: &ProtocolConfig, config: &ProtocolConfig) {
+    /// Keeps what the start of `epoch` has not fulfilled.
+    pub fn start_epoch(&mut self, previous: &Epoch, epoch: &Epoch) {
+        if !epoch.has_committee_of(previous) {
+            // They are indexes of the former committee. Each supporter's next block renews its entry.
+            self.supporters.clear();
+        }
+        let (previous, config) = (previous.config(), epoch.config());
         let compact_adoption = self
             .compact_adoption
             .filter(|_| config.parameters.proof_scheme != ProofScheme::Compact);
@@ -198,7 +204,7 @@ impl Ledger {
 
     /// Returns the first period whose opening lies beyond every round that an existing receipt can
     /// rely on: the next period's deadline and, for release 0.1.0, `upgrade_notice_rounds`.
-    fn compute_min_first_period(&self) -> Period {
+    pub(crate) fn compute_min_first_period(&self) -> Period {
         let notice_end = self.state.commit.leader_round + self.epoch.config().upgrade_notice_rounds;
         let excess_rounds = notice_end.saturating_sub(self.get_period_deadline());
         let period_count = excess_rounds.div_ceil(self.epoch.parameters().period_rounds).max(1);
@@ -216,12 +222,16 @@ impl Ledger {
         self.state.upgrades.compact_adoption.filter(|adoption| adoption.first_period <= period)
     }
 
-    /// Returns the next epoch's version if closing the open period in this commit ends the epoch.
-    pub(crate) fn get_due_version(&self) -> Option<ProtocolVersion> {
+    /// Returns the scheduled version if it starts when the open period closes in this commit.
+    pub(crate) fn get_supported_version(&self) -> Option<ProtocolVersion> {
         self.get_imminent_version()
             .filter(|_| self.epoch.committee().is_quorum(self.sum_starting_stake()))
-            .or(self
-                .get_adoption(self.state.open_period.period + 1)
-                .map(|_| self.epoch.config().version))
+    }
+
+    /// Returns the next epoch's version if closing the open period in this commit ends the epoch.
+    pub(crate) fn get_due_version(&self) -> Option<ProtocolVersion> {
+        let has_change = self.get_adoption(self.state.open_period.period + 1).is_some()
+            || self.find_due_proposals() != DueProposals::default();
+        self.get_supported_version().or(has_change.then_some(self.epoch.config().version))
     }
 }

@@ -95,7 +95,7 @@ impl Ledger {
     /// Returns the greatest amount by which an existing obligation can still be slashed.
     pub(crate) fn get_reserved_slash_amount(&self) -> Amount {
         let earlier_amounts = self.state.slasher.iter_unsettled_amounts();
-        earlier_amounts.fold(self.epoch.parameters().slash_amount, Amount::max)
+        earlier_amounts.fold(self.get_covering_slash_amount(), Amount::max)
     }
 
     /// Returns the (slot, period) pairs of closed periods for which each included provider can still

@@ -251,7 +251,13 @@ impl<'a> OpenBundle<'a> {
         let open_directory = || {
             create_directory(&validator.data_directory)?;
             let directory = StoppedDirectory::open(&validator.data_directory, &network.chain)?;
-            let (owner, id) = (directory.get_owner().unwrap_or(validator.id), validator.id);
+            let (owner, id) = (
+                directory
+                    .get_owner()
+                    .filter(|&owner| owner != ValidatorId::NONE)
+                    .unwrap_or(validator.id),
+                validator.id,
+            );
             ensure!(owner == id, "it belongs to validator {owner}, but this is validator {id}");
             let log = ReplayedLog::new(network, directory.read_contents(&network.chain)?, &[])?;
             Ok((directory, log))

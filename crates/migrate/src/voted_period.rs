@@ -106,30 +106,32 @@ pub fn read_voted_period(path: &Path) -> Option<VotedPeriod> {
 pub struct VotedPeriodWriter {
     path: PathBuf,
     key: SigningKey,
-    validator: ValidatorId,
     position: Option<PeriodPosition>,
 }
 
 impl VotedPeriodWriter {
-    pub fn new(path: PathBuf, key: SigningKey, validator: ValidatorId) -> Self {
+    pub fn new(path: PathBuf, key: SigningKey) -> Self {
         let position = read_voted_period(&path).map(|statement| statement.position);
-        Self { path, key, validator, position }
+        Self { path, key, position }
     }
 
-    /// Makes the record cover `checkpoint`, whose vote must not have been sent.
+    /// Makes the record cover `checkpoint`, whose vote must not have been sent. Only a member of
+    /// `epoch` votes.
     ///
     /// A validator without a record starts one only if `is_current`, because a restored backup would
     /// otherwise state its own last period. A failed write removes the record until the next period.
     pub fn record_vote(
         &mut self,
-        identity: &ChainIdentity,
+        epoch: &Epoch,
         checkpoint: &Checkpoint,
         is_current: bool,
     ) -> io::Result<()> {
+        let Some(own_index) = epoch.find_validator(&self.key.public_key()) else { return Ok(()) };
         let position = PeriodPosition::from_checkpoint(checkpoint);
         if self.position.map_or(is_current, |recorded| position > recorded) {
             self.position = Some(position);
-            let statement = VotedPeriod::sign(identity, &self.key, self.validator, position);
+            let statement =
+                VotedPeriod::sign(epoch.identity(), &self.key, epoch.get_id(own_index), position);
             self.write_record(statement).inspect_err(|_| _ = std::fs::remove_file(&self.path))?;
         }
         Ok(())

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use proofledger_client::ApiProbe;
 use proofledger_types::api::compute_heartbeat_interval;
-use proofledger_types::{Chain, Roster, Stake, ValidatorId};
+use proofledger_types::{Chain, PublicKey, Roster, Stake, ValidatorId};
 use proofledger_validator::ApiObservation;
 use rand::seq::IndexedRandom;
 use tokio::task::JoinSet;
@@ -24,7 +24,7 @@ const MIN_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Reports an observation in each heartbeat interval. It never completes.
 pub(crate) async fn monitor_apis(
     chain: Arc<Chain>,
-    own_id: ValidatorId,
+    public_key: PublicKey,
     refused_provider_handshakes: Counter,
     report: impl Fn(ApiObservation),
 ) {
@@ -36,7 +36,7 @@ pub(crate) async fn monitor_apis(
         let probe = probe.clone();
         async move { probe.is_reachable(validator, &addresses).await }
     };
-    let mut prober = CommitteeProber::new(own_id, period, is_reachable);
+    let mut prober = CommitteeProber::new(ValidatorId::NONE, period, is_reachable);
     let mut refused_count = 0;
     let report_refusals = repeat_every(period, async || {
         let count = refused_provider_handshakes.get();
@@ -46,7 +46,10 @@ pub(crate) async fn monitor_apis(
     });
     let report_probes = repeat_every(period, async || {
         let epoch = chain.latest_epoch();
-        if epoch.config().heartbeat_sample_size > 0 {
+        if let Some(own_index) = epoch.find_validator(&public_key)
+            && epoch.config().heartbeat_sample_size > 0
+        {
+            prober.own_id = epoch.get_id(own_index);
             report(match prober.probe_committee(&list_stakes(epoch.roster())).await {
                 true => ApiObservation::ProbeSucceeded,
                 false => ApiObservation::ProbeFailed,

@@ -13,6 +13,10 @@ pub struct NodeArguments {
     /// The node configuration file
     #[arg(long, value_name = "FILE", default_value = "node.toml")]
     pub config: PathBuf,
+    /// Follow the chain and serve queries, without being a validator. key_file must be no validator's,
+    /// and validators with more than 2/3 of stake must list it in observer_keys
+    #[arg(long)]
+    pub observer: bool,
     /// For test clusters: read emulated faults from standard input, start after the first
     /// line and exit at the end
     #[arg(long)]
@@ -28,7 +32,7 @@ impl NodeArguments {
     pub fn run_extended<E: Extension>(self) -> anyhow::Result<()> {
         let config = NodeConfig::read_file(&self.config)?;
         let log_guard = config.log_format.start_logging()?;
-        let outcome = node::run::<E>(&config, self.control_stdin);
+        let outcome = node::run::<E>(&config, &self);
         let is_abandoned = matches!(outcome, Ok(node::Outcome::Abandoned));
         log_guard.finish_logging(outcome.map(drop))?;
         if is_abandoned { restart_process() } else { Ok(()) }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use proofledger_api::{ApiConfig, TlsConfig};
-use proofledger_types::CheckpointIndex;
+use proofledger_types::{CheckpointIndex, PublicKey};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct NodeConfig {
     pub genesis_file: PathBuf,
     pub registry_file: PathBuf,
     pub key_file: PathBuf,
+    /// The record of `proofledger validator set-address`. A founder that has not moved needs none.
+    #[serde(skip_serializing_if = "is_default_address_file")]
+    pub address_file: PathBuf,
     pub data_directory: PathBuf,
     pub peer_listen_address: SocketAddr,
     pub api_listen_address: SocketAddr,
@@ -40,6 +43,9 @@ pub struct NodeConfig {
     /// in ascending order. The node becomes ready without them.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub lost_history_ranges: Vec<[CheckpointIndex; 2]>,
+    /// The `transport_public_key` of each observer that may connect, as `public-key --json` prints it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub observer_keys: Vec<PublicKey>,
     /// Threads for the client API and admission. The default is a quarter of the cores.
     pub api_thread_count: NonZeroUsize,
     /// Threads for the client signatures in commits. The default is the number of cores.
@@ -48,12 +54,21 @@ pub struct NodeConfig {
     pub api: ApiConfig,
 }
 
+/// Each one can ask for as much as a validator that catches up.
+const MAX_OBSERVERS: usize = 16;
+const DEFAULT_ADDRESS_FILE: &str = "address.json";
+
+fn is_default_address_file(path: &Path) -> bool {
+    path == Path::new(DEFAULT_ADDRESS_FILE)
+}
+
 impl Default for NodeConfig {
     fn default() -> Self {
         let config = Self {
             genesis_file: "genesis.json".into(),
             registry_file: "registry.bin".into(),
             key_file: "validator.key".into(),
+            address_file: DEFAULT_ADDRESS_FILE.into(),
             data_directory: "data".into(),
             peer_listen_address: (Ipv4Addr::LOCALHOST, 7100).into(),
             api_listen_address: (Ipv4Addr::LOCALHOST, 7200).into(),
@@ -62,6 +77,7 @@ impl Default for NodeConfig {
             receipt_target_ms: 270,
             snapshot_threshold_commits: 200,
             lost_history_ranges: Vec::new(),
+            observer_keys: Vec::new(),
             api_thread_count: NonZeroUsize::MIN,
             verifier_thread_count: NonZeroUsize::MIN,
             log_format: LogFormat::Text,
@@ -88,7 +104,9 @@ impl NodeConfig {
         let describe_failure = || format!("cannot read the node configuration {}", path.display());
         let text = std::fs::read_to_string(path).with_context(describe_failure)?;
         let mut config: Self = toml::from_str(&text).with_context(describe_failure)?;
-        let Self { genesis_file, registry_file, key_file, data_directory, api, .. } = &mut config;
+        let Self {
+            genesis_file, registry_file, key_file, address_file, data_directory, api, ..
+        } = &mut config;
         let tls_files = api.tls.iter_mut().flat_map(|TlsConfig { certificate_file, key_file }| {
             [("api.tls.certificate_file", certificate_file), ("api.tls.key_file", key_file)]
         });
@@ -96,6 +114,7 @@ impl NodeConfig {
             ("genesis_file", genesis_file),
             ("registry_file", registry_file),
             ("key_file", key_file),
+            ("address_file", address_file),
             ("data_directory", data_directory),
         ];
         for (key, file) in files.into_iter().chain(tls_files) {
@@ -113,6 +132,12 @@ impl NodeConfig {
             );
             min_index = last + 1;
         }
+        let observer_count = config.observer_keys.len();
+        ensure!(
+            observer_count <= MAX_OBSERVERS,
+            "{}: observer_keys has {observer_count} keys, expected at most {MAX_OBSERVERS}",
+            path.display()
+        );
         config.api.validate().map_err(anyhow::Error::msg).with_context(describe_failure)?;
         Ok(config)
     }

@@ -10,7 +10,7 @@ use parking_lot::{Mutex, RwLock};
 use proofledger_api::Sequencing;
 use proofledger_transport::{LinkConditions, Waker};
 use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus, Rejection};
-use proofledger_types::{ProviderId, ValidatorId};
+use proofledger_types::{Handover, ProviderId, ValidatorId};
 use proofledger_validator::{ApiObservation, Batch, BatchOutcome, Congestion, EvaluatorReport};
 use tokio::sync::oneshot;
 
@@ -29,6 +29,8 @@ pub(crate) enum Completion {
     Reports(Vec<EvaluatorReport>),
     Served(ServedRequest),
     Links(Vec<LinkConditions>),
+    /// Those from genesis on, out of a file or from a validator's API.
+    Handovers(Vec<Handover>),
     /// At most two per heartbeat interval.
     Api(ApiObservation),
 }
@@ -55,6 +57,8 @@ pub(crate) struct SequencerHandle {
     pub provider_heartbeats: Mutex<BTreeMap<ProviderId, bool>>,
     pub congestion: RwLock<Congestion>,
     pub is_starved: AtomicBool,
+    /// The node is connected to a quorum of the latest committee that it knows.
+    pub has_connected_committee: AtomicBool,
     pub heartbeats: Heartbeats,
 }
 
@@ -75,6 +79,7 @@ impl SequencerHandle {
             provider_heartbeats: Mutex::default(),
             congestion: RwLock::default(),
             is_starved: false.into(),
+            has_connected_committee: false.into(),
             heartbeats: Heartbeats::default(),
         };
         (Arc::new(handle), SequencerInbox { completions, batches })

@@ -7,10 +7,9 @@ use anyhow::ensure;
 use proofledger_migrate::commands::ValidatorFiles;
 use proofledger_storage::Storage;
 use proofledger_types::{Chain, MIN_LIVE_PROTOCOL_VERSION, ValidatorId};
-use proofledger_validator::Config;
 
 use crate::NodeConfig;
-use crate::node::load_identity;
+use crate::node::{find_directory_owner, load_identity};
 
 pub enum Initialization {
     Created,
@@ -20,13 +19,15 @@ pub enum Initialization {
     },
 }
 
-/// Creates the data directory of a validator of a new network. Without this step the node treats
+/// Creates the data directory of a founder or a candidate. Without this step the node treats
 /// an empty directory as a lost disk.
 pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
-    let Config { chain, own_id, .. } = load_identity(config)?;
+    let identity = load_identity(config)?;
+    let (owner, chain) = (find_directory_owner(config, &identity)?, identity.chain);
     let version = chain.genesis().version;
+    // A candidate starts in the current epoch, whatever version the chain started in.
     ensure!(
-        version >= MIN_LIVE_PROTOCOL_VERSION,
+        owner == ValidatorId::NONE || version >= MIN_LIVE_PROTOCOL_VERSION,
         "{} starts in protocol version {version}, which this release does not run. A new network needs \
          a new `proofledger genesis`. To join one that has run `proofledger migrate`, skip `init`",
         config.genesis_file.display()
@@ -35,9 +36,14 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
     if marker_file.exists() && !Storage::exists(&config.data_directory) {
         return Ok(Initialization::Repeated { marker_file });
     }
-    Storage::initialize(&config.data_directory, &chain, own_id)?;
+    Storage::initialize(&config.data_directory, &chain, owner)?;
     mark_key_as_used(&marker_file);
     Ok(Initialization::Created)
+}
+
+/// Returns the validator that the data directory belongs to, or [`ValidatorId::NONE`].
+pub fn read_directory_owner(config: &NodeConfig) -> anyhow::Result<ValidatorId> {
+    Ok(Storage::read_owner(&config.data_directory)?)
 }
 
 /// Creates the marker beside the key file, where it outlives the data directory. A read-only key

@@ -9,11 +9,13 @@
 //! | `archive` | verdict history and snapshots |
 //! | `server` | answers peers' catch-up requests from disk |
 //! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
+//! | `committee` | stores and reloads addresses, and searches for the current committee over HTTP |
 //! | main, `api` | the client API and admission |
 
 mod api_monitor;
 mod archive_queue;
 mod arguments;
+mod committee_watch;
 mod config;
 mod control;
 mod evaluation_priority;
@@ -35,7 +37,7 @@ pub use arguments::NodeArguments;
 pub use config::{LogFormat, NodeConfig};
 pub use control::Control;
 pub use extension::{Extension, NoExtension};
-pub use initialization::{Initialization, get_validator_files, initialize};
+pub use initialization::{Initialization, get_validator_files, initialize, read_directory_owner};
 pub use logging::LogGuard;
 pub use proofledger_api::OUTAGE_BYPASS_TTL;
 pub use proofledger_transport::LinkConditions;

@@ -1,26 +1,29 @@
 //! Assembles a node and runs it.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
 use proofledger_migrate::VotedPeriodWriter;
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
-use proofledger_types::{Chain, Registry, ValidatorKeys, files};
+use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
 use proofledger_validator::{
     Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer,
     restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::Notify;
 use tracing::{info, warn};
 
 use crate::api_monitor::monitor_apis;
 use crate::archive_queue::{ArchiveQueue, count_bytes};
+use crate::committee_watch::{CommitteeWatch, load_own_address, load_side_files};
 use crate::control::read_control;
 use crate::handle::{Completion, SequencerHandle, Ticket};
 use crate::initialization::{get_marker_file, get_validator_files};
@@ -30,7 +33,7 @@ use crate::sequencer_loop::SequencerLoop;
 use crate::supervisor::Supervisor;
 use crate::watchdog::run_watchdog;
 use crate::workers::{RoutedEffects, WorkerContext};
-use crate::{Extension, NodeConfig};
+use crate::{Extension, NodeArguments, NodeConfig};
 
 /// The replay at start-up writes to the archive in groups of this many commands or bytes.
 const REPLAY_ARCHIVE_GROUP_SIZE: usize = 64;
@@ -47,7 +50,7 @@ pub(crate) enum Outcome {
 
 pub(crate) fn run<E: Extension>(
     config: &NodeConfig,
-    control_stdin: bool,
+    &NodeArguments { control_stdin, observer: is_observer, .. }: &NodeArguments,
 ) -> anyhow::Result<Outcome> {
     let runtime = build_runtime(config)?;
     // The signal handlers precede the restore, which can take minutes.
@@ -61,17 +64,33 @@ pub(crate) fn run<E: Extension>(
         .thread_name(|_| "verifier".into())
         .build_global()?;
 
-    let identity =
+    let mut identity =
         Config { max_protocol_version: E::MAX_PROTOCOL_VERSION, ..load_identity(config)? };
-    let Config { chain, own_id, .. } = identity.clone();
+    if is_observer {
+        identity.keys = derive_observer_keys(config, &identity)?;
+    }
+    let (chain, public_key) = (identity.chain.clone(), identity.keys.signing_key.public_key());
+    let owner = find_directory_owner(config, &identity)?;
     let extension = Arc::new(E::new(&identity));
     let api_outage = EmulatedOutage::default();
     let first_links = control_stdin.then(|| read_control(&*extension, &api_outage)).transpose()?;
     let (storage, log_writer) =
-        Storage::open(&config.data_directory, &chain, own_id, config.max_log_bytes)?;
+        Storage::open(&config.data_directory, &chain, owner, config.max_log_bytes)?;
     let feeds = Arc::new(Feeds::default());
     let (mut sequencer, evaluator) =
         restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
+    let own_id = chain.find_validator_id(&public_key).unwrap_or(ValidatorId::NONE);
+    ensure!(
+        owner == own_id || owner == ValidatorId::NONE,
+        "{} belongs to validator {owner}, but the key in {} is not that validator's",
+        config.data_directory.display(),
+        config.key_file.display()
+    );
+    if is_observer {
+        sequencer.mark_as_observer();
+    }
+    load_side_files(&storage, &chain, &feeds);
+    load_own_address(config, &chain, &identity.keys)?;
     let applied_generation = get_validator_files(config, &chain, own_id).read_generation()?;
     if let Err(error) = sequencer.require_generation(applied_generation) {
         storage.mark_abandoned(&[])?;
@@ -80,6 +99,7 @@ pub(crate) fn run<E: Extension>(
     }
     let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
     sequencer.set_lost_history_ranges(lost_ranges.collect());
+    sequencer.add_handovers(Duration::ZERO, &chain.genesis().handovers);
     extension.start_epoch(sequencer.epoch());
     let mut transport = bind_transport(config, &identity)?;
     let (handle, inbox) = SequencerHandle::new(transport.get_waker());
@@ -98,7 +118,7 @@ pub(crate) fn run<E: Extension>(
 
     let api_context = ApiContext {
         chain: chain.clone(),
-        validator: own_id,
+        public_key,
         admission: sequencer.admission().expect("a validator has keys").clone(),
         ledger: evaluator.ledger().clone(),
         history: storage.history().clone(),
@@ -115,8 +135,21 @@ pub(crate) fn run<E: Extension>(
     api.routes_submissions = E::WRAPS_SUBMISSIONS;
     api.emulated_outage = api_outage;
     let tls_reload_requests = api.tls_reload_requests.clone();
+    let reload_requests = Arc::new(Notify::new());
+    let watch = CommitteeWatch {
+        config: config.clone(),
+        chain: chain.clone(),
+        keys: identity.keys.clone(),
+        storage: storage.clone(),
+        owner,
+        feeds: feeds.clone(),
+        sequencer: handle.clone(),
+        reload_requests: reload_requests.clone(),
+    };
+    supervisor.spawn_thread("committee", move || watch.run())?;
     runtime.spawn(async move {
         while hangups.recv().await.is_some() {
+            reload_requests.notify_one();
             tls_reload_requests.notify_one();
         }
     });
@@ -132,7 +165,7 @@ pub(crate) fn run<E: Extension>(
         move || {
             let report = |observation| handle.send_completion(Completion::Api(observation));
             let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-            runtime.block_on(monitor_apis(chain.clone(), own_id, refusals.clone(), report));
+            runtime.block_on(monitor_apis(chain.clone(), public_key, refusals.clone(), report));
             Ok(())
         }
     })?;
@@ -141,12 +174,12 @@ pub(crate) fn run<E: Extension>(
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
     let period_file = get_validator_files(config, &chain, own_id).get_period_file();
-    let voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key, own_id);
+    let voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key);
     let context = WorkerContext {
         marker_file,
         storage: storage.clone(),
         archive: archive.clone(),
-        feeds,
+        feeds: feeds.clone(),
         sequencer: handle.clone(),
     };
     let mut sequencer_loop = SequencerLoop {
@@ -159,7 +192,12 @@ pub(crate) fn run<E: Extension>(
         )?,
         log_commands: Vec::new(),
         peer_metrics,
-        serving_bytes: vec![0; sequencer.epoch().roster().size()],
+        serving_bytes: BTreeMap::new(),
+        chain,
+        public_key,
+        feeds,
+        peers: Vec::new(),
+        observer_keys: config.observer_keys.clone(),
         epoch: sequencer.epoch().clone(),
         sequencer,
         transport,
@@ -193,23 +231,47 @@ pub(crate) fn run<E: Extension>(
 }
 
 pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
-    let chain =
-        Arc::new(files::read_chain(&config.genesis_file).context("cannot use genesis_file")?);
+    let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
+    // The sequencer must store each handover of the file, and check it against the stored ones.
+    let chain = Arc::new(chain.clone_at_genesis());
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
     let keys = ValidatorKeys::from_seed(&seed);
-    let epoch = chain.genesis_epoch().clone();
-    let own_index = epoch.find_validator(&keys.signing_key.public_key()).with_context(|| {
-        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
-        format!("the key in {key_file} belongs to no validator in {genesis_file}")
-    })?;
     Ok(Config {
         chain,
-        own_id: epoch.get_id(own_index),
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
         snapshot_threshold_commits: config.snapshot_threshold_commits,
         max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
     })
+}
+
+/// Returns the transport key of `identity` with signing keys that nobody can propose, so that the process
+/// signs nothing even if a later committee lists its key file.
+fn derive_observer_keys(config: &NodeConfig, identity: &Config) -> anyhow::Result<ValidatorKeys> {
+    let (genesis, public_key) = (identity.chain.genesis(), identity.keys.signing_key.public_key());
+    let joined = genesis.handovers.iter().flat_map(|handover| &handover.next_epoch.validators);
+    let mut entries = genesis.validators.iter().chain(joined.map(|member| &member.entry));
+    ensure!(
+        entries.all(|entry| entry.public_key != public_key)
+            && Storage::read_owner(&config.data_directory)? == ValidatorId::NONE,
+        "--observer needs a key_file and a data_directory that are no validator's; create a key with `proofledger keygen`"
+    );
+    let transport_seed = identity.keys.transport_seed.clone();
+    Ok(ValidatorKeys { transport_seed, ..ValidatorKeys::from_seed(&SecretSeed::generate()) })
+}
+
+/// Returns the owner that the data directory must have. A validator that is not in genesis learns its
+/// identifier only from the handovers in that directory, so the caller checks the owner afterwards.
+pub(crate) fn find_directory_owner(
+    config: &NodeConfig,
+    identity: &Config,
+) -> anyhow::Result<ValidatorId> {
+    let epoch = identity.chain.genesis_epoch();
+    if let Some(index) = epoch.find_validator(&identity.keys.signing_key.public_key()) {
+        return Ok(epoch.get_id(index));
+    }
+    let stored = Storage::read_owner(&config.data_directory)?;
+    Ok(if epoch.roster().contains(stored) { ValidatorId::NONE } else { stored })
 }
 
 pub(crate) fn load_registry(config: &NodeConfig, chain: &Chain) -> anyhow::Result<Arc<Registry>> {
@@ -224,7 +286,7 @@ pub(crate) fn restore_state(
     feeds: &Feeds,
 ) -> anyhow::Result<(Sequencer<Ticket>, Evaluator)> {
     let started_at = Instant::now();
-    info!(validator = %identity.own_id, chain_id = %identity.chain.id(), "restoring the state from disk");
+    info!(chain_id = %identity.chain.id(), "restoring the state from disk");
     let mut routed = RoutedEffects::default();
     let (sequencer, evaluator) = restore(identity, registry, storage, Duration::ZERO, |effect| {
         routed.route_effect(feeds, effect);

@@ -1,13 +1,15 @@
 //! The thread that drives the sequencer and the peer connections.
 
+use std::collections::BTreeMap;
 use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 
 use prometheus_client::metrics::counter::Counter;
-use proofledger_transport::{Transport, TransportEvent};
-use proofledger_types::{Epoch, Round, ValidatorId};
+use proofledger_api::Feeds;
+use proofledger_transport::{PeerEntry, Transport, TransportEvent};
+use proofledger_types::{Chain, Epoch, MAX_VALIDATOR_ID, Member, PublicKey, Round, ValidatorId};
 use proofledger_validator::{
     Effect, EpochTag, EvaluatorInput, LogCommand, PeerEnvelope, Sequencer, estimate_answer_bytes,
 };
@@ -39,7 +41,13 @@ pub(crate) struct SequencerLoop<E> {
     /// Commands wait here for the next sync, so the log thread wakes once a round.
     pub log_commands: Vec<LogCommand>,
     /// For each peer, the estimated size of the answers that are being read from disk.
-    pub serving_bytes: Vec<usize>,
+    pub serving_bytes: BTreeMap<ValidatorId, usize>,
+    pub chain: Arc<Chain>,
+    pub public_key: PublicKey,
+    pub feeds: Arc<Feeds>,
+    pub observer_keys: Vec<PublicKey>,
+    /// What the transport was last given.
+    pub peers: Vec<PeerEntry>,
 }
 
 impl<E: Extension> SequencerLoop<E> {
@@ -54,7 +62,8 @@ impl<E: Extension> SequencerLoop<E> {
             let now = started_at.elapsed();
             self.drain_inbox(now);
             self.sequencer.update_unsent_bytes(|peer| {
-                self.transport.count_unsent_bytes(peer) + self.serving_bytes[peer.to_usize()]
+                self.transport.count_unsent_bytes(peer)
+                    + self.serving_bytes.get(&peer).unwrap_or(&0)
             });
             let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
             self.sequencer.advance(now, unix_time.as_millis() as u64);
@@ -69,6 +78,7 @@ impl<E: Extension> SequencerLoop<E> {
             if now >= next_publish_at {
                 next_publish_at = now + PUBLISH_INTERVAL;
                 self.publish_status(started_at + now);
+                self.update_peers();
             } else if status != self.handle.status.read().consensus {
                 self.handle.status.write().consensus = status;
             }
@@ -104,12 +114,13 @@ impl<E: Extension> SequencerLoop<E> {
                         .for_each(|report| self.sequencer.handle_report(now, report));
                 }
                 Completion::Served(ServedRequest { peer, request, answer, cpu_time }) => {
-                    self.serving_bytes[peer.to_usize()] -=
+                    *self.serving_bytes.entry(peer).or_default() -=
                         estimate_answer_bytes(self.epoch.limits(), &request);
                     self.sequencer.charge_served(peer, &request, answer.count_bytes(), cpu_time);
                     self.transport.send_frame(peer, answer, Duration::ZERO);
                 }
                 Completion::Api(observation) => self.sequencer.handle_api_observation(observation),
+                Completion::Handovers(handovers) => self.sequencer.add_handovers(now, &handovers),
                 Completion::Links(links) => self.transport.set_links(&links),
             }
         }
@@ -122,7 +133,7 @@ impl<E: Extension> SequencerLoop<E> {
             match effect {
                 Effect::Send { to, envelope } => self.send_message([to], &envelope, &mut frames),
                 Effect::Broadcast(envelope) => {
-                    let peers = self.epoch.roster().iter_validators();
+                    let peers = self.transport.list_connected_peers();
                     self.send_message(peers, &envelope, &mut frames);
                 }
                 Effect::StartEpoch(epoch) => {
@@ -150,7 +161,7 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Effect::Evaluate(input) => evaluator_inputs.push(input),
                 Effect::Serve { peer, request } => {
-                    self.serving_bytes[peer.to_usize()] +=
+                    *self.serving_bytes.entry(peer).or_default() +=
                         estimate_answer_bytes(self.epoch.limits(), &request);
                     self.workers.server.send((peer, request, EpochTag::new(&self.epoch)))?;
                 }
@@ -187,6 +198,30 @@ impl<E: Extension> SequencerLoop<E> {
         }
     }
 
+    /// Passes the changes of the committee and of its addresses to the transport.
+    fn update_peers(&mut self) {
+        let build_entry =
+            |peer: &Member| PeerEntry::new(&self.chain, peer.id, peer.entry.transport_public_key);
+        let mut peers = Vec::from_iter(self.sequencer.iter_peers().map(build_entry));
+        for (&key, id) in self.observer_keys.iter().zip(MAX_VALIDATOR_ID.0 + 1..) {
+            if peers.iter().all(|peer| peer.transport_public_key != key)
+                && key != self.transport.own_key()
+            {
+                peers.push(PeerEntry::new(&self.chain, ValidatorId(id), key));
+            }
+        }
+        if peers != self.peers {
+            self.peers.clone_from(&peers);
+            self.transport.set_peers(peers);
+        }
+        self.feeds.committee_tag.store(self.chain.compute_committee_tag(), Relaxed);
+        let (roster, own_id) =
+            (self.chain.latest_epoch().roster(), self.chain.find_validator_id(&self.public_key));
+        let connected = self.transport.list_connected_peers().into_iter().chain(own_id);
+        let stake = connected.map(|peer| roster.get_stake(peer)).sum();
+        self.handle.has_connected_committee.store(roster.is_quorum(stake), Relaxed);
+    }
+
     fn publish_status(&self, now: Instant) {
         let consensus = self.sequencer.get_serving_status();
         let state = self.sequencer.consensus().commit_state();
@@ -197,6 +232,9 @@ impl<E: Extension> SequencerLoop<E> {
         let peers = self.sequencer.get_peer_statuses();
         *self.handle.status.write() =
             PublishedStatus { consensus, peers, leaders, published_at: Some(now) };
+        for (&validator, evidence) in self.sequencer.equivocations() {
+            self.feeds.equivocations.write().entry(validator).or_insert_with(|| evidence.clone());
+        }
         for (peer, usage) in self.sequencer.iter_peer_usages() {
             self.peer_metrics.update_peer(peer, usage, self.transport.has_duplicate_key(peer));
         }

@@ -228,8 +228,9 @@ impl WorkerContext {
         for command in commands {
             let ArchiveCommand::AddRecord(record) = command else { continue };
             let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
-            let identity = evaluator.epoch().identity();
-            if let Err(error) = writer.record_vote(identity, &record.checkpoint, is_current) {
+            if let Err(error) =
+                writer.record_vote(evaluator.epoch(), &record.checkpoint, is_current)
+            {
                 warn!(%error, "cannot record the period beside key_file, so a `recover` may waive slots needlessly");
             }
         }

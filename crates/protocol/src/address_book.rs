@@ -30,7 +30,7 @@ pub struct StoredAddressRecord {
 }
 
 /// Both maps are by transport key.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Entries {
     file_addresses: BTreeMap<PublicKey, Addresses>,
     allows_private_addresses: bool,
@@ -40,6 +40,12 @@ struct Entries {
 
 #[derive(Debug, Default)]
 pub struct AddressBook(RwLock<Entries>);
+
+impl Clone for AddressBook {
+    fn clone(&self) -> Self {
+        Self(RwLock::new(self.0.read().clone()))
+    }
+}
 
 impl AddressBook {
     /// Takes the addresses and the records of `genesis`, which is the same document as before or a later

@@ -3,8 +3,9 @@
 use macro_rules_attribute::apply;
 
 use crate::{
-    Amount, ChainIdentity, Digest, Domain, MAX_VALIDATORS, Period, ProviderId, PublicKey,
-    Signature, SignedMessage, SigningKey, Submission, SubmissionBody,
+    Amount, ChainIdentity, CommitteeProposal, Digest, Domain, MAX_VALIDATORS, ParameterProposal,
+    Period, ProposalKind, ProviderId, PublicKey, Signature, SignedMessage, SigningKey, Submission,
+    SubmissionBody,
 };
 
 /// The most keys of an [`Authority`].
@@ -81,9 +82,21 @@ pub enum AuthorityAction {
     SetAuthority(Authority),
     RotateMarketKey { public_key: PublicKey },
     SetWithdrawnTotal { totals: Vec<WithdrawnTotal> },
+    ProposeCommittee(CommitteeProposal),
+    ProposeParameters(ParameterProposal),
+    CancelProposal { kind: ProposalKind },
 }
 
 impl AuthorityAction {
+    /// Returns the digest of the committee of which a quorum must sign too, if one must.
+    pub fn get_approving_committee(&self) -> Option<Digest> {
+        match self {
+            Self::ProposeCommittee(proposal) => Some(proposal.committee_digest),
+            Self::ProposeParameters(proposal) => Some(proposal.committee_digest),
+            _ => None,
+        }
+    }
+
     /// Returns the keys that must sign beside the threshold of `authority`. A mistyped key would
     /// otherwise lock the market out.
     pub fn list_new_keys(&self, authority: &Authority) -> Vec<PublicKey> {

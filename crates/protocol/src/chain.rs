@@ -1,5 +1,6 @@
 //! What one process knows about a chain: genesis, and the epochs that it has verified since.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use append_only_vec::AppendOnlyVec;
@@ -63,6 +64,15 @@ impl Chain {
         Self::from_epoch(self.genesis.clone(), self.genesis_epoch.clone())
     }
 
+    /// Returns an independent copy with the same handovers and addresses.
+    pub fn clone_with_addresses(&self) -> Self {
+        let copy = Self { address_book: self.address_book.clone(), ..self.clone_at_genesis() };
+        self.get_successors()
+            .iter()
+            .for_each(|entry| _ = copy.get_successors().push(entry.clone()));
+        copy
+    }
+
     /// The digest of genesis.
     pub fn id(&self) -> Digest {
         self.identity().id()
@@ -101,6 +111,19 @@ impl Chain {
             .collect()
     }
 
+    /// Returns a number that is equal in all processes with the same latest committee and records. It
+    /// is 0 for the committee of genesis without a record.
+    pub fn compute_committee_tag(&self) -> u64 {
+        let (latest, records) = (self.latest_epoch(), self.list_address_records());
+        if records.is_empty() && latest.has_committee_of(&self.genesis_epoch) {
+            return 0;
+        }
+        let signatures = Vec::from_iter(records.iter().map(|record| record.signature));
+        let state = (latest.epoch_identity().committee_digest, signatures);
+        let digest = Digest::hash_value("proofledger/v5/committee-tag", &state);
+        u64::from_le_bytes(std::array::from_fn(|index| digest.0[index])).max(1)
+    }
+
     /// Takes the addresses of `other`, which was read from a later copy of the genesis file.
     pub fn reload_addresses(&self, other: &Self) -> Result<(), VerificationError> {
         let (expected, actual) = (self.id(), other.id());
@@ -132,6 +155,16 @@ impl Chain {
     pub fn find_validator_id(&self, public_key: &PublicKey) -> Option<ValidatorId> {
         let mut epochs = self.iter_epochs().rev();
         epochs.find_map(|epoch| Some(epoch.get_id(epoch.find_validator(public_key)?)))
+    }
+
+    /// Returns the validators of earlier epochs that the latest one lacks.
+    pub fn list_retired_members(&self) -> Vec<Member> {
+        let members = self.iter_epochs().flat_map(|epoch| epoch.members());
+        let retired = members.filter(|member| !self.latest_epoch().roster().contains(member.id));
+        BTreeMap::from_iter(retired.map(|member| (member.id, member)))
+            .into_values()
+            .cloned()
+            .collect()
     }
 
     /// Returns the handover that has brought in the committee of the latest epoch, unless that is

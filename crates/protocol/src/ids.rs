@@ -45,6 +45,12 @@ identifier_type!(
     ValidatorId,
     u16
 );
+
+impl ValidatorId {
+    /// Stands for a node that no committee has listed.
+    pub const NONE: Self = Self(u16::MAX);
+}
+
 identifier_type!(
     /// The position of a validator in the committee of one epoch.
     ValidatorIndex,

@@ -93,6 +93,10 @@ pub enum Rejection {
     DuplicateRefund,
     #[error("a list or text of the operation is empty or longer than its limit")]
     InvalidLength,
+    #[error("the proposal is invalid for the current committee or parameters")]
+    InvalidProposal,
+    #[error("no proposal of that kind is pending")]
+    NoPendingProposal,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]

@@ -78,8 +78,6 @@ impl<'a> AccountMonitor<'a> {
     /// which it is connected. Repetitions go to the other validators in turn, because one can lie.
     pub async fn monitor_account(mut self, session: &ProviderSession) -> Infallible {
         self.read_state().await;
-        let validators: Vec<_> =
-            self.client.chain().latest_epoch().roster().iter_validators().collect();
         let mut query_count = self.reported.provider.to_usize();
         let mut checked: Option<SessionProgress> = None;
         let (mut failed_round, mut pacer) = (None, LargeStatusPacer::default());
@@ -119,6 +117,7 @@ impl<'a> AccountMonitor<'a> {
             }
             let validator = if awaits_slashes || has_failed || progress.collateral == 0 {
                 (query_count, rotated_at) = (query_count + 1, checked_at);
+                let validators = self.client.chain().latest_epoch().roster().members();
                 validators[query_count % validators.len()]
             } else {
                 session.get_validator()

@@ -11,13 +11,14 @@ use proofledger_types::SlotId;
 
 use crate::account::ACCOUNT_FILE_NAME;
 use crate::catalog::CATALOG_NAME;
+use crate::committee_file::COMMITTEE_FILE_NAME;
 use crate::disk::{WirePath, report_progress};
 use crate::offers::OFFERS_FILE_NAME;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY};
 use crate::trees::{SUMMARY_DIRECTORY, TREE_DIRECTORY};
 
 /// The contents of a state directory, which may be inside a slot directory.
-const STATE_NAMES: [&str; 9] = [
+const STATE_NAMES: [&str; 10] = [
     TREE_DIRECTORY,
     SUMMARY_DIRECTORY,
     RECEIPT_DIRECTORY,
@@ -27,6 +28,7 @@ const STATE_NAMES: [&str; 9] = [
     "files-v1.partial",
     ACCOUNT_FILE_NAME,
     OFFERS_FILE_NAME,
+    COMMITTEE_FILE_NAME,
 ];
 /// A slot's file may have this name too, except beside one of `STATE_NAMES`.
 pub const STATE_LOCK_NAME: &str = "lock";

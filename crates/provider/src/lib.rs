@@ -8,6 +8,7 @@ mod acceptance;
 mod account;
 mod catalog;
 mod cleanup;
+mod committee_file;
 mod content_key;
 mod directory;
 mod disk;
@@ -56,6 +57,7 @@ use crate::acceptance::AcceptanceGate;
 pub use crate::acceptance::SlotLimits;
 use crate::account::{ACCOUNT_FILE_NAME, AccountMonitor};
 use crate::cleanup::Cleanup;
+use crate::committee_file::{COMMITTEE_FILE_NAME, keep_committee};
 pub use crate::directory::{DirectoryEntry, get_slot_path};
 pub use crate::disk::serve_workers;
 use crate::disk::{Class, Demand, Scheduler};
@@ -215,6 +217,7 @@ pub async fn run_agent(
             match never {}
         }
         never = risk::monitor_session(&session, parameters, &metrics) => match never {},
+        never = keep_committee(client, open_file(COMMITTEE_FILE_NAME)) => match never {},
         never = risk::monitor_chain(client, &metrics) => match never {},
         never = risk::monitor_validators(client, &metrics) => match never {},
         never = account.monitor_account(&session) => match never {},

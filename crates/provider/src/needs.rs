@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, bail};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::CertifiedOffers;
-use proofledger_types::{Offer, OwedSlot, ProviderId, Round, ValidatorId};
+use proofledger_types::{Offer, OwedSlot, ProviderId, Round};
 
 /// The list and the status differ for a few rounds after a period opens with other slots.
 const MAX_LIST_ATTEMPTS: usize = 8;
@@ -51,7 +51,8 @@ impl ProviderNeeds {
                 return Ok(Self { commit_round, owed_slots, offers, challenged_slots });
             }
             tokio::time::sleep(epoch.parameters().compute_min_duration(RETRY_DELAY_ROUNDS)).await;
-            let validator = ValidatorId(rand::random_range(0..epoch.roster().size() as u16));
+            let members = client.chain().latest_epoch().roster().members();
+            let validator = members[rand::random_range(0..members.len())];
             client = client.with_first_choice(validator);
         }
         bail!(
@@ -69,7 +70,7 @@ impl ProviderNeeds {
         let epoch = client.chain().latest_epoch();
         let parameters = epoch.parameters();
         let interval = parameters.compute_min_duration(parameters.checkpoint_interval_rounds);
-        let (size, started_at) = (epoch.roster().size() as u16, Instant::now());
+        let (size, started_at) = (epoch.roster().size(), Instant::now());
         let (mut client, mut index) = (client.clone(), rand::random_range(0..size));
         loop {
             let error = match Self::fetch(&client, provider).await {
@@ -81,8 +82,9 @@ impl ProviderNeeds {
                 return Err(error);
             }
             tokio::time::sleep(interval / 2).await;
-            index = (index + 1) % size;
-            client = client.with_first_choice(ValidatorId(index));
+            let members = client.chain().latest_epoch().roster().members();
+            index = (index + 1) % members.len();
+            client = client.with_first_choice(members[index]);
         }
     }
 

@@ -257,6 +257,11 @@ impl Directory {
         Ok(Identity::read_file(path)?.validator)
     }
 
+    /// Names the owner of a directory that was created before its validator had an identifier.
+    pub fn assign_owner(&self, validator: ValidatorId) -> Result<()> {
+        self.write_identity(&Identity { validator, ..Identity::read_file(self.path())? })
+    }
+
     /// Returns the paths of the history and its checksums, if they exist.
     pub fn list_history_paths(&self) -> Result<Vec<PathBuf>> {
         let mut paths = self.list_paths(CHECKSUM_EXTENSION)?;

@@ -20,6 +20,7 @@ mod pending_restart;
 mod progress;
 mod record_file;
 mod replacement;
+mod side_files;
 mod snapshots;
 mod stopped;
 mod storage;
@@ -32,5 +33,6 @@ pub use history::{ChallengeFilter, History, HistoryWriter, LogCursor, RecentStat
 pub use log::{PayloadPosition, PrefixFragment};
 pub use progress::count_archive_steps;
 pub use replacement::Replacement;
+pub use side_files::SideFile;
 pub use stopped::{DirectoryContents, StoppedDirectory};
 pub use storage::{LogWriter, Storage};

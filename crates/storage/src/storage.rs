@@ -97,6 +97,21 @@ impl Storage {
         Ok((storage.clone(), LogWriter { storage, appender }))
     }
 
+    /// Returns the validator that `directory` belongs to. That is [`ValidatorId::NONE`] until its
+    /// validator has joined, and if it does not exist.
+    pub fn read_owner(directory: &Path) -> Result<ValidatorId> {
+        if Self::exists(directory) {
+            Directory::read_owner(directory)
+        } else {
+            Ok(ValidatorId::NONE)
+        }
+    }
+
+    /// Replaces the owner [`ValidatorId::NONE`] with `validator`.
+    pub fn assign_owner(&self, validator: ValidatorId) -> Result<()> {
+        self.directory.assign_owner(validator)
+    }
+
     /// Returns whether `directory` has been initialized or opened.
     pub fn exists(directory: &Path) -> bool {
         Directory::read_owner(directory).is_ok()

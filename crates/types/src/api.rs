@@ -10,6 +10,7 @@ mod heartbeat;
 mod history;
 mod market;
 mod node;
+mod proposals;
 mod records;
 mod submit;
 
@@ -23,12 +24,16 @@ pub use heartbeat::*;
 pub use history::*;
 pub use market::*;
 pub use node::*;
+pub use proposals::*;
 pub use records::*;
 pub use submit::*;
 
 pub const BINARY_CONTENT_TYPE: &str = "application/vnd.proofledger.v1+borsh";
 /// The response header that says why an answer may be behind the network's state.
 pub const STALE_HEADER: &str = "proofledger-stale";
+/// A response header with a number that changes with the committee and its published addresses. It is
+/// absent while both are those of genesis.
+pub const COMMITTEE_TAG_HEADER: &str = "proofledger-committee";
 /// The largest `limit` of a paged request.
 pub const MAX_PAGE_ITEMS: usize = 10_000;
 

@@ -15,7 +15,7 @@ use proofledger_ledger::{
 use proofledger_types::api::{ItemResult, NodePhase, Rejection, SubmitRequest};
 use proofledger_types::{
     Domain, Epoch, KeyIndex, OpenChallenge, OrderedSubmission, PublicKey, Round, Signature,
-    SignedMessage, SigningKey, Submission, SubmissionBody, ValidatorIndex, encode,
+    SignedMessage, SigningKey, Submission, SubmissionBody, encode,
 };
 
 use self::challenge_budget::ChallengeBudget;
@@ -32,7 +32,6 @@ const MAX_SIGNATURES_PER_CHECK: usize = 512;
 #[derive(Clone)]
 pub struct Admission {
     epoch: Arc<Epoch>,
-    own_index: ValidatorIndex,
     signing_key: Arc<SigningKey>,
     ledger: SharedLedger,
     challenge_budget: Arc<Mutex<ChallengeBudget>>,
@@ -74,14 +73,13 @@ impl Inspection<'_> {
 }
 
 impl Admission {
-    pub fn new(
-        epoch: Arc<Epoch>,
-        own_index: ValidatorIndex,
-        signing_key: SigningKey,
-        ledger: SharedLedger,
-    ) -> Self {
+    pub fn new(epoch: Arc<Epoch>, signing_key: SigningKey, ledger: SharedLedger) -> Self {
         let challenge_budget = Arc::new(ChallengeBudget::new(epoch.committee().size()).into());
-        Self { epoch, own_index, signing_key: Arc::new(signing_key), ledger, challenge_budget }
+        Self { epoch, signing_key: Arc::new(signing_key), ledger, challenge_budget }
+    }
+
+    pub(crate) fn ledger(&self) -> &SharedLedger {
+        &self.ledger
     }
 
     /// Checks each item against the evaluated state. The host passes each batch to

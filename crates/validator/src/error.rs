@@ -1,9 +1,7 @@
 //! The errors that stop a validator.
 
 use proofledger_ledger::{Divergence, SnapshotError};
-use proofledger_types::{
-    CommitIndex, DecodeError, EpochIndex, Handover, ProtocolVersion, ValidatorId,
-};
+use proofledger_types::{CommitIndex, DecodeError, EpochIndex, Handover, ProtocolVersion};
 
 use crate::StoreError;
 
@@ -42,6 +40,4 @@ pub enum FatalError {
          {supported}; install a newer release and start it on the same data directory"
     )]
     UnsupportedVersion { epoch: EpochIndex, required: ProtocolVersion, supported: ProtocolVersion },
-    #[error("the committee of epoch {epoch} has no validator {id} with this node's key")]
-    NotInCommittee { epoch: EpochIndex, id: ValidatorId },
 }

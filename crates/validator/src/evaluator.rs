@@ -9,8 +9,9 @@ use proofledger_ledger::{
 };
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
-    BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex,
-    CommitIndex, Epoch, EpochIndex, Fragment, Handover, Registry, Round, ValidatorIndex, Vote,
+    BlsPublicKey, BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint,
+    CheckpointIndex, CommitIndex, CommitteeProposal, Epoch, EpochIndex, Fragment, Handover,
+    Registry, Round, ValidatorIndex, Vote,
 };
 
 use crate::sequence_state::SequenceState;
@@ -80,6 +81,8 @@ pub enum EvaluatorReport {
     Snapshot(SnapshotBytes),
     /// The closing checkpoint of the epoch is certified.
     Handover(Arc<Handover>),
+    /// The pending committee proposal has changed.
+    Proposal(Option<Arc<CommitteeProposal>>),
     /// The result of [`EvaluatorInput::CheckPromise`].
     PromisesChecked(CheckedPromises),
     /// The result of [`EvaluatorInput::CheckSignatures`].
@@ -133,8 +136,8 @@ struct Unsettled {
 pub struct Evaluator {
     chain: Arc<Chain>,
     epoch: Arc<Epoch>,
-    /// Without it, the evaluator only aggregates the votes of others.
-    bls_key: Option<BlsSecretKey>,
+    /// Without it, and outside the committee, the evaluator only aggregates the votes of others.
+    bls_key: Option<(BlsSecretKey, BlsPublicKey)>,
     executor: Executor,
     certifier: Certifier,
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
@@ -147,6 +150,8 @@ pub struct Evaluator {
     /// The statuses at the opening of the period, until a certificate covers it. That certificate
     /// starts the proof window however old it is, so providers must be able to use it.
     opening_view: Option<(CheckpointIndex, Arc<StatusView>)>,
+    /// The last one that was reported.
+    proposal: Option<Arc<CommitteeProposal>>,
     effects: Vec<EvaluatorEffect>,
 }
 
@@ -155,7 +160,7 @@ impl Evaluator {
     pub fn new(chain: Arc<Chain>, registry: Arc<Registry>, bls_key: Option<BlsSecretKey>) -> Self {
         let epoch = chain.genesis_epoch().clone();
         Self {
-            bls_key,
+            bls_key: bls_key.map(|key| (key.clone(), key.public_key())),
             executor: Executor::new(epoch.clone(), registry),
             certifier: Certifier::new(epoch.clone()),
             sequence: SequenceState::new(&epoch, CommitState::new(&epoch)),
@@ -163,6 +168,7 @@ impl Evaluator {
             manifest: None,
             certified_index: CheckpointIndex(0),
             opening_view: None,
+            proposal: None,
             effects: Vec::new(),
             chain,
             epoch,
@@ -317,6 +323,11 @@ impl Evaluator {
     fn report_evaluated(&mut self, ignored_blocks: Vec<u32>) {
         let (index, commit_limit) = (self.commit_state().index(), self.get_commit_limit());
         let clock = DeadlineClock::new(&self.ledger().read());
+        let proposal = self.ledger().read().get_committee_proposal().cloned();
+        if proposal.as_ref().map(Arc::as_ptr) != self.proposal.as_ref().map(Arc::as_ptr) {
+            self.proposal.clone_from(&proposal);
+            self.send_report(EvaluatorReport::Proposal(proposal));
+        }
         self.send_report(EvaluatorReport::Evaluated { index, ignored_blocks, commit_limit, clock });
     }
 
@@ -400,7 +411,10 @@ impl Evaluator {
     fn vote_for_checkpoint(&mut self, checkpoint: &Checkpoint, closed_round: Round) {
         let digest = checkpoint.compute_digest();
         self.certifier.add_checkpoint(checkpoint.index, digest);
-        if let Some(bls_key) = &self.bls_key {
+        let is_member = |&(_, public_key): &&(_, BlsPublicKey)| {
+            self.epoch.find_member(|member| member.entry.bls_public_key == *public_key).is_some()
+        };
+        if let Some((bls_key, _)) = self.bls_key.as_ref().filter(is_member) {
             let vote = Vote::sign(&self.epoch, bls_key, checkpoint.index, digest);
             let checkpoint_round = checkpoint.round;
             self.send_report(EvaluatorReport::Voted { vote, checkpoint_round, closed_round });

@@ -8,11 +8,12 @@ mod boundary;
 mod catch_up;
 mod epoch_core;
 mod evaluation;
+mod membership;
 mod peers;
 mod restart;
 mod starvation;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -21,8 +22,8 @@ use std::time::Duration;
 use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event, Message};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
-    Chain, CheckpointIndex, CommitIndex, Digest, Epoch, Fragment, ProtocolConfig, Round,
-    SigningKey, ValidatorIndex,
+    Chain, CheckpointIndex, CommitIndex, CommitteeProposal, Digest, Epoch, EquivocationEvidence,
+    Fragment, ProtocolConfig, PublicKey, Round, SigningKey, ValidatorId, ValidatorIndex,
 };
 use tracing::{debug, warn};
 
@@ -36,6 +37,8 @@ use crate::{
     FollowerConfig, LogCommand, PeerMessage, Store,
 };
 use epoch_core::EpochCore;
+use membership::AddressRelay;
+pub(crate) use restart::MAX_HANDOVER_COUNT;
 use restart::RestartVotes;
 use starvation::StarvationDetector;
 
@@ -73,6 +76,11 @@ pub(crate) struct Follower {
     lost_history_ranges: Vec<RangeInclusive<CheckpointIndex>>,
     /// The commit whose evaluation ends the catch-up. It is set once the node is not behind.
     catch_up_target: Option<CommitIndex>,
+    /// The committee proposal that is pending after the last evaluated commit.
+    proposal: Option<Arc<CommitteeProposal>>,
+    address_relay: AddressRelay,
+    /// The first proof against each validator that this process has seen.
+    equivocations: BTreeMap<ValidatorId, EquivocationEvidence>,
     next_tick_at: Duration,
     starvation: StarvationDetector,
     effects: VecDeque<Effect<Infallible>>,
@@ -124,6 +132,9 @@ impl Follower {
             was_history_confirmed: false,
             lost_history_ranges: Vec::new(),
             catch_up_target: Some(CommitIndex(0)),
+            proposal: evaluator.ledger().read().get_committee_proposal().cloned(),
+            address_relay: AddressRelay::default(),
+            equivocations: BTreeMap::new(),
             next_tick_at: now,
             starvation: StarvationDetector::default(),
             effects,
@@ -152,6 +163,15 @@ impl Follower {
     /// The node's index in [`Self::epoch`], if it is a member.
     pub fn own_index(&self) -> Option<ValidatorIndex> {
         self.core.own_index
+    }
+
+    /// The key with which the node signs blocks while it is a member. An observer has none.
+    pub fn own_public_key(&self) -> Option<PublicKey> {
+        self.config.public_key
+    }
+
+    pub fn certified_index(&self) -> CheckpointIndex {
+        self.certified_index
     }
 
     pub fn consensus(&self) -> &Consensus {
@@ -224,6 +244,7 @@ impl Follower {
     pub fn finish_tick(&mut self, now: Duration) {
         self.next_tick_at = now + TICK_INTERVAL;
         self.forward_votes();
+        self.relay_addresses(now);
     }
 
     /// Logs `command`, of which `byte_count` bytes count toward the next sync.
@@ -328,9 +349,30 @@ impl Follower {
                     self.broadcast_message(PeerMessage::Consensus(message))
                 }
                 Event::Equivocation { author, round } => {
+                    let author = self.core.epoch.get_id(author);
                     warn!(%author, round = round.0, "a validator signed two blocks for one round");
+                    self.record_equivocations();
                 }
             }
+        }
+    }
+
+    fn record_equivocations(&mut self) {
+        let EpochCore { epoch, consensus, .. } = &self.core;
+        for proof in consensus.iter_equivocation_proofs() {
+            let entry = self.equivocations.entry(epoch.get_id(proof.author()));
+            entry.or_insert_with(|| proof.to_evidence(epoch));
+        }
+    }
+
+    pub fn equivocations(&self) -> &BTreeMap<ValidatorId, EquivocationEvidence> {
+        &self.equivocations
+    }
+
+    /// Answers `message` of a peer outside the committee, if that is a request.
+    pub fn answer_consensus_request(&mut self, peer: ValidatorId, message: Message) {
+        if let Some(answer) = self.core.consensus.answer_request(message) {
+            self.send_to_peer(peer, PeerMessage::Consensus(answer));
         }
     }
 

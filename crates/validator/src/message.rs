@@ -6,8 +6,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Message};
 use proofledger_types::{
-    ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, Epoch, EpochIndex, Fragment,
-    FragmentRef, Handover, Round, Signature, Vote,
+    AddressRecord, ChallengeId, CheckpointIndex, CommitIndex, CustomerId, Digest, Epoch,
+    EpochIndex, Fragment, FragmentRef, Handover, Round, Signature, Vote,
 };
 
 use crate::CommitSummary;
@@ -61,6 +61,11 @@ pub enum PeerMessage {
     },
     /// Votes that the sender's blocks have not carried in time. It has synced their commits.
     OverdueVotes(Vec<Vote>),
+    /// The sender is a candidate that could take over now, and has evaluated this commit.
+    Readiness(CommitIndex),
+    /// Asks for [`Self::AddressRecords`].
+    AddressRequest,
+    AddressRecords(Vec<AddressRecord>),
 }
 
 /// Asks for the next handover, or for those that replace abandoned ones.

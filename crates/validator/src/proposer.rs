@@ -4,6 +4,7 @@
 //!
 //! It reads the chain from the [`Follower`], and sends and logs through it.
 
+mod candidates;
 mod lag;
 mod pacing;
 mod pause;
@@ -13,13 +14,14 @@ mod streams;
 mod upgrade_support;
 mod vote_outbox;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::Block;
 use proofledger_types::api::{NodePhase, RecoveryWait};
 use proofledger_types::{
-    Digest, Epoch, EpochIndex, Fragment, QueueDelay, Round, ValidatorIndex, Vote,
+    Digest, Epoch, EpochIndex, Fragment, QueueDelay, Round, ValidatorId, ValidatorIndex, Vote,
 };
 use tracing::info;
 
@@ -61,6 +63,8 @@ pub(crate) struct Proposer<Ticket> {
     outage_detector: OutageDetector,
     /// A commit or a check has changed what the open promises require.
     are_promises_due: bool,
+    /// Until when each candidate counts as ready.
+    ready_candidates: BTreeMap<ValidatorId, Duration>,
 }
 
 impl<Ticket> Proposer<Ticket> {
@@ -92,6 +96,7 @@ impl<Ticket> Proposer<Ticket> {
             is_unordered: false,
             outage_detector: OutageDetector::default(),
             are_promises_due: true,
+            ready_candidates: BTreeMap::new(),
             config,
             epoch,
         }
@@ -108,9 +113,9 @@ impl<Ticket> Proposer<Ticket> {
         now: Duration,
     ) -> Result<Self, FatalError> {
         let (epoch, ledger) = (follower.epoch().clone(), evaluator.ledger());
-        let (own_index, signing_key) =
-            (get_member_index(follower), config.keys.signing_key.clone());
-        let admission = Admission::new(epoch.clone(), own_index, signing_key, ledger.clone());
+        let own_index = get_member_index(follower);
+        let admission =
+            Admission::new(epoch.clone(), config.keys.signing_key.clone(), ledger.clone());
         let mempool = Mempool::new(epoch.clone(), own_index, ledger.clone());
         let mut proposer = Self::new(config, follower, admission, mempool, outbox, now);
         proposer.witness.handle_evaluated(&EvaluatedPayload {
@@ -144,12 +149,16 @@ impl<Ticket> Proposer<Ticket> {
             ..Self::new(self.config, follower, self.admission, self.mempool, self.outbox, now)
         };
         next.recovery.inherit_disk_state(self.recovery);
+        next.connect_peers(follower);
+        next
+    }
+
+    fn connect_peers(&mut self, follower: &Follower) {
         for peer in follower.epoch().committee().iter_validators() {
-            if peer != next.own_index && follower.is_connected(peer) {
-                next.set_connected(peer, true);
+            if peer != self.own_index && follower.is_connected(peer) {
+                self.set_connected(peer, true);
             }
         }
-        next
     }
 
     pub fn epoch_index(&self) -> EpochIndex {
@@ -338,5 +347,5 @@ impl<Ticket> FragmentCache for Option<Proposer<Ticket>> {
 }
 
 fn get_member_index(follower: &Follower) -> ValidatorIndex {
-    follower.own_index().expect("a validator's follower stops at an epoch without that validator")
+    follower.own_index().expect("only a member has a proposer")
 }

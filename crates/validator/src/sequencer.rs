@@ -5,18 +5,23 @@
 //! input to its owner, and fixes the order of their steps.
 
 mod peer_messages;
+mod standby;
 mod status;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::slice::from_ref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{NodePhase, Rejection};
-use proofledger_types::{Epoch, Handover, ProviderId, QueueDelay, ValidatorId};
+use proofledger_types::api::{Membership, NodePhase, Rejection};
+use proofledger_types::{
+    CheckpointIndex, Epoch, EquivocationEvidence, Handover, Member, ProviderId, QueueDelay,
+    ValidatorId,
+};
 
-use crate::follower::Follower;
+pub(crate) use self::standby::Standby;
+use crate::follower::{Follower, MAX_HANDOVER_COUNT};
 use crate::proposer::Proposer;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, CatchUpRequest, EvaluatorInput,
@@ -71,8 +76,13 @@ impl Effect<Infallible> {
 /// The ordering part of a node. Every `now` is monotonic time.
 pub struct Sequencer<Ticket> {
     follower: Follower,
-    /// It is of the follower's epoch. A node without keys has none.
+    /// It is of the follower's epoch. A node outside the committee has none.
     proposer: Option<Proposer<Ticket>>,
+    /// Present instead of `proposer` on a node with keys.
+    standby: Option<Standby>,
+    membership: Membership,
+    /// The last certified checkpoint, and when the node first saw it.
+    last_certificate: (CheckpointIndex, Duration),
     phase: NodePhase,
     /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
     stall_delay: QueueDelay,
@@ -82,15 +92,24 @@ pub struct Sequencer<Ticket> {
 }
 
 impl<Ticket> Sequencer<Ticket> {
-    pub(crate) fn new(follower: Follower, proposer: Option<Proposer<Ticket>>) -> Self {
-        Self {
+    pub(crate) fn new(
+        follower: Follower,
+        proposer: Option<Proposer<Ticket>>,
+        standby: Option<Standby>,
+    ) -> Self {
+        let mut sequencer = Self {
             follower,
             proposer,
+            standby,
+            membership: Membership::default(),
+            last_certificate: Default::default(),
             phase: NodePhase::Starting,
             stall_delay: QueueDelay::default(),
             promise_delay: QueueDelay::default(),
             effects: VecDeque::new(),
-        }
+        };
+        sequencer.membership = sequencer.find_membership();
+        sequencer
     }
 
     /// The epoch of the DAG. The chain may already know a later one.
@@ -100,7 +119,30 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns `None` on a node without keys, which admits no submission.
     pub fn admission(&self) -> Option<&Admission> {
-        self.proposer.as_ref().map(Proposer::admission)
+        let standby = self.standby.as_ref().map(|standby| &standby.admission);
+        self.proposer.as_ref().map(Proposer::admission).or(standby)
+    }
+
+    /// Iterates over the nodes with which the host should keep a connection, and this one.
+    pub fn iter_peers(&self) -> impl Iterator<Item = &Member> {
+        self.follower.iter_peers().filter(|_| self.membership != Membership::Left)
+    }
+
+    /// Returns the first proof of equivocation against each validator that this process has seen.
+    pub fn equivocations(&self) -> &BTreeMap<ValidatorId, EquivocationEvidence> {
+        self.follower.equivocations()
+    }
+
+    /// Takes unverified handovers that the host has read from a file or fetched over HTTP. A node
+    /// that lacks them may know no member of the current committee.
+    pub fn add_handovers(&mut self, now: Duration, handovers: &[Handover]) {
+        let known = self.follower.chain().iter_handovers().zip(handovers);
+        let known_count = known
+            .take_while(|(known, it)| known.certified.checkpoint == it.certified.checkpoint)
+            .count();
+        for page in handovers[known_count..].chunks(MAX_HANDOVER_COUNT) {
+            self.handle_handovers(now, None, page);
+        }
     }
 
     /// States, before any other input, that the validator has applied a manifest of `generation` to
@@ -143,6 +185,7 @@ impl<Ticket> Sequencer<Ticket> {
             EvaluatorReport::Handover(handover) => {
                 self.handle_handovers(now, None, from_ref(&handover))
             }
+            EvaluatorReport::Proposal(proposal) => self.follower.set_proposal(proposal),
             report => {
                 self.follower.record_certificate(&report);
                 if let Some(proposer) = &mut self.proposer {
@@ -204,6 +247,7 @@ impl<Ticket> Sequencer<Ticket> {
         if is_tick || has_recovered {
             self.follower.finish_tick(now);
             self.update_status(now);
+            self.announce_readiness(now);
         }
     }
 
@@ -304,15 +348,6 @@ impl<Ticket> Sequencer<Ticket> {
     fn check_own_blocks(&mut self, now: Duration) {
         if let Some(proposer) = &mut self.proposer {
             proposer.check_own_blocks(&mut self.follower, now);
-        }
-    }
-
-    /// It must follow each step in which the follower can enter an epoch.
-    fn replace_stale_proposer(&mut self, now: Duration) {
-        let epoch_index = self.epoch().index();
-        if let Some(stale) = self.proposer.take_if(|proposer| proposer.epoch_index() != epoch_index)
-        {
-            self.proposer = Some(stale.enter_epoch(&self.follower, now));
         }
     }
 

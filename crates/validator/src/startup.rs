@@ -7,15 +7,16 @@ use std::time::Duration;
 use proofledger_consensus::Commit;
 use proofledger_types::{
     BlsSecretKey, Chain, Checkpoint, CommitIndex, Epoch, EpochIndex, Handover, ProtocolVersion,
-    PublicKey, Registry, ValidatorId, ValidatorIndex, ValidatorKeys, decode,
+    PublicKey, Registry, ValidatorIndex, ValidatorKeys, decode,
 };
 
 use crate::evaluator::get_earliest_close;
 use crate::follower::Follower;
 use crate::proposer::{Proposer, VoteOutbox};
+use crate::sequencer::Standby;
 use crate::{
-    CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput, EvaluatorReport,
-    FatalError, Sequencer, Store, StoreResult,
+    Admission, CommitSource, CommitSummary, Evaluator, EvaluatorEffect, EvaluatorInput,
+    EvaluatorReport, FatalError, Sequencer, Store, StoreResult,
 };
 
 /// The identity and the local settings of a validator. No setting can affect a verdict.
@@ -23,7 +24,6 @@ use crate::{
 pub struct Config {
     /// The validator adds each handover to it, so no other validator may share it.
     pub chain: Arc<Chain>,
-    pub own_id: ValidatorId,
     pub keys: ValidatorKeys,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout: Duration,
@@ -38,8 +38,8 @@ pub struct Config {
 pub struct FollowerConfig {
     /// The node adds each handover to it, so no other node may share it.
     pub chain: Arc<Chain>,
-    /// The committee member that the node is, which every epoch must then have.
-    pub member: Option<(ValidatorId, PublicKey)>,
+    /// The node is the member with this `public_key` in each epoch that has one.
+    pub public_key: Option<PublicKey>,
     pub leader_timeout: Duration,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
@@ -51,16 +51,11 @@ impl Config {
     pub fn to_follower_config(&self) -> FollowerConfig {
         FollowerConfig {
             chain: self.chain.clone(),
-            member: Some((self.own_id, self.keys.signing_key.public_key())),
+            public_key: Some(self.keys.signing_key.public_key()),
             leader_timeout: self.leader_timeout,
             snapshot_threshold_commits: self.snapshot_threshold_commits,
             max_protocol_version: self.max_protocol_version,
         }
-    }
-
-    /// Fails if the validator cannot take part in `epoch`.
-    pub fn find_own_index(&self, epoch: &Epoch) -> Result<ValidatorIndex, FatalError> {
-        Ok(self.to_follower_config().find_own_index(epoch)?.expect("member is set"))
     }
 }
 
@@ -69,7 +64,11 @@ impl FollowerConfig {
         self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))
     }
 
-    /// Returns the index of `member`, and fails if the node cannot enter `epoch`.
+    pub(crate) fn find_member(&self, epoch: &Epoch) -> Option<ValidatorIndex> {
+        epoch.find_validator(self.public_key.as_ref()?)
+    }
+
+    /// Returns the index of the node if it is a member, and fails if the node cannot enter `epoch`.
     pub(crate) fn find_own_index(
         &self,
         epoch: &Epoch,
@@ -82,10 +81,7 @@ impl FollowerConfig {
                 supported,
             });
         }
-        let Some((id, public_key)) = self.member else { return Ok(None) };
-        let index =
-            epoch.find_member(|member| (member.id, member.entry.public_key) == (id, public_key));
-        index.map(Some).ok_or(FatalError::NotInCommittee { epoch: epoch.index(), id })
+        Ok(self.find_member(epoch))
     }
 }
 
@@ -139,11 +135,26 @@ fn restore_node<Ticket>(
     let (evaluator, mut replay) = replay_log(&config, bls_key, registry, store, handle_effect)?;
     let (outbox, handover) = (std::mem::take(&mut replay.outbox), replay.handover.take());
     let mut follower = Follower::restore(config, &evaluator, &replay, store, now)?;
-    let proposer = validator_config
-        .map(|config| Proposer::restore(config, &follower, &evaluator, outbox, store, now))
-        .transpose()?;
+    let (mut proposer, mut standby) = (None, None);
+    if let Some(config) = validator_config {
+        if follower.own_index().is_some() {
+            proposer = Some(Proposer::restore(config, &follower, &evaluator, outbox, store, now)?);
+        } else {
+            let (signing_key, ledger) =
+                (config.keys.signing_key.clone(), evaluator.ledger().clone());
+            let admission = Admission::new(follower.epoch().clone(), signing_key, ledger.clone());
+            let has_signing_floor = store.read_signing_floor()?.is_some();
+            standby = Some(Standby {
+                config,
+                admission,
+                ledger,
+                has_signing_floor,
+                next_readiness_at: now,
+            });
+        }
+    }
     follower.queue_replay(now, replay, &proposer);
-    let mut sequencer = Sequencer::new(follower, proposer);
+    let mut sequencer = Sequencer::new(follower, proposer, standby);
     if let Some(handover) = handover {
         sequencer.handle_handovers(now, None, from_ref(&handover));
     }

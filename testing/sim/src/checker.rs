@@ -74,7 +74,7 @@ pub struct Checker<'a> {
 
 impl<'a> Checker<'a> {
     pub fn new(schedule: &'a Schedule, chain: Arc<Chain>, registry: &Registry) -> Self {
-        let validators = chain.genesis_epoch().roster().iter_validators();
+        let validators = schedule.iter_hosts();
         let byzantine = validators.filter(|&validator| !schedule.is_honest(validator));
         let mut checker = Self {
             schedule,
@@ -122,7 +122,7 @@ impl<'a> Checker<'a> {
         );
         if self.schedule.is_honest(validator) {
             self.lag.record_commit(
-                self.chain.genesis_epoch().roster(),
+                self.chain.get_epoch(epoch).expect("a validator has stored the handover").roster(),
                 validator,
                 index,
                 self.blocks.get_epoch_round(epoch),
@@ -147,7 +147,7 @@ impl<'a> Checker<'a> {
         self.leader_round = commit.leader().round();
         for block in &commit.blocks {
             let is_conflicting =
-                !self.ordered_positions.insert((block.round(), ValidatorId(block.author().0)));
+                !self.ordered_positions.insert((block.round(), epoch.get_id(block.author())));
             counters.add(Counter::OrderedEquivocations, is_conflicting.into());
         }
         counters.add(Counter::OrderedFragments, payload.fragments.len() as u64);
@@ -156,7 +156,7 @@ impl<'a> Checker<'a> {
         let authors = commit.blocks.iter().map(|block| block.author());
         let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
         self.commit_authors
-            .insert(commit.index, authors.map(|author| ValidatorId(author.0)).collect());
+            .insert(commit.index, authors.map(|author| epoch.get_id(author)).collect());
         self.ledger.unapplied_commits.push_back((commit.clone(), payload.clone()));
         self.evidence.record_commit(epoch.index(), commit.index, &payload);
         self.payloads.insert(commit.index, payload);
@@ -189,7 +189,7 @@ impl<'a> Checker<'a> {
     /// Records what a block that its author logs has cleared.
     pub fn record_own_block(&mut self, epoch: &Epoch, block: &Block) {
         let cleared_round = order::read_stream_header(epoch, block).cleared_round;
-        self.evidence.record_cleared(ValidatorId(block.author().0), (epoch.index(), cleared_round));
+        self.evidence.record_cleared(epoch.get_id(block.author()), (epoch.index(), cleared_round));
     }
 
     pub fn check_summary(&mut self, summary: &CommitSummary) -> Checked {

@@ -43,6 +43,7 @@ pub struct Clients {
     provider_keys: Vec<SigningKey>,
     customer_keys: Vec<SigningKey>,
     market_key: SigningKey,
+    pub later_committees: Vec<Vec<(ValidatorId, Stake)>>,
     tasks: BTreeMap<Round, Vec<Task>>,
     /// The action and the `expiry_period` of each authority operation, by sequence.
     authority_actions: BTreeMap<u64, (AuthorityAction, Period)>,
@@ -68,6 +69,7 @@ impl Clients {
                 .map(|index| seed.derive_customer_seed(CustomerId(index)).to_signing_key())
                 .collect(),
             market_key: seed.derive_market_seed().to_signing_key(),
+            later_committees: Vec::new(),
             tasks: BTreeMap::new(),
             authority_actions: BTreeMap::new(),
             provider_operations: BTreeMap::new(),
@@ -209,7 +211,7 @@ impl Clients {
             }
             false => (
                 self.round + lead_rounds.abs_diff(min_lead_rounds).min(late_rounds + 1),
-                self.chain.genesis_epoch().roster().size() + 1,
+                self.chain.latest_epoch().roster().size() + 1,
             ),
         };
         self.add_task(round, body, attempt_count, status_bits);
@@ -235,7 +237,10 @@ impl Clients {
             }
             _ => &self.market_key,
         };
-        let submission = body.sign(&self.chain, key);
+        let submission = match body {
+            SubmissionBody::Authority(operation) => Submission::from(*operation),
+            body => body.sign(&self.chain, key),
+        };
         let target = self.draw_validator(&submission);
         self.tasks.entry(round).or_default().push(Task {
             submission,
@@ -247,12 +252,12 @@ impl Clients {
 
     fn draw_validator(&mut self, submission: &Submission) -> ValidatorId {
         let target_count = self.count_targets(submission);
-        ValidatorId(self.random.random_range(0..target_count))
+        self.chain.latest_epoch().get_id(ValidatorIndex(self.random.random_range(0..target_count)))
     }
 
     fn count_targets(&self, submission: &Submission) -> u16 {
         let target_count = submission.body.get_obligation(0).and(self.load.target_count);
-        target_count.unwrap_or(self.chain.genesis_epoch().roster().size() as u16)
+        target_count.unwrap_or(u16::MAX).min(self.chain.latest_epoch().roster().size() as u16)
     }
 
     /// Returns the requests to send during `round`. `get_view` gives a validator's certified view.
@@ -268,6 +273,7 @@ impl Clients {
         self.round = round;
         self.plan_challenges(ledger);
         self.plan_upgrade(ledger);
+        self.plan_committee(ledger);
         if self.load.has_market_operations && self.random.random_bool(0.3) {
             self.plan_market_operation(ledger);
         }
@@ -284,7 +290,10 @@ impl Clients {
             self.renew_signature(&mut task.submission, ledger);
             self.append_submission(&mut requests, task.target, task.submission.clone());
             task.attempt_count -= 1;
-            task.target.0 = (task.target.0 + 1) % self.count_targets(&task.submission);
+            let epoch = self.chain.latest_epoch();
+            let next_index = epoch.find_index(task.target).map_or(0, |index| index.0 + 1);
+            task.target =
+                epoch.get_id(ValidatorIndex(next_index % self.count_targets(&task.submission)));
             if task.attempt_count > 0 {
                 self.tasks.entry(round + RETRY_ROUNDS).or_default().push(task);
             }

@@ -1,6 +1,7 @@
 //! Draws random schedules within the fault model.
 
 mod coalition;
+mod committees;
 mod limits;
 mod restarts;
 mod streams;
@@ -8,9 +9,7 @@ mod upgrades;
 
 use std::time::Duration;
 
-use proofledger_types::{
-    Limits, Parameters, Roster, Round, SignatureMode, Stake, StakeTally, ValidatorId,
-};
+use proofledger_types::{Limits, Parameters, Roster, Round, SignatureMode, Stake, ValidatorId};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -35,11 +34,20 @@ const MACHINE_STREAM: u64 = 1 << 61;
 /// Selects a fifth one, for the rotations and exits.
 const LIFECYCLE_STREAM: u64 = 1 << 57;
 
+/// Selects a fifth one, for the committees.
+const COMMITTEE_STREAM: u64 = 1 << 60;
+
+/// The schedules of this seed and higher ones change their committee. They have no coalition, whose
+/// strategies assume one committee, and no restart.
+pub const FIRST_COMMITTEE_SEED: u64 = 1_000_000_000;
+
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
+    let changes_committee = seed >= FIRST_COMMITTEE_SEED;
     // The run seeds its own generator with `seed`, and must not repeat this sequence.
     let mut generator = Generator(Random::seed_from_u64(!seed));
     let profile = match generator.0.random_range(0..100) {
+        _ if changes_committee => Profile::NoCoalition,
         0..32 => Profile::Coalition,
         32..40 => Profile::ManySmallMembers,
         40..45 => Profile::Capacity,
@@ -81,6 +89,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if generator.0.random_bool(0.3) {
         generator.add_upgrades(&mut schedule);
     }
+    if changes_committee {
+        Generator(Random::seed_from_u64(seed ^ COMMITTEE_STREAM)).add_committees(&mut schedule);
+    }
     schedule.faults = generator.draw_faults(&schedule, profile);
     for fault in &schedule.faults {
         if let FaultKind::Byzantine(Attack::Coalition(strategy)) = &fault.kind {
@@ -95,7 +106,7 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     Generator(Random::seed_from_u64(seed ^ VARIANT_STREAM)).add_stream_variants(&mut schedule);
     Generator(Random::seed_from_u64(seed ^ MACHINE_STREAM)).add_slow_machines(&mut schedule);
     let mut generator = Generator(Random::seed_from_u64(seed ^ RESTART_STREAM));
-    if generator.0.random_bool(0.3) {
+    if generator.0.random_bool(0.3) && !changes_committee {
         generator.add_restarts(&mut schedule);
     }
     if Random::seed_from_u64(seed ^ LIFECYCLE_STREAM).random_bool(0.3) {
@@ -212,6 +223,11 @@ impl Generator {
         let committee = Roster::from_stakes(schedule.stakes.clone());
         let everyone: Vec<_> = committee.iter_validators().collect();
         let mut faulty = self.draw_minority(&committee, has_coalition);
+        if !schedule.later_committees.is_empty() {
+            faulty = everyone.clone();
+            faulty.shuffle(&mut self.0);
+            Self::limit_to_minorities(&mut faulty, &schedule.list_rosters());
+        }
         let mut faults = Vec::new();
         if self.0.random_bool(0.1) {
             faulty.truncate(self.0.random_range(0..=faulty.len() / 2));
@@ -250,7 +266,7 @@ impl Generator {
         if schedule.load.last_epoch.0 > 0 && self.0.random_bool(0.3) {
             faults.extend(self.draw_old_binaries(schedule, &everyone));
         }
-        if schedule.load.last_epoch.0 > 0 && !byzantine.is_empty() && self.0.random_bool(0.3) {
+        if schedule.count_changes() > 0 && !byzantine.is_empty() && self.0.random_bool(0.3) {
             let kind = FaultKind::Byzantine(Attack::ReplayOldEpoch);
             faults.push(Fault { validators: byzantine.to_vec(), ..Fault::new(kind, [], Round(1)) });
         }
@@ -270,9 +286,10 @@ impl Generator {
         faulty: &[ValidatorId],
     ) -> Vec<Fault> {
         let correct = committee.iter_validators().filter(|validator| !faulty.contains(validator));
-        let correct_stake = StakeTally::from_validators(committee, correct.clone()).stake();
         let mut targets = Vec::from_iter(correct.filter(|&validator| {
-            committee.is_quorum(correct_stake - committee.get_stake(validator))
+            let mut with_target = [faulty, &[validator]].concat();
+            Self::limit_to_minorities(&mut with_target, &schedule.list_rosters());
+            with_target.len() > faulty.len()
         }));
         targets.shuffle(&mut self.0);
         targets.truncate(self.0.random_range(2..=5));
@@ -407,7 +424,7 @@ impl Generator {
             delay: draw_delay(&mut self.0, max_delay),
             duration: (!is_permanent).then_some(duration),
         };
-        match schedule.load.last_epoch.0 > 0 && self.0.random_bool(0.8) {
+        match schedule.count_changes() > 0 && self.0.random_bool(0.8) {
             true => self.aim_at_boundary(schedule, fault),
             false => fault,
         }

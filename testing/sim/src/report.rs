@@ -68,6 +68,7 @@ pub enum Counter {
     /// Those among them that a later epoch than the validator's had certified.
     LaterEpochSnapshots,
     Handovers,
+    CommitteeChanges,
     /// Certified manifests.
     Migrations,
     Recoveries,

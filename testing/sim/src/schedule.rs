@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
     Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
-    ProviderId, Registry, RestartKind, Round, SignatureMode, SlotId, Stake, ValidatorId,
+    ProviderId, Registry, RestartKind, Roster, Round, SignatureMode, SlotId, Stake, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,14 @@ use crate::Strategy;
 pub struct Schedule {
     /// Determines the keys and every random choice during the run.
     pub seed: u64,
+    /// One entry per host. Genesis lacks the last `candidate_count`.
     pub stakes: Vec<Stake>,
+    /// A host that no committee lists only follows the chain.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub candidate_count: usize,
+    /// The market proposes these committees, one after another.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_committees: Vec<Vec<(ValidatorId, Stake)>>,
     pub parameters: Parameters,
     pub limits: Limits,
     pub leader_timeout: Duration,
@@ -36,6 +43,10 @@ pub struct Schedule {
     pub capacity: Capacity,
     pub load: Load,
     pub faults: Vec<Fault>,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// The upper bounds of uniformly distributed delays.
@@ -407,6 +418,8 @@ impl Schedule {
         Self {
             seed,
             stakes: vec![Stake(1); validator_count],
+            candidate_count: 0,
+            later_committees: Vec::new(),
             parameters: Parameters {
                 signatures: SignatureMode::Simulated,
                 min_round_interval_ms: 100,
@@ -466,9 +479,31 @@ impl Schedule {
         for (record, slot) in registry.slots.iter_mut().zip((0..).map(SlotId)) {
             record.content = crate::slots::derive_content(&self.parameters, seed, slot);
         }
-        let genesis = seed.build_genesis(self.parameters.clone(), &self.stakes, &registry);
+        let genesis =
+            seed.build_genesis(self.parameters.clone(), self.get_founder_stakes(), &registry);
         let chain = Chain::new(genesis).expect("the schedule has valid parameters");
         (chain.with_limits(self.limits).expect("the schedule has valid limits"), registry)
+    }
+
+    fn get_founder_stakes(&self) -> &[Stake] {
+        &self.stakes[..self.stakes.len() - self.candidate_count]
+    }
+
+    pub(crate) fn iter_hosts(&self) -> impl Iterator<Item = ValidatorId> + Clone + use<> {
+        (0..self.stakes.len() as u16).map(ValidatorId)
+    }
+
+    /// Returns the committee of genesis, and the later ones.
+    pub(crate) fn list_rosters(&self) -> Vec<Roster> {
+        let later = self.later_committees.iter().map(|it| Roster::from_members(it.iter().copied()));
+        std::iter::once(Roster::from_stakes(self.get_founder_stakes().to_vec()))
+            .chain(later)
+            .collect()
+    }
+
+    /// Returns the number of upgrades and committee changes that the market schedules.
+    pub(crate) fn count_changes(&self) -> u32 {
+        self.load.last_epoch.0 + self.later_committees.len() as u32
     }
 
     /// Returns the deadline of the last period with proofs.

@@ -117,8 +117,7 @@ impl<'a> Simulation<'a> {
         let (chain, registry) = schedule.build_chain();
         let chain = Arc::new(chain);
         let mut random = Random::seed_from_u64(schedule.seed);
-        let host_ids =
-            chain.genesis_epoch().roster().iter_validators().flat_map(HostId::list_instances);
+        let host_ids = schedule.iter_hosts().flat_map(HostId::list_instances);
         Self {
             schedule,
             now: Duration::ZERO,
@@ -153,6 +152,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn run_events(mut self) -> Checked<Report> {
+        self.clients.later_committees.clone_from(&self.schedule.later_committees);
         self.start_sdk();
         self.plan_proofs();
         self.apply_active_faults()?;
@@ -162,7 +162,7 @@ impl<'a> Simulation<'a> {
             self.now = time;
             info_span!("at", ?time).in_scope(|| self.handle_event(event))?;
         }
-        for validator in self.chain.genesis_epoch().roster().iter_validators() {
+        for validator in self.schedule.iter_hosts() {
             self.stop_process(validator.into())?;
         }
         let Checker { mut report, lag, blocks, .. } = self.checker;

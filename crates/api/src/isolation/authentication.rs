@@ -133,7 +133,7 @@ fn find_weight(
         || credential.is_valid(
             domain,
             &context.chain,
-            context.validator,
+            context.get_own_id(),
             public_key,
             SystemTime::now(),
         ))

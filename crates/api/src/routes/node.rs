@@ -124,8 +124,8 @@ async fn check_readiness(State(state): State<SharedState>) -> ApiResult<&'static
     match state.context.sequencing.get_consensus_status().backfill_checkpoint_count {
         0 => state.check_history_stored().map(|()| "ready\n"),
         count => Err(ErrorCode::NotReady.with_message(format_args!(
-            "validator {} is backfilling the verdicts of {count} checkpoints",
-            state.context.validator
+            "{} is backfilling the verdicts of {count} checkpoints",
+            state.context.describe_node()
         ))),
     }
 }

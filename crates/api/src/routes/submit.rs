@@ -10,7 +10,7 @@ use axum::extract::{Query, Request, State};
 use axum::http::HeaderMap;
 use axum::response::Response;
 use proofledger_types::api::{
-    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, SubmitOptions, SubmitRequest,
+    CertifiedResponse, LoadTable, MAX_SUBMIT_BYTES, Membership, SubmitOptions, SubmitRequest,
 };
 use proofledger_validator::{Batch, BatchOutcome, PendingRequest};
 use tokio::sync::oneshot;
@@ -51,9 +51,9 @@ pub fn build_routes() -> OpenApiRouter<SharedState> {
 /// Get the queue delay of every validator, to choose one for submissions.
 #[utoipa::path(get, path = "/v1/load", tag = "submissions", responses((status = OK, body = LoadTable)))]
 async fn get_load(State(state): State<SharedState>, format: Format) -> Response {
-    let ApiContext { sequencing, validator, .. } = &state.context;
+    let sequencing = &state.context.sequencing;
     let (status, peers) = (sequencing.get_consensus_status(), sequencing.get_peer_statuses());
-    format.encode_response(&LoadTable::new(*validator, &status, &peers))
+    format.encode_response(&LoadTable::new(state.context.get_own_id(), &status, &peers))
 }
 
 /// Submit proofs, responses, challenges and market operations.
@@ -65,6 +65,10 @@ async fn get_load(State(state): State<SharedState>, format: Format) -> Response 
     responses((status = OK, body = CertifiedResponse))
 )]
 pub async fn post_submissions(State(state): State<SharedState>, request: Request) -> ApiResult {
+    if state.context.sequencing.get_consensus_status().membership == Membership::Observer {
+        let message = "this node is an observer; send submissions to a validator";
+        return Err(ErrorCode::NotAValidator.with_message(message));
+    }
     let format = Format::from_content_type(request.headers())?;
     let Query(options) = Query::<SubmitOptions>::try_from_uri(request.uri())?;
     let response_format = Format::from_accept(request.headers());

@@ -141,10 +141,9 @@ impl TestNode {
         let feeds = Arc::new(Feeds::default());
         let context = ApiContext {
             chain: chain.clone(),
-            validator: VALIDATOR,
+            public_key: chain.find_member(VALIDATOR).unwrap().entry.public_key,
             admission: Admission::new(
                 chain.genesis_epoch().clone(),
-                ValidatorIndex(VALIDATOR.0),
                 derive_keys().signing_key,
                 ledger.clone(),
             ),

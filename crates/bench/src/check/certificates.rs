@@ -114,7 +114,9 @@ pub(super) fn check_certificate_lags(
         earliest_round = certified_rounds.chain(earliest_round).min();
         let Some(certified_round) = earliest_round else { continue };
         let closed_round = timings
-            .and_then(|timings| find_closed_round(chain.latest_epoch().roster(), timings))
+            .and_then(|timings| {
+                find_closed_round(chain.find_certifying_epoch(index).roster(), timings)
+            })
             .unwrap_or(commit_round);
         let lag = CertificateLag {
             from_deadline: certified_round.saturating_sub(round),

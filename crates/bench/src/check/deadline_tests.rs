@@ -99,6 +99,7 @@ impl Run {
         let chain = Chain::new(scenario.build_genesis()).unwrap();
         let ledger = LedgerHistory { checkpoints: self.build_checkpoints(), ..Default::default() };
         let mut history = History {
+            handovers: Vec::new(),
             workload_digest: scenario.compute_workload_digest(),
             shard: Shard::WHOLE,
             genesis: chain.genesis().clone(),

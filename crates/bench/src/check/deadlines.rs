@@ -113,15 +113,19 @@ pub(super) fn check_deadlines(
     findings: &mut Findings,
 ) {
     let saturated = list_saturated_spans(&ledger.checkpoints);
-    let committee = chain.latest_epoch().roster();
+    let get_committee = |round: Round| {
+        let epoch = chain.iter_epochs().rfind(|epoch| epoch.descriptor().first_round <= round);
+        epoch.unwrap_or(chain.genesis_epoch()).roster()
+    };
     findings.paused_rounds = ledger.checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
     // While sessions still connect, no evidence measures their waits.
     let has_early_pause =
         saturated.first().is_some_and(|span| span.first < causes.load_start_round);
     let is_early =
         |span: RoundSpan| has_early_pause && span.first <= causes.load_start_round + DRAIN_ROUNDS;
-    for span in
-        saturated.iter().filter(|&&span| !is_early(span) && !causes.explains_pause(committee, span))
+    for span in saturated
+        .iter()
+        .filter(|&&span| !is_early(span) && !causes.explains_pause(get_committee(span.first), span))
     {
         record_violation!(
             findings,
@@ -140,8 +144,9 @@ pub(super) fn check_deadlines(
         let waiting = &earlier[earlier.partition_point(|each| each.round < deadline_round)..];
         let delay_rounds = waiting.first().map_or(0, |first| checkpoint.round - first.round);
         findings.close_delay_rounds_max = findings.close_delay_rounds_max.max(delay_rounds);
-        if let Some(unexplained) =
-            waiting.iter().find(|each| !causes.explains_wait(committee, each.round, &saturated))
+        if let Some(unexplained) = waiting
+            .iter()
+            .find(|each| !causes.explains_wait(get_committee(each.round), each.round, &saturated))
         {
             record_violation!(
                 findings,

@@ -83,6 +83,7 @@ impl Fixture {
         let scenario = Scenario::new(Workload::parse(WORKLOAD).unwrap());
         let chain = Chain::new(scenario.build_genesis()).unwrap();
         let history = History {
+            handovers: Vec::new(),
             workload_digest: scenario.compute_workload_digest(),
             shard: Shard::WHOLE,
             genesis: chain.genesis().clone(),

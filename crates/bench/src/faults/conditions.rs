@@ -92,7 +92,7 @@ impl Conditions<'_> {
     pub fn build_control(
         &self,
         network: &NetworkSection,
-        committee: &Roster,
+        validator_count: usize,
         sender: ValidatorId,
     ) -> Control {
         let sum_delays_ms = |kind| -> f64 {
@@ -100,7 +100,7 @@ impl Conditions<'_> {
             faults.filter_map(|(fault, _)| fault.delay_ms).sum()
         };
         let added_delay_ms = sum_delays_ms(FaultKind::Slow);
-        let links = committee.iter_validators().map(|receiver| {
+        let links = (0..validator_count as u16).map(ValidatorId).map(|receiver| {
             let round_trip_ms =
                 network.get_round_trip_ms(network.get_region(sender), network.get_region(receiver));
             LinkConditions {

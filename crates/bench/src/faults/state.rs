@@ -52,7 +52,7 @@ impl FaultState {
 
     /// A victim of a Byzantine fault is not honest, before the fault and after it too.
     pub fn is_honest(&self, validator: ValidatorId) -> bool {
-        !self.is_byzantine[validator.to_usize()].load(Relaxed)
+        !self.is_byzantine.get(validator.to_usize()).is_some_and(|flag| flag.load(Relaxed))
     }
 
     pub fn is_offline(&self, provider: ProviderId) -> bool {

@@ -63,7 +63,9 @@ fn overlapping_faults_combine() {
     );
     let conditions = Conditions(scenario.workload.faults.iter().zip(&victims).collect());
     let get_links = |sender| {
-        conditions.build_control(&scenario.workload.network, &committee, ValidatorId(sender)).links
+        conditions
+            .build_control(&scenario.workload.network, committee.size(), ValidatorId(sender))
+            .links
     };
     let list_cut_peers =
         |sender| (0..6).filter(|&peer| get_links(sender)[peer].is_cut).collect::<Vec<usize>>();
@@ -73,7 +75,8 @@ fn overlapping_faults_combine() {
     assert_eq!((get_links(0)[1].delay_us, get_links(0)[2].delay_us), (47_000, 7000));
     assert_eq!(get_links(0)[1].jitter_us, 4000);
     let local_faults = [0, 1, 2].map(ValidatorId).map(|validator| {
-        let control = conditions.build_control(&scenario.workload.network, &committee, validator);
+        let control =
+            conditions.build_control(&scenario.workload.network, committee.size(), validator);
         (control.sync_delay_us, conditions.get_cpu_fraction(validator), control.has_api_outage)
     });
     assert_eq!(local_faults, [(34_000, 0.2, false), (30_000, 0.5, true), (0, 1.0, false)]);

@@ -84,7 +84,7 @@ impl LeaderSource {
 }
 
 /// Returns the victims of fault `fault_index`, unless they depend on the leader schedule.
-pub(super) fn select_fixed_victims(
+pub(crate) fn select_fixed_victims(
     scenario: &Scenario,
     committee: &Roster,
     fault_index: usize,
@@ -121,6 +121,10 @@ pub(super) fn select_fixed_victims(
         }
         Selection::Smallest => candidates
             .sort_by_key(|&validator| (committee.get_stake(validator), Reverse(validator))),
+        // The successors must exist before the run starts, and a leader of then need be none at the boundary.
+        Selection::NextLeaders if fault.kind == FaultKind::ReplaceValidators => {
+            candidates.shuffle(&mut rng)
+        }
         Selection::NextLeaders => return None,
     }
     Some(select_by_stake(committee, fault, candidates))

@@ -185,9 +185,9 @@ impl Worker {
         submission: Submission,
     ) {
         use Defect::*;
-        let validator_count = self.client.chain().latest_epoch().roster().size() as u16;
+        let members = self.client.chain().latest_epoch().roster().members();
         let validator = first_choice.unwrap_or_else(|| {
-            ValidatorId(self.extras.rng.lock().random_range(0..validator_count))
+            members[usize::from(self.extras.rng.lock().random_range(0..members.len() as u16))]
         });
         let defect = *[BadSignature, WrongSlot, StalePeriod, MalformedBody]
             .choose(&mut *self.extras.rng.lock())

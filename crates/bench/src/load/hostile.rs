@@ -112,8 +112,8 @@ impl Worker {
         let run_stranger = async |index: u32| {
             tokio::time::sleep(STRANGER_INTERVAL.mul_f64(rand::random())).await;
             while monitor.faults.is_active(fault_index) {
-                let validator_count = chain.latest_epoch().roster().size() as u16;
-                let validator = ValidatorId(rand::random_range(0..validator_count));
+                let members = chain.latest_epoch().roster().members();
+                let validator = members[rand::random_range(0..members.len())];
                 let api_url = chain.get_addresses(validator).api_url;
                 let address = get_api_address(&api_url);
                 let send_and_hold = async {

@@ -46,6 +46,7 @@ pub(crate) enum FaultKind {
     ProviderOutage,
     ChallengeBurst,
     HostileClients,
+    ReplaceValidators,
 }
 
 /// The order in which validators are considered for a `stake_fraction`.
@@ -122,6 +123,10 @@ impl Fault {
         ensure!(
             self.select.is_none() || self.stake_fraction.is_some(),
             "select needs stake_fraction"
+        );
+        ensure!(
+            kind != FaultKind::ReplaceValidators || self.duration_seconds.is_none(),
+            "duration_seconds does not apply to kind \"{kind}\", which has no undo"
         );
         check_range("stake_fraction", self.stake_fraction.unwrap_or(0.0), 0.0..=1.0)?;
         for validator in self.validators.iter().flatten() {

@@ -3,7 +3,7 @@
 use proofledger_client::escape_foreign_text;
 use proofledger_types::{Authority, AuthorityAction, AuthorityOperation, Chain, decode, encode};
 
-type Field = (&'static str, String);
+pub type Field = (&'static str, String);
 
 /// Returns `label` with the first of `values`, and a line without a label for each further one.
 pub fn list_values(
@@ -20,7 +20,7 @@ pub fn list_operation_fields(chain: &Chain, operation: &AuthorityOperation) -> V
     let signed: AuthorityOperation = decode(&encode(operation)).expect("the encoding is canonical");
     let name = escape_foreign_text(&chain.genesis().name);
     let mut fields = vec![("chain", format!("{} ({name})", chain.id()))];
-    fields.extend(describe_action(&signed.operation));
+    fields.extend(describe_action(chain, &signed.operation));
     fields.extend([
         ("sequence", signed.sequence.to_string()),
         ("expires", format!("when period {} closes", signed.expiry_period)),
@@ -30,7 +30,7 @@ pub fn list_operation_fields(chain: &Chain, operation: &AuthorityOperation) -> V
     fields
 }
 
-fn describe_action(action: &AuthorityAction) -> Vec<Field> {
+fn describe_action(chain: &Chain, action: &AuthorityAction) -> Vec<Field> {
     let (summary, details) = match action {
         AuthorityAction::SetAuthority(Authority { threshold, public_keys }) => (
             format!(
@@ -50,6 +50,17 @@ fn describe_action(action: &AuthorityAction) -> Vec<Field> {
                 totals.iter().map(|each| format!("{} for provider {}", each.withdrawn_total, each.provider)),
             ),
         ),
+        AuthorityAction::ProposeCommittee(proposal) => (
+            "propose_committee: the committee changes, once every added validator is ready".into(),
+            super::describe_committee(chain, proposal),
+        ),
+        AuthorityAction::ProposeParameters(proposal) => (
+            "propose_parameters: these parameters change, after unbonding_periods".into(),
+            super::describe_parameters(proposal),
+        ),
+        AuthorityAction::CancelProposal { kind } => {
+            (format!("cancel_proposal: the pending proposal for the {kind} is withdrawn"), Vec::new())
+        }
     };
     [vec![("operation", summary)], details].concat()
 }

@@ -10,7 +10,7 @@ use proofledger_migrate::{
     Confirmation, Network, PeriodEvidence, PeriodPosition, RestartRequest, VotedPeriod,
 };
 use proofledger_node::{NodeConfig, get_validator_files};
-use proofledger_types::{Digest, RestartKind, ValidatorKeys, files};
+use proofledger_types::{Digest, RestartKind, ValidatorId, files};
 
 use super::certificates::HeldCertificates;
 use super::report::{
@@ -29,17 +29,20 @@ fn load_network(config: &NodeConfig) -> Result<Network> {
     let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
     let registry =
         files::read_registry(&config.registry_file, &chain).context("cannot use registry_file")?;
-    Ok(Network { chain: chain.into(), registry: registry.into() })
+    Ok(Network { chain: chain.clone_at_genesis().into(), registry: registry.into() })
 }
 
 fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFiles> {
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
-    let (epoch, keys) = (network.chain.genesis_epoch(), ValidatorKeys::from_seed(&seed));
-    let index = epoch.find_validator(&keys.signing_key.public_key()).with_context(|| {
+    let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
+    // The directory of a validator that has joined names it, even if the file lacks that handover.
+    let stored = proofledger_node::read_directory_owner(config).ok();
+    let stored = stored.filter(|&id| id != ValidatorId::NONE && chain.find_member(id).is_none());
+    let id = chain.find_validator_id(&seed.to_signing_key().public_key()).or(stored).with_context(|| {
         let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
-        format!("the key in {key_file} belongs to no validator in {genesis_file}")
+        format!("the key in {key_file} belongs to no validator in {genesis_file}; if it has joined later, use a file from `proofledger update-genesis`")
     })?;
-    Ok(get_validator_files(config, &network.chain, epoch.get_member(index).id))
+    Ok(get_validator_files(config, &network.chain, id))
 }
 
 /// Neither `export` nor `prepare` needs the key, without which there is no statement.
@@ -161,7 +164,8 @@ pub(super) fn run_all(
     let network = load_network(&configs[0])?;
     let validators = configs.iter().map(|config| load_validator(config, &network));
     let validators = validators.collect::<Result<Vec<_>>>()?;
-    let committee = network.chain.genesis_epoch().roster();
+    let chain = files::read_chain(&configs[0].genesis_file).context("cannot use genesis_file")?;
+    let committee = chain.latest_epoch().roster();
     let ids = validators.iter().map(|validator| validator.id);
     let stake = proofledger_types::StakeTally::from_validators(committee, ids).stake();
     ensure!(

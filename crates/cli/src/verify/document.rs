@@ -10,8 +10,8 @@ use proofledger_client::escape_foreign_text;
 use proofledger_types::api::{CertifiedStatus, ItemResult, SlashProof, VerdictInfo};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, CertifiedReceipt, CertifiedSubmission, Chain, Checkpoint,
-    EpochIdentity, Handover, LATEST_PROTOCOL_VERSION, Obligation, Receipt, Slash, ValidatorIndex,
-    Verdict, VerdictProof, VerificationError,
+    EpochIdentity, EquivocationEvidence, Handover, LATEST_PROTOCOL_VERSION, Obligation, Receipt,
+    Slash, ValidatorIndex, Verdict, VerdictProof, VerificationError,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use super::fields::list_uncovered_fields;
 use super::fork::CertifiedSegment;
 use super::report::REPORT_FIELD;
-use super::{EvidenceFile, Finding, check_slash};
+use super::{EquivocationFile, EvidenceFile, Finding, check_slash};
 
 /// The body of the verdict and explanation endpoints.
 #[derive(Serialize, Deserialize, BorshSerialize, BorshDeserialize)]
@@ -118,7 +118,7 @@ impl<'a> Verifier<'a> {
         };
         let cause = format!(
             "{file} names a committee for epoch {epoch} that no known handover leads to; add the \
-             answer of GET /v1/handovers"
+             answer of GET /v1/handovers, or run `proofledger update-genesis`"
         );
         Ok(Self { findings: vec![Finding::Unproved { cause }], ..Self::new(self.chain) })
     }
@@ -129,6 +129,8 @@ impl<'a> Verifier<'a> {
             self.verify_as(text, value, |this, header| this.verify_report(header, path))
         } else if has_field("receipts") {
             self.verify_as(text, value, Self::verify_evidence)
+        } else if has_field("equivocation") {
+            self.verify_as(text, value, Self::verify_equivocation)
         } else if has_field("proof") {
             self.verify_as(text, value, Self::verify_verdict)
         } else if has_field("chunk") {
@@ -200,11 +202,37 @@ impl<'a> Verifier<'a> {
         handovers.iter().try_for_each(|handover| self.verify_handover(handover))
     }
 
+    fn verify_equivocation(&mut self, file: &EquivocationFile) -> Result<()> {
+        let evidence @ &EquivocationEvidence { identity, validator, round, .. } =
+            &file.equivocation;
+        file.handovers.iter().try_for_each(|handover| self.verify_handover(handover))?;
+        let epoch = self
+            .chain
+            .find_epoch(&identity)
+            .ok_or(VerificationError::UnknownCommittee(identity.epoch))?;
+        ensure!(
+            proofledger_consensus::verify_evidence(epoch, evidence),
+            "signed_headers does not hold two blocks that validator {validator} has signed for round {round}"
+        );
+        self.findings.push(Finding::Equivocation { validator, round, identity });
+        Ok(())
+    }
+
     pub(super) fn verify_handover(
         &mut self,
         handover @ Handover { certified, next_epoch }: &Handover,
     ) -> Result<()> {
+        let earlier_count = self.findings.len();
         self.authenticate_checkpoints(certified)?;
+        // The handovers that lead to the latest committee are no statement of a replaced one to doubt.
+        let known = self.chain.get_epoch(next_epoch.index);
+        if known
+            .is_some_and(|epoch| epoch.descriptor().compute_digest() == next_epoch.compute_digest())
+        {
+            let is_replaced =
+                |finding: &mut Finding| matches!(finding, Finding::ReplacedCommittee { .. });
+            self.findings.extract_if(earlier_count.., is_replaced).for_each(drop);
+        }
         ensure!(
             certified.checkpoint.get_next_epoch_digest() == Some(next_epoch.compute_digest()),
             VerificationError::InvalidHandover(certified.checkpoint.index)

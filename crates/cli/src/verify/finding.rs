@@ -91,6 +91,11 @@ pub enum Finding {
         validator: ValidatorId,
         obligation: Obligation,
     },
+    Equivocation {
+        validator: ValidatorId,
+        round: Round,
+        identity: EpochIdentity,
+    },
     /// A receipt for a miss that a recovery between the two may have voided.
     UndatedReceipt {
         validator: ValidatorId,
@@ -227,6 +232,13 @@ impl Finding {
                      {generation}. {contents}."
                 )
             }
+            Self::Equivocation { validator, round, identity } => format!(
+                "PROOF AGAINST {}: it signed two blocks for round {round} in epoch {} of generation {}. \
+                 That also happens if two processes use its key, or if `init` was repeated after a lost disk.",
+                format_validator(validator),
+                identity.epoch,
+                identity.generation
+            ),
             Self::BrokenReceipt { validator, obligation } => format!(
                 "PROOF AGAINST {}: it signed a receipt for {obligation}, which is certified as \
                  missing. An honest validator never does that, unless a `recover` before protocol \

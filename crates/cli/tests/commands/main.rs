@@ -1,6 +1,7 @@
 //! Runs the `proofledger` binary as its users do, with validators and agents as real processes.
 
 mod challenges;
+mod committee;
 mod customer;
 mod founding;
 mod harness;

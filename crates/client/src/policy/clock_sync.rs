@@ -102,6 +102,7 @@ impl ClockSync {
         }
         self.answers.retain(|answer| answer.1 != validator);
         self.answers.push((asked_at, validator));
+        self.answers.retain(|answer| view.committee().contains(answer.1));
         self.answers.sort_unstable_by_key(|&answer| Reverse(answer));
         let third_count = (1..=self.answers.len())
             .find(|&count| view.exceeds_one_third(self.answers[..count].iter().map(|it| it.1)));

@@ -89,7 +89,7 @@ impl Delivery {
     /// the last.
     pub fn is_network_failing(&self, view: &NetworkView) -> bool {
         let validators = view.committee().iter_validators();
-        self.attempts.len() == view.committee().size()
+        self.attempts.len() >= view.committee().size()
             || view.exceeds_one_third(validators.filter(|&validator| view.is_failing(validator)))
             || view.exceeds_one_third(self.iter_validators(AttemptState::Failed).skip(1))
     }

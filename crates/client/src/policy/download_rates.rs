@@ -6,6 +6,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use proofledger_types::{MAX_VALIDATORS, ValidatorId};
 
+use super::view::get_meter_index;
+
 /// A connection is busy for `WINDOW` after it has delivered this much within `WINDOW`.
 const BUSY_BYTES: usize = 16 << 10;
 const WINDOW: Duration = Duration::from_secs(2);
@@ -29,7 +31,7 @@ impl Default for DownloadRates {
 impl DownloadRates {
     /// A host with an unlimited link need not call this.
     pub fn record_bytes(&self, now: Duration, validator: ValidatorId, byte_count: usize) {
-        let mut meter = self.0[validator.to_usize()].lock();
+        let mut meter = self.0[get_meter_index(validator)].lock();
         if now >= meter.window_end {
             (meter.window_end, meter.byte_count) = (now + WINDOW, 0);
         }
@@ -40,15 +42,15 @@ impl DownloadRates {
     }
 
     pub fn record_answer(&self, now: Duration, validator: ValidatorId) {
-        self.0[validator.to_usize()].lock().answered_at = now;
+        self.0[get_meter_index(validator)].lock().answered_at = now;
     }
 
     /// Returns when anything last arrived from `validator`.
     pub fn get_answer_time(&self, validator: ValidatorId) -> Duration {
-        self.0[validator.to_usize()].lock().answered_at
+        self.0[get_meter_index(validator)].lock().answered_at
     }
 
     pub fn is_busy(&self, now: Duration, validator: ValidatorId) -> bool {
-        now < self.0[validator.to_usize()].lock().busy_until
+        now < self.0[get_meter_index(validator)].lock().busy_until
     }
 }

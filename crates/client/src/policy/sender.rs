@@ -385,7 +385,8 @@ impl Sender {
         context.view.download_rates.record_answer(context.now, source);
         let requested_at = self.load.take_probe(source);
         self.load.record_table(context.now, table.clone());
-        self.handle_report(context, source, Report::new(source, &table));
+        let index = context.view.epoch().find_index(source);
+        self.handle_report(context, source, Report::new(index, &table));
         if let Some(requested_at) = requested_at {
             self.copy_late_batches(context, source, (&table, requested_at));
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use proofledger_types::{
-    Chain, Checkpoint, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Roster, Round, Stake,
+    Chain, Checkpoint, Epoch, MAX_VALIDATORS, ProtocolConfig, QueueDelay, Roster, Round, Stake,
     UnsupportedVersion, ValidatorId,
 };
 use rand::{Rng, RngExt};
@@ -63,6 +63,8 @@ struct Latencies {
 #[derive(Clone)]
 pub struct NetworkView {
     pub chain: Arc<Chain>,
+    /// An epoch with the committee that the fields below describe. `chain` may know a later one.
+    epoch: Arc<Epoch>,
     pub timing: Timing,
     pub clock: ChainClock,
     pub session_count: u32,
@@ -86,7 +88,8 @@ pub struct NetworkView {
     backlog_times: Arc<[[AtomicU64; 2]; MAX_VALIDATORS]>,
     /// Shared with the clones.
     pub download_rates: Arc<DownloadRates>,
-    is_failing: [bool; MAX_VALIDATORS],
+    /// By identifier.
+    is_failing: Arc<Vec<bool>>,
     stake_orders: Arc<[Vec<ValidatorId>]>,
     jitter_seed: u64,
 }
@@ -94,12 +97,12 @@ pub struct NetworkView {
 impl NetworkView {
     pub fn new(chain: Arc<Chain>, rng: &mut impl Rng) -> Self {
         let timing = Timing::new(chain.latest_epoch().parameters());
-        let orders =
-            (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(chain.latest_epoch().roster(), rng));
-        let stake_orders: Arc<[_]> = orders.collect();
+        let epoch = chain.latest_epoch().clone();
+        let stake_orders = draw_stake_orders(epoch.roster(), rng);
         let jitter_seed = FixedState::default().hash_one(&stake_orders);
         Self {
             stake_orders,
+            epoch,
             chain,
             timing,
             clock: ChainClock::new(timing),
@@ -115,12 +118,27 @@ impl NetworkView {
             input_time: Arc::new(u64::MAX.into()),
             backlog_times: Arc::new(std::array::from_fn(|_| [u64::MAX; 2].map(AtomicU64::new))),
             download_rates: Arc::default(),
-            is_failing: [false; MAX_VALIDATORS],
+            is_failing: Arc::default(),
         }
     }
 
+    pub fn epoch(&self) -> &Arc<Epoch> {
+        &self.epoch
+    }
+
     pub fn committee(&self) -> &Roster {
-        self.chain.latest_epoch().roster()
+        self.epoch.roster()
+    }
+
+    /// Takes the latest committee of the chain, and returns an epoch with the previous one. A validator
+    /// that has left then counts as failing, and as no stake.
+    pub fn update_committee(&mut self, rng: &mut impl Rng) -> Arc<Epoch> {
+        let previous = std::mem::replace(&mut self.epoch, self.chain.latest_epoch().clone());
+        if !previous.has_committee_of(&self.epoch) {
+            self.stake_orders = draw_stake_orders(self.epoch.roster(), rng);
+            Arc::make_mut(&mut self.pings).retain(|entry| self.epoch.roster().contains(entry.1));
+        }
+        previous
     }
 
     pub fn config(&self) -> &ProtocolConfig {
@@ -157,13 +175,13 @@ impl NetworkView {
         oldest: Option<&Attempt>,
     ) {
         let time = oldest.map_or(u64::MAX, |attempt| attempt.sent_at.as_nanos() as u64);
-        self.backlog_times[validator.to_usize()][usize::from(expects_certified_receipt)]
+        self.backlog_times[get_meter_index(validator)][usize::from(expects_certified_receipt)]
             .store(time, Relaxed);
     }
 
     /// Returns how long the oldest proof for `validator` has waited in the host.
     pub(super) fn get_backlog_delay(&self, now: Duration, validator: ValidatorId) -> QueueDelay {
-        let [first, second] = &self.backlog_times[validator.to_usize()];
+        let [first, second] = &self.backlog_times[get_meter_index(validator)];
         let oldest = Duration::from_nanos(first.load(Relaxed).min(second.load(Relaxed)));
         QueueDelay::from_duration(self.get_input_time(now).saturating_sub(oldest))
     }
@@ -174,12 +192,15 @@ impl NetworkView {
     }
 
     pub fn record_ping(&mut self, validator: ValidatorId, round_trip_time: Duration) {
+        if !self.committee().contains(validator) {
+            return;
+        }
         let ping = self.get_ping(validator).unwrap_or(Duration::MAX).min(round_trip_time);
         let pings = Arc::make_mut(&mut self.pings);
         pings.retain(|entry| entry.1 != validator);
         pings.push((ping, validator));
         // This also sorts `pings`. A certified receipt takes about a round trip to a quorum.
-        let committee = self.chain.latest_epoch().roster();
+        let committee = self.epoch.roster();
         let quorum_ping = committee.find_threshold(pings, Roster::is_quorum);
         // In a sample, a few faulty validators can be the slowest, so their influence is bounded.
         let sampled_ping = pings[(pings.len() - 1) * 2 / 3].0.min(MIN_TIMEOUT);
@@ -231,12 +252,15 @@ impl NetworkView {
     }
 
     pub fn is_failing(&self, validator: ValidatorId) -> bool {
-        self.is_failing[validator.to_usize()]
+        self.is_failing.get(validator.to_usize()) == Some(&true)
+            || !self.committee().contains(validator)
     }
 
     /// Returns whether the flag changed.
     pub fn set_failing(&mut self, validator: ValidatorId, is_failing: bool) -> bool {
-        std::mem::replace(&mut self.is_failing[validator.to_usize()], is_failing) != is_failing
+        let flags = Arc::make_mut(&mut self.is_failing);
+        flags.resize(flags.len().max(validator.to_usize() + 1), false);
+        std::mem::replace(&mut flags[validator.to_usize()], is_failing) != is_failing
     }
 
     /// Returns all validators in a stake-weighted random order that `salt` selects.
@@ -298,6 +322,16 @@ impl NetworkView {
         }
         targets
     }
+}
+
+/// Returns the entry of `validator` in a table of [`MAX_VALIDATORS`] estimates. After that many have
+/// joined, two members can share one, which affects only the choice of a validator.
+pub(super) fn get_meter_index(validator: ValidatorId) -> usize {
+    validator.to_usize() % MAX_VALIDATORS
+}
+
+fn draw_stake_orders(committee: &Roster, rng: &mut impl Rng) -> Arc<[Vec<ValidatorId>]> {
+    (0..STAKE_ORDER_COUNT).map(|_| shuffle_by_stake(committee, rng)).collect()
 }
 
 /// Weighted, because Byzantine validators with less than 1/3 of stake can be the most numerous.

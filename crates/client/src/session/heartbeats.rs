@@ -29,17 +29,9 @@ struct State {
     schedule: HeartbeatSchedule,
 }
 
+#[derive(Default)]
 pub(crate) struct Heartbeats {
     state: Mutex<State>,
-    /// Held during each request to a validator, so that none overtakes the last heartbeat.
-    request_locks: Box<[tokio::sync::Mutex<()>]>,
-}
-
-impl Heartbeats {
-    pub fn new(validator_count: usize) -> Self {
-        let request_locks = (0..validator_count).map(|_| Default::default()).collect();
-        Self { state: Mutex::default(), request_locks }
-    }
 }
 
 impl Driver {
@@ -107,7 +99,7 @@ impl Shared {
 
     /// Repeats `request` with the credentials that `validator` says it lacks.
     async fn send_heartbeat(&self, validator: ValidatorId, request: &HeartbeatRequest) {
-        let _guard = self.heartbeats.request_locks[validator.to_usize()].lock().await;
+        let _guard = self.get_link(validator).heartbeat_lock.lock().await;
         let (endpoint, provider_count) =
             (&self.get_link(validator).endpoint, request.providers.len());
         let max_bytes = 1024 + provider_count * size_of::<ProviderId>();

@@ -18,6 +18,7 @@ mod overload;
 mod pause;
 mod periods;
 mod postponement;
+mod proposals;
 mod provider_limit;
 mod randomized;
 mod records;

@@ -52,8 +52,8 @@ impl Cluster {
 
     fn record_period(&self, bundle: &BundleFile, index: u16, period: Period) {
         let path = bundle.get_path().with_file_name(format!("{index}.period"));
-        let mut writer = VotedPeriodWriter::new(path, derive_key(index), to_id(index.into()));
-        writer.record_vote(self.chain.identity(), &build_checkpoint(period), true).unwrap();
+        let mut writer = VotedPeriodWriter::new(path, derive_key(index));
+        writer.record_vote(self.chain.genesis_epoch(), &build_checkpoint(period), true).unwrap();
     }
 }
 
@@ -123,9 +123,9 @@ fn record_never_goes_back_and_its_copy_is_no_record() {
     let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
     let path = directory.path().join("key.period");
     let record_vote = |period, is_current| {
-        let mut writer = VotedPeriodWriter::new(path.clone(), derive_key(0), to_id(0));
+        let mut writer = VotedPeriodWriter::new(path.clone(), derive_key(0));
         let checkpoint = build_checkpoint(period);
-        writer.record_vote(cluster.chain.identity(), &checkpoint, is_current).unwrap();
+        writer.record_vote(cluster.chain.genesis_epoch(), &checkpoint, is_current).unwrap();
         read_voted_period(&path).map(|statement| statement.position.period)
     };
     assert_eq!(record_vote(3, false), None);

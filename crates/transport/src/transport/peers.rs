@@ -13,7 +13,7 @@ use crate::LinkConditions;
 use crate::instance::InstanceHistory;
 
 /// Names the node itself in the table, whether or not it has an identifier yet.
-pub(crate) const OWN_ID: ValidatorId = ValidatorId(u16::MAX);
+pub(crate) const OWN_ID: ValidatorId = ValidatorId::NONE;
 
 /// A node that may connect.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -121,6 +121,10 @@ impl Transport {
         if !self.list_dialed_peers().contains(&OWN_ID) {
             self.finish_probe(self.next_maintenance_at);
         }
+    }
+
+    pub fn own_key(&self) -> PublicKey {
+        self.tls.own_key()
     }
 
     fn replace_entry(&mut self, peer: ValidatorId, entry: Option<PeerEntry>) {

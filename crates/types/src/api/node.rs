@@ -24,6 +24,40 @@ pub enum NodePhase {
     Isolated,
     /// It accepts submissions.
     Ready,
+    /// It is no member of the committee, and accepts no submission.
+    Standby,
+}
+
+/// What a node is to the latest committee that it knows.
+#[apply(wire_type)]
+#[derive(Copy, Default, derive_more::Display)]
+#[serde(rename_all = "snake_case")]
+pub enum Membership {
+    #[default]
+    #[display("a member of the committee")]
+    Member,
+    #[display(
+        "in no committee and no pending proposal; validators refuse it until a proposal lists its key"
+    )]
+    Unlisted,
+    #[display(
+        "a candidate without a data directory from `proofledger init`, so it never becomes ready"
+    )]
+    UninitializedCandidate,
+    #[display("a candidate without published addresses; run `proofledger validator set-address`")]
+    CandidateWithoutAddress,
+    #[display("a candidate that is catching up, or lacks connections to the proposed committee")]
+    Candidate,
+    #[display("a candidate that is ready to join")]
+    ReadyCandidate,
+    #[display(
+        "removed from the committee; it serves its state until the new one has certified a checkpoint"
+    )]
+    Leaving,
+    #[display("removed from the committee and no longer needed; stop it and destroy its key")]
+    Left,
+    #[display("an observer")]
+    Observer,
 }
 
 impl NodePhase {
@@ -90,6 +124,10 @@ pub struct ConsensusStatus {
     #[borsh(skip)]
     #[serde(default)]
     pub heartbeats: HeartbeatStatus,
+    /// Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub membership: Membership,
     /// For the load table. The ledger's status has it too, so it is not encoded here.
     #[borsh(skip)]
     #[serde(skip)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use proofledger_ledger::{ItemCheck, Ledger};
 use proofledger_types::api::{ItemResult, Rejection, SubmitResponse};
-use proofledger_types::{CertifiedReceipt, Receipt, Submission, SubmissionBody};
+use proofledger_types::{CertifiedReceipt, Obligation, Receipt, Submission, SubmissionBody};
 
 use super::{Admission, reject, withhold_rejection};
 use crate::mempool::{Batch, Priority};
@@ -118,12 +118,21 @@ impl Admission {
             }
         }
         drop(ledger);
-        let receipt = (!obligations.is_empty()).then(|| {
-            // A receipt names its epoch, and `self.epoch` is only the one in which the process started.
-            let epoch = self.ledger.read().epoch().clone();
-            Receipt::sign(&epoch, self.own_index, &self.signing_key, obligations)
-        });
+        let receipt = (!obligations.is_empty()).then(|| self.sign_receipt(obligations)).flatten();
+        if receipt.is_none() {
+            let unsigned = results.iter_mut().filter(|result| **result == ItemResult::Receipted);
+            unsigned
+                .for_each(|result| *result = ItemResult::Rejected { reason: Rejection::NotReady });
+        }
         SubmitResponse { results, receipt }
+    }
+
+    /// Returns `None` if the validator is no member of the epoch that the receipt would name.
+    fn sign_receipt(&self, obligations: Vec<Obligation>) -> Option<Receipt> {
+        // `self.epoch` is only the one in which the process started.
+        let epoch = self.ledger.read().epoch().clone();
+        let own_index = epoch.find_validator(&self.signing_key.public_key())?;
+        Some(Receipt::sign(&epoch, own_index, &self.signing_key, obligations))
     }
 }
 

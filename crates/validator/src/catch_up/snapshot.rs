@@ -115,6 +115,7 @@ impl SnapshotFetch {
         (certified.checkpoint.commit_index > commit_index).then_some(())?;
         (certified.checkpoint.snapshot == Some(summarize_segments(&listed))).then_some(())?;
         (Some(certified.checkpoint.commit_index) >= self.min_commit_index).then_some(())?;
+        chain.check_current_committee(&certified.checkpoint).ok()?;
         // Only the latest generation is served, and it begins with the snapshot of its manifest.
         let incarnation = chain.latest_epoch().epoch_identity().get_incarnation();
         (certified.checkpoint.get_incarnation() == incarnation).then_some(())?;

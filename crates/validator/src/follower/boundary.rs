@@ -134,6 +134,7 @@ impl Follower {
         if unknown.iter().any(|handover| handover.get_restart().is_some()) {
             self.core.catch_up.forget_network_state();
         }
+        self.core.update_serving_epoch(&self.config, now);
         for handover in unknown {
             self.append_to_log(LogCommand::SaveHandover(Arc::new(handover.clone())), 0);
         }

@@ -91,23 +91,29 @@ impl Follower {
         peer: ValidatorId,
         response: CatchUpResponse,
     ) {
-        let Some(peer) = self.core.epoch.find_index(peer) else { return };
+        let EpochCore { epoch, serving_epoch, assembler, catch_up, .. } = &mut self.core;
         match response {
             CatchUpResponse::Fragments(response) => {
-                self.core.assembler.handle_response(now, peer, response)
+                if let Some(index) = epoch.find_index(peer) {
+                    assembler.handle_response(now, index, response);
+                }
             }
-            _ => self.core.catch_up.handle_response(now, peer, response),
+            _ if let Some(index) = serving_epoch.find_index(peer) => {
+                catch_up.handle_response(now, index, response)
+            }
+            _ => {}
         }
     }
 
     pub fn send_catch_up_requests(&mut self, now: Duration) {
         let (indexes, is_behind) =
             (self.get_local_indexes(), self.is_dag_behind() || self.is_superseded());
-        let needs_snapshot = !self.is_live();
+        let needs_snapshot = !self.is_live() || self.is_committee_gone();
         for (peer, request) in
             self.core.catch_up.plan_requests(now, indexes, is_behind, needs_snapshot)
         {
-            self.send_message(peer, PeerMessage::CatchUpRequest(request));
+            let peer = self.core.serving_epoch.get_id(peer);
+            self.send_to_peer(peer, PeerMessage::CatchUpRequest(request));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::peer_budget::PeerBudgets;
 use crate::streams::{Assembler, PayloadOrder, RecentPayloads};
 use crate::{BlockVote, FatalError, FollowerConfig};
 
-/// Every [`ValidatorIndex`] in it is one of `epoch`.
+/// Apart from `catch_up`, every [`ValidatorIndex`] in it is one of `epoch`.
 pub(super) struct EpochCore {
     pub epoch: Arc<Epoch>,
     pub own_index: Option<ValidatorIndex>,
@@ -25,7 +25,10 @@ pub(super) struct EpochCore {
     pub order: PayloadOrder,
     pub assembler: Assembler,
     pub recent_payloads: RecentPayloads,
+    /// Its peers are the members of `serving_epoch`, by their indexes in that epoch.
     pub catch_up: CatchUp,
+    /// `epoch`, or the latest known one if that has another committee.
+    pub serving_epoch: Arc<Epoch>,
     pub boundary: Boundary,
     pub restart_votes: RestartVotes,
     /// This validator, and those that have sent a message in the generation of `epoch`.
@@ -51,6 +54,8 @@ impl EpochCore {
             own_index,
             leader_timeout: config.leader_timeout,
         };
+        let latest = config.chain.latest_epoch();
+        let serving_epoch = if latest.has_committee_of(&epoch) { &epoch } else { latest }.clone();
         let new_votes =
             blocks.iter().flat_map(|logged| extract_votes(&logged.block, epoch.config())).collect();
         Ok(Self {
@@ -60,7 +65,13 @@ impl EpochCore {
             order: PayloadOrder::new(&epoch),
             assembler: Assembler::new(epoch.clone(), own_index.unwrap_or_default()),
             recent_payloads: RecentPayloads::default(),
-            catch_up: CatchUp::new(config, epoch.clone(), own_index, now),
+            catch_up: CatchUp::new(
+                config,
+                serving_epoch.clone(),
+                config.find_member(&serving_epoch),
+                now,
+            ),
+            serving_epoch,
             boundary: Boundary::default(),
             restart_votes: RestartVotes::default(),
             generation_tally: StakeTally::from_validators(epoch.committee(), own_index),
@@ -82,6 +93,21 @@ impl EpochCore {
         self.catch_up.inherit_backfill(previous.catch_up);
     }
 
+    /// Makes catch-up start over with the latest known committee, if that is another one.
+    pub fn update_serving_epoch(&mut self, config: &FollowerConfig, now: Duration) {
+        let latest = config.chain.latest_epoch();
+        if latest.has_committee_of(&self.serving_epoch) {
+            return;
+        }
+        let catch_up = CatchUp::new(config, latest.clone(), config.find_member(latest), now);
+        let previous = std::mem::replace(&mut self.catch_up, catch_up);
+        self.catch_up.inherit_backfill(previous);
+        for index in self.connected.iter().filter_map(|&peer| latest.find_index(peer)) {
+            self.catch_up.set_connected(index, true);
+        }
+        self.serving_epoch = latest.clone();
+    }
+
     pub fn set_connected(&mut self, peer: ValidatorId, is_connected: bool) {
         match is_connected {
             true => self.connected.insert(peer),
@@ -89,8 +115,10 @@ impl EpochCore {
         };
         self.budgets.clear_queues(peer);
         self.boundary.forget_peer(peer);
-        if let Some(index) = self.epoch.find_index(peer) {
+        if let Some(index) = self.serving_epoch.find_index(peer) {
             self.catch_up.set_connected(index, is_connected);
+        }
+        if let Some(index) = self.epoch.find_index(peer) {
             self.assembler.set_connected(index, is_connected);
         }
     }

@@ -39,6 +39,10 @@ impl Follower {
             || self.core.connected.contains(&self.core.epoch.get_id(validator))
     }
 
+    pub fn is_peer_connected(&self, peer: ValidatorId) -> bool {
+        self.core.connected.contains(&peer)
+    }
+
     pub fn has_connected_quorum(&self) -> bool {
         self.epoch().committee().is_quorum(self.sum_stake(|validator| self.is_connected(validator)))
     }
@@ -69,6 +73,7 @@ impl Follower {
         match message {
             PeerMessage::Consensus(Message::FetchResponse(_))
             | PeerMessage::RecoveryAnswer(_)
+            | PeerMessage::AddressRecords(_)
             | PeerMessage::Handovers(_) => {
                 self.charge_answer(to, cost::count_bytes(&message));
             }

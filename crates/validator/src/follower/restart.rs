@@ -15,7 +15,7 @@ use super::Follower;
 use crate::{EpochTag, FatalError, HandoverRequest, PeerMessage};
 
 /// The most handovers in one message. They fit in it with the largest committee.
-pub(super) const MAX_HANDOVER_COUNT: usize = 64;
+pub(crate) const MAX_HANDOVER_COUNT: usize = 64;
 
 /// The manifest that this node has applied, and the votes for any, in the epoch that they close.
 #[derive(Default)]
@@ -102,10 +102,12 @@ impl Follower {
             PeerMessage::HandoverRequest(_)
             | PeerMessage::Handovers(_)
             | PeerMessage::RestartVote { .. }
+            | PeerMessage::AddressRequest
+            | PeerMessage::AddressRecords(_)
             | PeerMessage::CatchUpRequest(_) => false,
             // Stored data is valid in any epoch, but another generation has another history.
             PeerMessage::CatchUpResponse(_) => epoch.generation != self.get_min_generation(),
-            _ => epoch != self.get_epoch_tag() || !self.is_live(),
+            _ => epoch != self.get_epoch_tag() || !self.is_live() || self.is_committee_replaced(),
         }
     }
 

@@ -76,7 +76,7 @@ impl Author {
         let executor = Executor::new(epoch.clone(), registry);
         let (ledger, signing_key) = (executor.ledger(), derive_keys(OWN_INDEX).signing_key);
         Self {
-            admission: Admission::new(epoch.clone(), OWN_INDEX, signing_key, ledger.clone()),
+            admission: Admission::new(epoch.clone(), signing_key, ledger.clone()),
             mempool: Mempool::new(epoch.clone(), OWN_INDEX, ledger.clone()),
             epoch,
             now: Duration::ZERO,

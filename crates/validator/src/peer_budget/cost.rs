@@ -66,6 +66,8 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
         PeerMessage::ClosingVote(_) | PeerMessage::RestartVote { .. } => PAIRING_COST + field_cost,
         PeerMessage::OverdueVotes(votes) => votes.len() as Cost * PAIRING_COST + field_cost,
         PeerMessage::Handovers(handovers) => handovers.len() as Cost * PAIRING_COST + field_cost,
+        PeerMessage::AddressRecords(records) => records.len() as Cost * SIGNATURE_COST + field_cost,
+        PeerMessage::Readiness(_) => LOOKUP_COST,
         PeerMessage::RecoveryAnswer(_) => SIGNATURE_COST + field_cost,
         PeerMessage::Consensus(Message::FetchResponse(envelopes)) => {
             let mut is_verified = build_repetition_filter();
@@ -100,6 +102,7 @@ pub(super) fn estimate_message(message: &PeerMessage, byte_count: usize) -> Cost
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_),
         )
         | PeerMessage::RecoveryQuery
+        | PeerMessage::AddressRequest
         | PeerMessage::HandoverRequest(_)
         | PeerMessage::CatchUpRequest(_) => field_cost,
     };
@@ -113,6 +116,7 @@ pub(super) fn is_request(message: &PeerMessage) -> bool {
         PeerMessage::Consensus(
             Message::FetchRequest(_) | Message::HistoryRequest { .. } | Message::ProbeRequest(_)
         ) | PeerMessage::RecoveryQuery
+            | PeerMessage::AddressRequest
             | PeerMessage::HandoverRequest(_)
             | PeerMessage::CatchUpRequest(_)
     )

@@ -30,6 +30,7 @@ impl<Ticket> Proposer<Ticket> {
 
     /// Returns the payload of the own block at `round`.
     fn build_payload(&mut self, follower: &Follower, now: Duration, round: Round) -> Vec<u8> {
+        let ready_candidates = self.list_ready_candidates(follower, now);
         let is_withheld = self.must_withhold_support(follower, round);
         let (epoch, mut header) = (&self.epoch, self.outbox.take_header(round));
         header.announce_version(self.config.max_protocol_version, epoch.config());
@@ -38,6 +39,7 @@ impl<Ticket> Proposer<Ticket> {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }
         header.is_pause_requested = self.is_pause_requested();
+        header.ready_candidates = ready_candidates;
         let mut payload = header.encode(epoch.config());
         // A block after the close is never ordered. It only helps the peers to decide the closing leader.
         if !follower.is_closed() {

@@ -58,6 +58,7 @@ impl VoteOutbox {
                 self.certificate.take_if(|(certificate, _)| certificate.index <= index);
             }
             EvaluatorReport::Certified(_)
+            | EvaluatorReport::Proposal(_)
             | EvaluatorReport::Handover(_)
             | EvaluatorReport::Snapshot(_)
             | EvaluatorReport::PromisesChecked(_)

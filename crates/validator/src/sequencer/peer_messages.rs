@@ -17,6 +17,7 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.budgets_mut().charge_input(peer, cost::CONNECTION_COST);
         self.set_connected(now, peer, true);
         self.send_initial_messages(now, peer);
+        self.follower.send_address_records(peer);
     }
 
     pub fn handle_disconnected(&mut self, now: Duration, peer: ValidatorId) {
@@ -147,8 +148,14 @@ impl<Ticket> Sequencer<Ticket> {
             PeerMessage::CatchUpResponse(response) => {
                 follower.handle_catch_up_response(now, from, response)
             }
+            PeerMessage::AddressRequest => follower.send_address_records(from),
+            PeerMessage::AddressRecords(records) => follower.handle_address_records(&records),
             _ if let Some(index) = follower.epoch().find_index(from) => {
                 self.route_member_message(now, index, message)
+            }
+            PeerMessage::Consensus(message) => follower.answer_consensus_request(from, message),
+            PeerMessage::Readiness(commit_index) if let Some(proposer) = proposer => {
+                proposer.handle_readiness(follower, now, from, commit_index);
             }
             _ => {}
         }

@@ -34,6 +34,7 @@ impl<Ticket> Sequencer<Ticket> {
             stall_delay: self.stall_delay,
             promise_delay: self.promise_delay,
             heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
+            membership: self.membership,
             period_deadline_round: follower.deadline_clock().period_deadline,
             is_history_confirmed: follower.is_history_confirmed(),
             recovery_wait: follower
@@ -87,10 +88,15 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn update_status(&mut self, now: Duration) {
-        let was_ready = self.phase == NodePhase::Ready;
+        let is_current = |phase| matches!(phase, NodePhase::Ready | NodePhase::Standby);
+        let was_current = is_current(self.phase);
         self.update_phase(now);
-        if self.phase == NodePhase::Ready {
-            self.follower.sync_replayed_history(was_ready);
+        if is_current(self.phase) {
+            self.follower.sync_replayed_history(was_current);
+        }
+        let membership = self.find_membership();
+        if std::mem::replace(&mut self.membership, membership) != membership {
+            info!("this node is {membership}");
         }
         self.update_stall_delay(now);
         let proposer = self.proposer.as_ref();
@@ -108,11 +114,12 @@ impl<Ticket> Sequencer<Ticket> {
 
     pub(super) fn update_phase(&mut self, now: Duration) {
         let is_catching_up = self.follower.update_catch_up_target();
+        let phase_without_proposer = self.get_follower_phase(now);
         let proposer_phase = self.proposer.as_mut().map(|proposer| {
             proposer.update_lag(&self.follower, now);
             proposer.get_phase(now)
         });
-        let phase = match proposer_phase.unwrap_or(NodePhase::Ready) {
+        let phase = match proposer_phase.unwrap_or(phase_without_proposer) {
             _ if self.follower.has_applied_manifest() => NodePhase::Starting,
             _ if is_catching_up || self.follower.is_stopping() || !self.follower.is_live() => {
                 NodePhase::CatchingUp

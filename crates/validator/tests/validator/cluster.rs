@@ -63,7 +63,6 @@ impl Network {
     fn start_validator(&self, index: usize, snapshot_threshold_commits: u64) -> Validator {
         let config = Config {
             chain: self.chain.clone(),
-            own_id: ValidatorId(index as u16),
             keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(100),
             snapshot_threshold_commits,

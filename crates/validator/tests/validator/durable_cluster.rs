@@ -142,7 +142,6 @@ impl Cluster {
     pub fn build_config(&self, index: usize) -> Config {
         Config {
             chain: Arc::new(self.chain.clone_at_genesis()),
-            own_id: to_id(index),
             keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(250),
             snapshot_threshold_commits: self.snapshot_threshold_commits,
@@ -160,7 +159,7 @@ impl Cluster {
         };
         let registry = self.registry.clone();
         let (mut sequencer, evaluator) = if self.keyless_index == Some(index) {
-            let config = FollowerConfig { member: None, ..config.to_follower_config() };
+            let config = FollowerConfig { public_key: None, ..config.to_follower_config() };
             restore_follower(config, registry, &*storage, self.now, handle_effect)?
         } else {
             restore(config, registry, &*storage, self.now, handle_effect)?

@@ -78,7 +78,7 @@ fn witness_forwards_the_proofs_beside_a_forged_one_without_it() {
     let (chain, executor) = start_executor();
     let (epoch, index) = (chain.genesis_epoch().clone(), ValidatorIndex(0));
     let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(index)).signing_key;
-    let admission = Admission::new(epoch, index, key, executor.ledger().clone());
+    let admission = Admission::new(epoch, key, executor.ledger().clone());
     let pending = admission.find_pending(&build_fragment(build_proofs(&chain, 0, &[0, 1, 2], 1)));
     let expected = admission.find_pending(&build_fragment(build_proofs(&chain, 0, &[0, 2], 1)));
     assert_eq!(pending.batches.len(), 1);

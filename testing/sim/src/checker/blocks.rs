@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockRef};
-use proofledger_types::{Digest, Epoch, EpochIndex, Roster, Round, StakeTally, ValidatorId};
+use proofledger_types::{Chain, Digest, Epoch, EpochIndex, Round, StakeTally, ValidatorId};
 
 use crate::violation::Checked;
 use crate::{Counter, Counters, Schedule};
@@ -62,16 +62,15 @@ impl BlockChecker {
     pub fn check_sent_block(
         &mut self,
         schedule: &Schedule,
-        committee: &Roster,
-        epoch: EpochIndex,
+        epoch: &Epoch,
         block: &Block,
         counters: &mut Counters,
     ) -> Checked {
-        let BlockRef { round, author, digest } = block.reference();
-        match self.sent_blocks.get(&(ValidatorId(author.0), epoch, round)) {
-            Some(earlier)
-                if earlier.digest == digest || !schedule.is_honest(ValidatorId(author.0)) =>
-            {
+        let (BlockRef { round, author, digest }, committee) = (block.reference(), epoch.roster());
+        let get_id = |index| epoch.get_id(index);
+        let (author, epoch) = (get_id(author), epoch.index());
+        match self.sent_blocks.get(&(author, epoch, round)) {
+            Some(earlier) if earlier.digest == digest || !schedule.is_honest(author) => {
                 return Ok(());
             }
             Some(earlier) => {
@@ -84,17 +83,17 @@ impl BlockChecker {
             }
             None => {}
         }
-        let citing_authors = StakeTally::from_validators(committee, [ValidatorId(author.0)]);
-        self.sent_blocks.entry((ValidatorId(author.0), epoch, round)).or_insert(SentBlock {
+        let citing_authors = StakeTally::from_validators(committee, [author]);
+        self.sent_blocks.entry((author, epoch, round)).or_insert(SentBlock {
             digest,
             citing_authors,
             is_unrecoverable: false,
         });
         for (parent_round, parent_author) in block.iter_parent_positions() {
             if let Some(parent) =
-                self.sent_blocks.get_mut(&(ValidatorId(parent_author.0), epoch, parent_round))
+                self.sent_blocks.get_mut(&(get_id(parent_author), epoch, parent_round))
             {
-                parent.citing_authors.insert(committee, ValidatorId(author.0));
+                parent.citing_authors.insert(committee, author);
             }
         }
         Ok(())
@@ -104,19 +103,18 @@ impl BlockChecker {
     /// other validator cites one block per position, so any more are needed by nobody.
     pub fn check_uncited_block(
         &mut self,
-        committee: &Roster,
         validator: ValidatorId,
-        epoch: EpochIndex,
+        epoch: &Epoch,
         BlockRef { round, author, digest }: BlockRef,
     ) -> Checked {
         let digests = self
             .uncited_blocks
-            .entry((validator, epoch, round, ValidatorId(author.0)))
+            .entry((validator, epoch.index(), round, epoch.get_id(author)))
             .or_default();
         digests.insert(digest);
         ensure!(
             Memory,
-            digests.len() <= committee.size(),
+            digests.len() <= epoch.roster().size(),
             "validator {validator} accepted {} blocks by author {author} for round {round}",
             digests.len()
         );
@@ -129,11 +127,14 @@ impl BlockChecker {
         self.uncited_blocks.retain(|&(_, epoch, ..), _| epoch <= last_epoch);
     }
 
-    pub fn record_rollback(&mut self, committee: &Roster, validator: ValidatorId) {
+    pub fn record_rollback(&mut self, chain: &Chain, validator: ValidatorId) {
         let newest_first =
             self.sent_blocks.iter_mut().filter(|((author, ..), _)| *author == validator).rev();
         newest_first
-            .take_while(|(_, block)| !committee.is_quorum(block.citing_authors.stake()))
+            .take_while(|((_, epoch, _), block)| {
+                let epoch = chain.get_epoch(*epoch).unwrap_or(chain.latest_epoch());
+                !epoch.roster().is_quorum(block.citing_authors.stake())
+            })
             .for_each(|(_, block)| block.is_unrecoverable = true);
     }
 }

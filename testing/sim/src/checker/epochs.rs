@@ -19,8 +19,11 @@ impl Checker<'_> {
             "a validator stored {handover:?}, expected the next epoch {expected:?}"
         );
         if known.is_none() {
+            let previous = self.chain.latest_epoch().clone();
             let result = self.chain.add_handover(handover);
             ensure!(Epoch, result.is_ok(), "a validator stored {handover:?}: {result:?}");
+            let is_change = !self.chain.latest_epoch().has_committee_of(&previous);
+            self.report.counters.add(Counter::CommitteeChanges, is_change.into());
             self.ledger.start_epoch(self.chain.latest_epoch().clone());
             self.save_state();
             self.report.counters.add(Counter::Handovers, 1);

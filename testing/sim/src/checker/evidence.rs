@@ -98,7 +98,7 @@ impl EvidenceChecker {
         let (seed, validator_count) = (TestnetSeed(schedule.seed), schedule.stakes.len());
         let derive_key =
             |index| seed.derive_provider_seed(ProviderId(index)).to_signing_key().public_key();
-        let validators = chain.genesis_epoch().roster().iter_validators();
+        let validators = schedule.iter_hosts();
         Self {
             seed,
             provider_keys: (0..=schedule.load.provider_count).map(derive_key).collect(),
@@ -230,7 +230,7 @@ impl EvidenceChecker {
         if was_certifiable || !is_certifiable(&promised.signers) {
             return Ok(());
         }
-        let is_hostile = self.unreliable.contains(&ValidatorId(fragment.author.0));
+        let is_hostile = self.unreliable.contains(&epoch.get_id(fragment.author));
         let counter = if is_hostile { Counter::HostilePromises } else { Counter::HonestPromises };
         counters.add(counter, promised.obligations.len() as u64);
         let claim = Claim::Certified(promised.header);
@@ -402,7 +402,8 @@ impl EvidenceChecker {
             Claim::Admitted(Admitted { validator, own_round, start_count, .. }) => {
                 let is_bound = own_round + close.margin_rounds < close.closed_round
                     && close.start_counts[validator.to_usize()] == start_count;
-                let has_cleared = close.cleared_rounds[validator.to_usize()] >= close.closed_round;
+                let has_cleared =
+                    close.cleared_rounds.get(validator.to_usize()) >= Some(&close.closed_round);
                 ensure!(Admission, !(is_bound && has_cleared), "{}", message());
             }
         }

@@ -89,7 +89,8 @@ impl ReferenceOrder {
         let committee = epoch.roster();
         if self.epoch.replace(epoch.index()) != Some(epoch.index()) {
             self.leader_round = epoch.descriptor().first_round - 1;
-            self.cleared_rounds = vec![Round(0); committee.size()];
+            let max_id = committee.iter_validators().max().expect("a committee is not empty");
+            self.cleared_rounds = vec![Round(0); max_id.to_usize() + 1];
             (self.entries, self.pause_requests) = Default::default();
         }
         let headers = commit.blocks.iter().map(|block| (block, read_stream_header(epoch, block)));
@@ -120,17 +121,16 @@ impl ReferenceOrder {
     }
 
     fn add_block(&mut self, epoch: &Epoch, block: &Block, header: &StreamHeader) {
-        let (round, author) = (block.round(), block.author());
+        let (round, author) = (block.round(), epoch.get_id(block.author()));
         let cleared_round = &mut self.cleared_rounds[author.to_usize()];
         *cleared_round = header.cleared_round.max(*cleared_round);
-        if self.pause_requests.get(&ValidatorId(author.0)).is_none_or(|&(latest, _)| latest < round)
-        {
+        if self.pause_requests.get(&author).is_none_or(|&(latest, _)| latest < round) {
             let own_header = split_payload(block.payload(), epoch.config());
             let is_requested = own_header.is_some_and(|(own, _)| own.is_pause_requested);
-            self.pause_requests.insert(ValidatorId(author.0), (round, is_requested));
+            self.pause_requests.insert(author, (round, is_requested));
         }
         if round + epoch.config().payload_lifetime_rounds >= self.leader_round {
-            let entry = self.entries.entry((round, ValidatorId(author.0))).or_default();
+            let entry = self.entries.entry((round, author)).or_default();
             if entry.block_count == 0 {
                 entry.list.clone_from(&header.fragments);
             }
@@ -144,18 +144,17 @@ impl ReferenceOrder {
             if entry.list.is_empty() {
                 continue;
             }
+            let author = epoch.find_index(author).expect("an author is a member");
             let has_vote = |votes: &Bitmap, parent_round: Round| {
                 votes.contains(author.to_usize())
-                    && block
-                        .iter_parent_positions()
-                        .any(|parent| parent == (parent_round, ValidatorIndex(author.0)))
+                    && block.iter_parent_positions().any(|parent| parent == (parent_round, author))
             };
             let holds_ancestor = has_vote(&header.held_parents, round)
                 || has_vote(&header.held_predecessors, round + 1);
             let holds_committed = (header.held_committed.iter())
                 .any(|(voted, authors)| *voted == round && authors.contains(author.to_usize()));
             if holds_committed || (holds_ancestor && entry.block_count == 1 && round > floor) {
-                entry.voters.insert(ValidatorId(block.author().0));
+                entry.voters.insert(epoch.get_id(block.author()));
             }
         }
     }
@@ -163,7 +162,10 @@ impl ReferenceOrder {
     fn order_entries(&mut self, epoch: &Epoch) -> Checked<Vec<Arc<Fragment>>> {
         let (committee, mut fragments) = (epoch.roster(), Vec::new());
         let lifetime_rounds = epoch.config().payload_lifetime_rounds;
-        for (&(round, author), entry) in &mut self.entries {
+        // The order is that of the indexes.
+        let mut entries = Vec::from_iter(&mut self.entries);
+        entries.sort_by_key(|&(&(round, author), _)| (round, epoch.find_index(author)));
+        for (&(round, author), entry) in entries {
             if entry.list.is_empty() || !committee.is_quorum(sum_stake(epoch, entry.voters.clone()))
             {
                 continue;
@@ -172,8 +174,8 @@ impl ReferenceOrder {
                 let honest = BTreeSet::from_iter(entry.voters.difference(&self.byzantine).copied());
                 let held = self.logged.get(&listed.digest).filter(|(fragment, holders)| {
                     honest.is_subset(holders)
-                        && (fragment.reference(), fragment.author)
-                            == (listed, ValidatorIndex(author.0))
+                        && (fragment.reference(), Some(fragment.author))
+                            == (listed, epoch.find_index(author))
                         && fragment.epoch == FragmentEpoch::new(epoch)
                         && (fragment.round..=fragment.round + lifetime_rounds).contains(&round)
                 });

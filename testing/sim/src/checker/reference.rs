@@ -2,6 +2,7 @@
 //! the agreed order, and compares each checkpoint record with them.
 
 mod challenges;
+mod committees;
 mod details;
 mod events;
 mod lifecycle;
@@ -22,6 +23,7 @@ use proofledger_ledger::split_payload;
 use proofledger_types::*;
 
 use self::challenges::Challenge;
+use self::committees::Committees;
 use self::lifecycle::Lifecycle;
 use self::market::Slot;
 use self::overload::Overload;
@@ -94,6 +96,7 @@ pub struct ReferenceLedger {
     pub used_operations: BTreeMap<u64, MarketOperation>,
     pub upgrades: Upgrades,
     event_log: events::EventLog,
+    pub committees: Committees,
 }
 
 impl ReferenceLedger {
@@ -134,6 +137,7 @@ impl ReferenceLedger {
             effective_items: Default::default(),
             upgrades: Upgrades::default(),
             event_log: events::EventLog::new(registry),
+            committees: Committees::default(),
             epoch: chain.genesis_epoch().clone(),
             chain,
         };
@@ -279,13 +283,13 @@ impl ReferenceLedger {
         let mut groups = Vec::new();
         for block in &commit.blocks {
             if self.apply_block(commit, block).is_none() {
-                self.announcements.record_offense(ValidatorId(block.author().0), leader_round);
+                self.announcements.record_offense(self.epoch.get_id(block.author()), leader_round);
             }
         }
         for fragment in &payload.fragments {
             let submissions = self.authenticate_fragment(fragment);
             if submissions.is_none() {
-                self.announcements.record_offense(ValidatorId(fragment.author.0), leader_round);
+                self.announcements.record_offense(self.epoch.get_id(fragment.author), leader_round);
             }
             groups.push((submissions, fragment.is_delayed));
         }
@@ -314,7 +318,7 @@ impl ReferenceLedger {
                 !self.announcements.add_certificate(
                     &epoch,
                     &certificate,
-                    ValidatorId(author.0),
+                    epoch.get_id(author),
                     self.last_commit.2,
                 )
             })
@@ -324,8 +328,11 @@ impl ReferenceLedger {
         if let Some(vote) = reveal {
             self.seeds.add_reveal(vote.share);
         }
+        self.committees
+            .reports
+            .insert(epoch.get_id(author), (self.last_commit.2, header.ready_candidates));
         self.record_support(
-            ValidatorId(author.0),
+            epoch.get_id(author),
             header.supported_version.filter(|_| !header.is_support_withheld),
         );
         Some(())

@@ -21,6 +21,15 @@ impl Clients {
         self.seed.derive_key_seed(owner, key_index).to_signing_key()
     }
 
+    /// Returns every key that may belong to the authority in `ledger`.
+    pub(super) fn derive_authority_keys(&self, ledger: &ReferenceLedger) -> Vec<SigningKey> {
+        let key_index = ledger.lifecycle.get_key_index(KeyOwner::Market);
+        derive_offline_keys()
+            .into_iter()
+            .chain([self.derive_key(KeyOwner::Market, key_index)])
+            .collect()
+    }
+
     /// Signs `submission` again if its key is replaced in `ledger`, which lags behind the validators.
     pub(super) fn renew_signature(&self, submission: &mut Submission, ledger: &ReferenceLedger) {
         if let Some(owner) = submission.body.get_key_owner()

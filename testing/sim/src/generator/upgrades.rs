@@ -18,7 +18,7 @@ impl Generator {
 
     /// Moves `fault` to the last rounds of an epoch, or to a step of its handover.
     pub(super) fn aim_at_boundary(&mut self, schedule: &Schedule, fault: Fault) -> Fault {
-        let epoch = self.0.random_range(0..schedule.load.last_epoch.0);
+        let epoch = self.0.random_range(0..schedule.count_changes());
         if self.0.random() {
             return fault.before_close(epoch, 0).with_trigger(self.choose_value(HANDOVER_STEPS));
         }

@@ -23,7 +23,7 @@ pub fn build_non_covering_receipt(
     let submission = OrderedSubmission::from(request.submissions[0].clone());
     let body = FragmentBody {
         epoch: FragmentEpoch::new(epoch),
-        author: ValidatorIndex(author.0),
+        author: epoch.find_index(author).unwrap_or_default(),
         round,
         due_round: round + promise_rounds,
         submissions: vec![encode(&submission).into()],
@@ -42,7 +42,11 @@ pub fn build_non_covering_receipt(
             leaf_index: 0,
             siblings: vec![],
         }],
-        signers: StakeTally::from_validators(committee, committee.iter_validators()).into_bitmap(),
+        signers: StakeTally::from_validators(
+            epoch.committee(),
+            epoch.committee().iter_validators(),
+        )
+        .into_bitmap(),
         signatures: committee.iter_validators().map(sign_promise).collect(),
     }
 }

@@ -82,11 +82,17 @@ impl Simulation<'_> {
     pub(super) fn update_sdk(&mut self, update: impl FnOnce(&mut SdkClient, &ReferenceLedger)) {
         let Some(Api { client, .. }) = &mut self.api else { return };
         client.set_time(self.now);
+        client.view.update_committee(&mut self.random);
         update(client, &self.checker.ledger);
         for header in client.confirming_headers.drain(..) {
             // Censors relay the receipts of honest authors, and build only those that cover nothing.
             assert!(
-                self.schedule.is_honest(ValidatorId(header.author.0)),
+                self.schedule.is_honest(
+                    self.chain
+                        .get_epoch(header.epoch.index())
+                        .unwrap_or(self.chain.latest_epoch())
+                        .get_id(header.author)
+                ),
                 "the SDK relies on {header:?}"
             );
         }
@@ -259,7 +265,7 @@ impl Simulation<'_> {
                 self.checker.report.counters.add(Counter::NonCoveringReceipts, 1);
             }
             let relayed_id = censor.relays_answers().then_some(call_id);
-            let validators = self.chain.genesis_epoch().roster().iter_validators();
+            let validators = self.schedule.iter_hosts();
             let honest = validators.filter(|&validator| self.schedule.is_honest(validator));
             match honest
                 .choose(&mut self.random)
@@ -347,7 +353,7 @@ impl Simulation<'_> {
         };
         for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
             let is_new = info.terms.get_opening().sequence >= Some(self.clients.next_opening);
-            for validator in self.chain.genesis_epoch().roster().iter_validators() {
+            for validator in self.schedule.iter_hosts() {
                 let streamed = match schedule.is_honest(validator) {
                     true => Some(info).filter(|_| validator == publisher),
                     false => censor.rewrite_challenge(info).filter(|_| is_new),

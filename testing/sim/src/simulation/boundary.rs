@@ -1,6 +1,7 @@
 //! Follows each validator through the steps of a handover.
 
-use proofledger_types::{Round, ValidatorIndex};
+use proofledger_consensus::verify_evidence;
+use proofledger_types::Round;
 use proofledger_validator::FatalError;
 use tracing::info;
 
@@ -16,9 +17,9 @@ impl Simulation<'_> {
         let ledger = &self.checker.ledger;
         for (fault, fault_round) in self.schedule.faults.iter().zip(&mut self.fault_rounds) {
             let Some(Anchor { epoch, lead_rounds }) = fault.anchor else { continue };
-            let end_round = match epoch.0 < ledger.count_period_upgrades() {
+            let end_round = match epoch.0 < ledger.count_period_changes() {
                 true => Some(round),
-                false => ledger.predict_epoch_end().filter(|_| epoch.0 == ledger.count_upgrades()),
+                false => ledger.predict_epoch_end().filter(|_| epoch.0 == ledger.count_changes()),
             };
             if let Some(end_round) = end_round.filter(|_| *fault_round == Round::MAX) {
                 *fault_round = end_round.saturating_sub(lead_rounds).max(round);
@@ -75,11 +76,18 @@ impl Simulation<'_> {
 
     /// Checks the equivocators that `process` reports.
     pub(super) fn check_accusations(&self, process: &Process) -> Checked {
-        let validators = process.sequencer.epoch().roster().iter_validators();
+        let accused = process.sequencer.equivocations();
+        for evidence in accused.values() {
+            let epoch = self.chain.find_epoch(&evidence.identity);
+            let is_valid = epoch.is_none_or(|epoch| verify_evidence(epoch, evidence));
+            ensure!(Equivocation, is_valid, "a validator holds the invalid {evidence:?}");
+        }
+        let epoch = process.sequencer.epoch();
+        let validators = epoch.committee().iter_validators();
         validators
-            .filter(|&author| {
-                process.sequencer.consensus().has_equivocated(ValidatorIndex(author.0))
-            })
+            .filter(|&author| process.sequencer.consensus().has_equivocated(author))
+            .map(|author| epoch.get_id(author))
+            .chain(accused.keys().copied())
             .try_for_each(|author| self.checker.check_accusation(author))
     }
 }

@@ -23,7 +23,7 @@ impl Simulation<'_> {
     pub(super) fn start_coalition(&mut self, members: &[ValidatorId], strategy: Strategy) {
         assert!(self.coalition.is_none(), "two faults with Attack::Coalition overlap");
         for &member in members {
-            for peer in self.chain.genesis_epoch().roster().iter_validators() {
+            for peer in self.schedule.iter_hosts() {
                 if let Some(connection) = self.network.get_link(peer, member).connection {
                     self.report_disconnection(peer, member, connection);
                 }

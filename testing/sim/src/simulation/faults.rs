@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofledger_types::{ProtocolVersion, Round, StakeTally, ValidatorId, encode};
+use proofledger_types::{ProtocolVersion, Roster, Round, StakeTally, ValidatorId, encode};
 use proofledger_validator::{EpochTag, PeerMessage, RecoveryAnswer, Store};
 use tracing::info;
 
@@ -104,7 +104,8 @@ impl<'a> Simulation<'a> {
             }
             _ => false,
         };
-        if must_defer {
+        let is_fatal = matches!(fault.kind, FaultKind::Crash(disk) if disk != DiskFault::PowerCut || fault.duration.is_none());
+        if must_defer || is_fatal && self.has_candidate(&fault.validators) {
             let round = self.checker.blocks.get_round();
             ensure!(
                 Liveness,
@@ -168,7 +169,25 @@ impl<'a> Simulation<'a> {
 
     /// A validator that lost its disk counts as faulty until it has recovered, history included.
     fn must_defer_wipe(&self, targets: &[ValidatorId]) -> bool {
-        let committee = self.chain.genesis_epoch().roster();
+        let rosters = self.schedule.list_rosters();
+        let replaced_count = self
+            .chain
+            .iter_epochs()
+            .zip(self.chain.iter_epochs().skip(1))
+            .filter(|(it, next)| !it.has_committee_of(next))
+            .count();
+        // Those that have not crossed the last boundary may still need its committee.
+        rosters[replaced_count.saturating_sub(1)..].iter().any(|it| self.breaks_quorum(it, targets))
+    }
+
+    /// Returns whether a proposal still has to add one of `validators`. The market would replace a
+    /// candidate that is gone or has lost its disk, and the clients here do not.
+    fn has_candidate(&self, validators: &[ValidatorId]) -> bool {
+        let mut proposed = self.schedule.later_committees.iter().flatten();
+        proposed.any(|(id, _)| validators.contains(id) && self.chain.find_member(*id).is_none())
+    }
+
+    fn breaks_quorum(&self, committee: &Roster, targets: &[ValidatorId]) -> bool {
         let others = committee.iter_validators().filter(|&validator| {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
@@ -182,7 +201,11 @@ impl<'a> Simulation<'a> {
     /// Returns whether `validator` has lost its disk, or will because it has missed a manifest.
     pub(super) fn is_recovering(&self, validator: ValidatorId) -> bool {
         let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
+        let has_left = self.chain.find_member(validator).is_some()
+            && !self.chain.latest_epoch().roster().contains(validator);
         matches!(disk.read_signing_floor(), Ok(None))
+            && !has_left
+            && self.chain.find_member(validator).is_some()
             || self
                 .restarts
                 .final_incarnation
@@ -213,7 +236,7 @@ impl<'a> Simulation<'a> {
         }
         if let DiskFault::Rollback { .. } = disk_fault {
             for checker in self.incarnations.unselected.values_mut().chain([&mut self.checker]) {
-                checker.blocks.record_rollback(self.chain.genesis_epoch().roster(), validator);
+                checker.blocks.record_rollback(&checker.chain, validator);
             }
         }
         disk.cut_power(&mut self.random)
@@ -223,7 +246,7 @@ impl<'a> Simulation<'a> {
     pub(super) fn close_connections(&mut self, HostId { validator, is_fork }: HostId) {
         if !is_fork {
             self.reset_connections(&[validator]);
-            for peer in self.chain.genesis_epoch().roster().iter_validators() {
+            for peer in self.schedule.iter_hosts() {
                 self.schedule_disconnection(peer, validator);
             }
         }
@@ -236,7 +259,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn iter_links(&self) -> impl Iterator<Item = (ValidatorId, ValidatorId)> + use<> {
-        let validators = self.chain.genesis_epoch().roster().iter_validators();
+        let validators = self.schedule.iter_hosts();
         let pairs =
             validators.clone().flat_map(move |from| validators.clone().map(move |to| (from, to)));
         pairs.filter(|(from, to)| from != to)
@@ -244,9 +267,7 @@ impl<'a> Simulation<'a> {
 
     /// Brings every host and link into the state that the active faults prescribe.
     pub(super) fn apply_active_faults(&mut self) -> Checked {
-        for id in
-            self.chain.genesis_epoch().roster().iter_validators().flat_map(HostId::list_instances)
-        {
+        for id in self.schedule.iter_hosts().flat_map(HostId::list_instances) {
             self.configure_host(id)?;
         }
         for (from, to) in self.iter_links() {
@@ -331,13 +352,7 @@ impl<'a> Simulation<'a> {
         let epoch = EpochTag::new(process.sequencer.epoch());
         let answer =
             encode(&PeerMessage::RecoveryAnswer(RecoveryAnswer::default()).into_envelope(epoch));
-        for peer in self
-            .chain
-            .genesis_epoch()
-            .roster()
-            .iter_validators()
-            .filter(|&peer| peer != id.validator)
-        {
+        for peer in self.schedule.iter_hosts().filter(|&peer| peer != id.validator) {
             self.push_input(id, Input::Connected(peer));
             self.push_input(id, Input::Message(peer, answer.as_slice().into()));
         }

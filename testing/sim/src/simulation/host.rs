@@ -4,9 +4,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{NodePhase, SubmitRequest};
+use proofledger_types::api::{Membership, NodePhase, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Chain, ValidatorId, ValidatorKeys};
+use proofledger_types::{AddressRecord, Chain, ValidatorId, ValidatorKeys};
 use proofledger_validator::{CertifiedView, Config, restore};
 use rand::seq::IteratorRandom;
 use tracing::{info, info_span};
@@ -55,7 +55,6 @@ impl Host {
         Self {
             attacker: Attacker::new(chain.clone(), keys.clone()),
             config: Config {
-                own_id,
                 chain,
                 keys,
                 leader_timeout,
@@ -109,6 +108,12 @@ impl Simulation<'_> {
             Ok(())
         };
         let config = Config { chain: Arc::new(config.chain.clone_at_genesis()), ..config.clone() };
+        if !self.chain.genesis_epoch().roster().contains(id.validator) {
+            let (identity, key) =
+                (self.chain.identity(), config.keys.transport_seed.to_signing_key());
+            let record = AddressRecord::sign(identity, &key, 1, "peer".into(), "api".into());
+            config.chain.address_book().add_record(identity, &record);
+        }
         let (mut sequencer, evaluator) =
             match restore(config, self.registry.clone(), disk, Duration::ZERO, collect_effect) {
                 Ok(restored) => restored,
@@ -208,7 +213,13 @@ impl Simulation<'_> {
             self.charge_socket_writes(id);
             self.select_current_incarnation();
             self.schedule_wake(id, process.get_wake_time(self.now));
+            // Its operator stops a validator that says that it is no longer needed.
+            let has_left = process.sequencer.get_status().membership == Membership::Left;
+            if has_left {
+                self.close_connections(id);
+            }
             let host = self.get_host(id);
+            host.has_stopped |= has_left;
             host.process = Some(process).filter(|_| !host.has_stopped);
         }
         Ok(())

@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
-use proofledger_types::{
-    Epoch, EpochIndex, Incarnation, ProviderId, ValidatorId, ValidatorIndex, decode,
-};
+use proofledger_types::{Epoch, EpochIndex, Incarnation, ProviderId, ValidatorId, decode};
 use proofledger_validator::*;
 use rand::RngExt;
 use tracing::{debug, trace};
@@ -42,7 +40,7 @@ pub struct Process {
     pub inbox: VecDeque<Input>,
     pub sequencer: Sequencer<Ticket>,
     /// The epoch of the effect that is being executed, which the sequencer may have left.
-    epoch: Arc<Epoch>,
+    pub epoch: Arc<Epoch>,
     pub view: Option<Arc<CertifiedView>>,
     /// Until when it may lack a block that it dropped over `Limits::backlog_bytes`.
     pub lossy_until: Duration,
@@ -317,16 +315,11 @@ impl Simulation<'_> {
             && let reference = envelope.block.reference()
             && self.coalition.as_ref().is_some_and(|coalition| coalition.is_uncited(reference))
         {
-            self.checker.blocks.check_uncited_block(
-                self.chain.genesis_epoch().roster(),
-                validator,
-                epoch,
-                reference,
-            )?;
+            self.checker.blocks.check_uncited_block(validator, &process.epoch, reference)?;
         }
         match &command {
             LogCommand::AppendBlock(envelope)
-                if envelope.block.author() == ValidatorIndex(validator.0) =>
+                if process.epoch.get_id(envelope.block.author()) == validator =>
             {
                 let (round, header) = (envelope.block.round(), envelope.block.header());
                 debug!(round = round.0, ?header.parent_ages, "logged an own block");

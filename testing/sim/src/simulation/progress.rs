@@ -196,13 +196,16 @@ impl Simulation<'_> {
         if has_temporary_fault || self.progress.upgrade_start.0 != epoch.index() {
             self.progress.upgrade_start = (epoch.index(), leader_round);
         }
-        let attempt_count = 1 + u64::from(self.schedule.load.cancellation_lead_rounds.is_some());
+        // A candidate first catches up.
+        let attempt_count = 1
+            + u64::from(!self.schedule.later_committees.is_empty())
+            + u64::from(self.schedule.load.cancellation_lead_rounds.is_some());
         let attempt_rounds = SCHEDULING_ROUNDS
             + epoch.config().upgrade_notice_rounds
             + 2 * epoch.parameters().period_rounds;
         ensure!(
             Liveness,
-            epoch.config().version == self.schedule.get_last_version()
+            self.checker.ledger.count_changes() == self.schedule.count_changes()
                 || leader_round
                     <= self.progress.upgrade_start.1.max(self.checker.ledger.grace_end_round)
                         + attempt_count * attempt_rounds,
@@ -228,7 +231,7 @@ impl Simulation<'_> {
         let closing =
             records.get(records.partition_point(|record| record.checkpoint.period < period_count));
         let epoch = self.chain.latest_epoch();
-        epoch.config().version == self.schedule.get_last_version()
+        self.checker.ledger.count_changes() == self.schedule.count_changes()
             && self.checker.blocks.get_epoch() == epoch.index()
             && closing
                 .is_some_and(|record| self.checker.leader_round >= record.checkpoint.round + 4)
@@ -240,20 +243,27 @@ impl Simulation<'_> {
         let target_index =
             records.partition_point(|record| record.checkpoint.round < target_round) + 1;
         let disk = &self.hosts[process.id.to_usize()].disk;
+        let is_member = self.chain.latest_epoch().roster().contains(process.id.validator);
+        if !is_member && self.chain.find_member(process.id.validator).is_some() {
+            return Some("a former member that does not say that it has left");
+        }
         let conditions = [
             (
                 process.sequencer.epoch().epoch_identity()
                     == self.chain.latest_epoch().epoch_identity(),
                 "an earlier epoch",
             ),
-            (process.is_ready(), "not ready"),
+            (process.is_ready() || !is_member, "not ready"),
             (
                 records
                     .last()
                     .is_some_and(|last| last.checkpoint.get_closed_round() >= target_round),
                 "a deadline that has not passed",
             ),
-            (process.sequencer.consensus().own_round() > target_round, "no new own block"),
+            (
+                process.sequencer.consensus().own_round() > target_round || !is_member,
+                "no new own block",
+            ),
             (process.requests.are_resolved(target_round), "an unresolved request"),
             (
                 disk.has_certified_history(
@@ -267,19 +277,15 @@ impl Simulation<'_> {
     }
 
     fn iter_honest_processes(&self) -> impl Iterator<Item = &Process> {
-        let honest = self
-            .chain
-            .genesis_epoch()
-            .roster()
-            .iter_validators()
-            .filter(|&validator| self.schedule.is_honest(validator));
+        let honest =
+            self.schedule.iter_hosts().filter(|&validator| self.schedule.is_honest(validator));
         honest.filter_map(|validator| {
             self.hosts[HostId::from(validator).to_usize()].process.as_deref()
         })
     }
 
     fn has_unaffected_quorum(&self, is_counted: impl Fn(&&Process) -> bool) -> bool {
-        let committee = self.chain.genesis_epoch().roster();
+        let committee = self.chain.latest_epoch().roster();
         let unaffected = (self.iter_honest_processes().filter(is_counted))
             .filter(|process| !self.is_outdated(process.id))
             .map(|process| process.id.validator)

@@ -6,9 +6,7 @@ use std::time::Duration;
 use proofledger_types::api::{
     CertifiedResponse, ItemResult, Rejection, SubmitOptions, SubmitRequest,
 };
-use proofledger_types::{
-    KeyIndex, Obligation, OrderedSubmission, Round, SubmissionBody, ValidatorId,
-};
+use proofledger_types::{KeyIndex, Obligation, OrderedSubmission, Round, SubmissionBody};
 use proofledger_validator::{BatchOutcome, PendingRequest};
 use tracing::debug;
 
@@ -263,8 +261,9 @@ impl Simulation<'_> {
                 "a validator issued the invalid {receipt:?}"
             );
             let (author, digest) = (receipt.header.author, receipt.header.compute_digest());
+            let author_id = epoch.map(|epoch| epoch.get_id(author));
             if receipt.signers.contains(author.to_usize()) {
-                self.checker.check_promise(ValidatorId(author.0), digest)?;
+                self.checker.check_promise(author_id.expect("the epoch is known"), digest)?;
             }
         }
         Ok(())

@@ -138,7 +138,7 @@ impl<'a> Simulation<'a> {
     }
 
     fn list_validators(&self) -> Vec<ValidatorId> {
-        self.chain.genesis_epoch().roster().iter_validators().collect()
+        self.schedule.iter_hosts().collect()
     }
 
     fn is_quorum(&self, validators: impl IntoIterator<Item = ValidatorId>) -> bool {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, Message};
-use proofledger_types::{Digest, EpochIndex, ValidatorId, ValidatorIndex, encode};
+use proofledger_types::{Digest, Epoch, ValidatorId, encode};
 use proofledger_validator::{
     CatchUpRequest, MAX_PEER_MESSAGE_BYTES, PeerEnvelope, PeerMessage, SendClass, StreamMessage,
 };
@@ -30,7 +30,7 @@ impl Simulation<'_> {
         PeerEnvelope { epoch, mut message }: PeerEnvelope,
     ) -> Checked {
         let from = process.id;
-        self.observe_message(from.validator, epoch.index, &message)?;
+        self.observe_message(from.validator, &process.epoch, &message)?;
         if self.get_host(from).impairments.loses_blocks
             && matches!(message, PeerMessage::Consensus(_))
         {
@@ -41,7 +41,7 @@ impl Simulation<'_> {
             message.get_send_class(),
             matches!(message, PeerMessage::Consensus(Message::Block(_))),
         );
-        let peers = self.chain.genesis_epoch().roster().iter_validators();
+        let peers = self.schedule.iter_hosts();
         let peers =
             peers.filter(|&peer| peer != from.validator && recipient.is_none_or(|to| to == peer));
         let host = &mut self.hosts[from.to_usize()];
@@ -83,7 +83,7 @@ impl Simulation<'_> {
     fn observe_message(
         &mut self,
         sender: ValidatorId,
-        epoch: EpochIndex,
+        epoch: &Epoch,
         message: &PeerMessage,
     ) -> Checked {
         let envelopes = match message {
@@ -109,19 +109,17 @@ impl Simulation<'_> {
             _ => return Ok(()),
         };
         for envelope in
-            envelopes.iter().filter(|envelope| envelope.block.author() == ValidatorIndex(sender.0))
+            envelopes.iter().filter(|envelope| epoch.get_id(envelope.block.author()) == sender)
         {
-            let (committee, counters) =
-                (self.chain.genesis_epoch().roster(), &mut self.checker.report.counters);
+            let counters = &mut self.checker.report.counters;
             self.checker.blocks.check_sent_block(
                 self.schedule,
-                committee,
                 epoch,
                 &envelope.block,
                 counters,
             )?;
             self.trigger_faults(sender, Trigger::Broadcast);
-            if epoch.0 > 0 && envelope.block.iter_parent_positions().next().is_none() {
+            if epoch.index().0 > 0 && envelope.block.iter_parent_positions().next().is_none() {
                 self.trigger_faults(sender, Trigger::FirstBlock);
             }
         }
@@ -215,8 +213,13 @@ impl Simulation<'_> {
             return Some(message);
         }
         let (committee, consensus) =
-            (self.chain.genesis_epoch().roster(), process.sequencer.consensus());
+            (process.sequencer.epoch().roster(), process.sequencer.consensus());
         let is_hidden = |BlockEnvelope { block, .. }: &BlockEnvelope| {
+            if !committee.contains(process.id.validator)
+                || block.author().to_usize() >= committee.size()
+            {
+                return false;
+            }
             let after_author =
                 committee.iter_validators().cycle().skip(block.author().to_usize() + 1);
             let earlier_non_voters =

@@ -4,6 +4,7 @@
 mod byzantine;
 mod catch_up;
 mod certificates;
+mod committees;
 mod epochs;
 mod latency;
 mod lifecycle;

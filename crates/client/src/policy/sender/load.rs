@@ -119,7 +119,12 @@ impl LoadView {
         let window = self.windows.get(&validator);
         let own = window.map(|window| (window.reported_at, Some(window.queue_delay)));
         let listed = self.table.as_ref().map(|(table, received_at)| {
-            (*received_at, table.queue_delays.get(validator.to_usize()).copied().flatten())
+            (
+                *received_at,
+                view.epoch()
+                    .find_index(validator)
+                    .and_then(|index| *table.queue_delays.get(index.to_usize())?),
+            )
         });
         let newest = own.max(listed).filter(|(time, _)| now < *time + REPORT_LIFETIME);
         let reported = newest.map_or(Some(QueueDelay(0)), |(_, delay)| delay)?;

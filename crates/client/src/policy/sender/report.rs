@@ -1,7 +1,7 @@
 //! How far a deadline is according to one validator.
 
 use proofledger_types::api::LoadTable;
-use proofledger_types::{Obligation, QueueDelay, Round, ValidatorId};
+use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
 
 use super::Transfer;
 
@@ -29,9 +29,10 @@ pub(super) struct Report {
 }
 
 impl Report {
-    pub fn new(source: ValidatorId, table: &LoadTable) -> Self {
+    /// `source` is `None` if it has left the committee.
+    pub fn new(source: Option<ValidatorIndex>, table: &LoadTable) -> Self {
         let &LoadTable { round, period_deadline_round, .. } = table;
-        let queue_delay = table.queue_delays.get(source.to_usize()).copied().flatten();
+        let queue_delay = source.and_then(|index| *table.queue_delays.get(index.to_usize())?);
         Self { round, period_deadline_round, is_busy: queue_delay >= Some(QueueDelay::BUSY) }
     }
 

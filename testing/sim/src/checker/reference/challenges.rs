@@ -284,4 +284,11 @@ impl ReferenceLedger {
             self.challenges[start..end].iter().filter(|challenge| !challenge.is_answered);
         Ok(unanswered.map(|challenge| challenge.miss).collect())
     }
+
+    /// Gives each open challenge a whole window from its next announcement.
+    pub(super) fn restore_challenge_windows(&mut self) {
+        for challenge in &mut self.challenges[self.closed_challenge_count..] {
+            challenge.window_rounds = self.epoch.parameters().response_window_rounds;
+        }
+    }
 }

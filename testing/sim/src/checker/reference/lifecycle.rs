@@ -123,6 +123,12 @@ impl ReferenceLedger {
             AuthorityAction::SetWithdrawnTotal { ref totals } => {
                 self.lifecycle.pending_totals.extend(totals);
             }
+            AuthorityAction::ProposeCommittee(ref proposal) => {
+                self.propose_committee(proposal.validators.clone());
+            }
+            AuthorityAction::ProposeParameters(_) | AuthorityAction::CancelProposal { .. } => {
+                unreachable!("no client sends {:?}", signed.operation)
+            }
         }
     }
 

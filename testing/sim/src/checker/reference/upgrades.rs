@@ -50,16 +50,22 @@ impl ReferenceLedger {
         if !is_valid {
             return false;
         }
+        self.upgrades.schedule = request.map(|request| ScheduledUpgrade {
+            first_period: self.find_first_period(request.first_period),
+            ..request
+        });
+        true
+    }
+
+    /// Returns the first period from `min_period` on of which a change that is ordered now gives notice.
+    pub(super) fn find_first_period(&self, min_period: Period) -> Period {
+        let config = self.epoch.config();
         let has_notice = |&period: &Period| {
             self.deadline_round
                 + u64::from(period - self.period - 1) * config.parameters.period_rounds
                 >= self.last_commit.2 + config.upgrade_notice_rounds
         };
-        self.upgrades.schedule = request.and_then(|request| {
-            let first_period = (request.first_period.max(self.period + 2)..).find(has_notice)?;
-            Some(ScheduledUpgrade { first_period, ..request })
-        });
-        true
+        (min_period.max(self.period + 2)..).find(has_notice).expect("deadlines grow without bound")
     }
 
     /// Returns the last deadline of the epoch, once the period that is likely to end it has opened.
@@ -67,8 +73,9 @@ impl ReferenceLedger {
         if self.upgrades.next_epoch.is_some() {
             return Some(self.checkpoint_round);
         }
-        let is_due = self.upgrades.schedule?.first_period <= self.period + 1;
-        (is_due && self.has_quorum_support()).then_some(self.deadline_round)
+        let is_due = self.upgrades.schedule.is_some_and(|it| it.first_period <= self.period + 1);
+        (is_due && self.has_quorum_support() || self.find_due_committee(self.period + 1).is_some())
+            .then_some(self.deadline_round)
     }
 
     /// Returns the index of the epoch to which the open period belongs.
@@ -87,6 +94,20 @@ impl ReferenceLedger {
         self.epoch.config().version - LATEST_PROTOCOL_VERSION
     }
 
+    /// Returns the number of upgrades and committee changes before the open period.
+    pub fn count_period_changes(&self) -> u32 {
+        self.count_period_upgrades() + self.committees.change_count
+    }
+
+    /// Returns the number of upgrades and committee changes before `epoch`.
+    pub fn count_changes(&self) -> u32 {
+        self.count_period_changes()
+            - u32::from(self.upgrades.next_epoch.as_ref().is_some_and(|next| {
+                next.protocol_version != self.epoch.config().version
+                    || next.validators != self.epoch.members()
+            }))
+    }
+
     pub(super) fn check_schedule(&self, checkpoint: &Checkpoint) -> Checked {
         let Some(extension) = &checkpoint.extension else { return Ok(()) };
         let (index, actual, expected) =
@@ -99,7 +120,7 @@ impl ReferenceLedger {
         Ok(())
     }
 
-    /// Checks that `checkpoint` closes the epoch if and only if an upgrade is due.
+    /// Checks that `checkpoint` closes the epoch if and only if an upgrade or another committee is due.
     pub(super) fn close_epoch(&mut self, checkpoint: &Checkpoint, closed_round: Round) -> Checked {
         let (index, epoch) = (checkpoint.index, self.epoch.index());
         ensure!(
@@ -113,17 +134,22 @@ impl ReferenceLedger {
         let is_due = checkpoint.closed_period.is_some()
             && self.upgrades.schedule.is_some_and(|schedule| schedule.first_period <= self.period);
         let actual = checkpoint.get_next_epoch_digest();
-        if !is_due && actual.is_none() {
+        let is_upgrade = is_due && self.has_quorum_support();
+        let members = self.find_due_committee(self.period).cloned();
+        let members = members.filter(|_| checkpoint.closed_period.is_some() && !is_upgrade);
+        let changes_committee = members.is_some();
+        if !is_upgrade && !changes_committee && actual.is_none() {
             return Ok(());
         }
         let next_epoch = EpochDescriptor {
             index: EpochIndex(epoch.0 + 1),
-            protocol_version: self.epoch.config().version + 1,
+            protocol_version: self.epoch.config().version + u32::from(is_upgrade),
+            validators: members.unwrap_or_else(|| self.epoch.members().to_vec()),
             first_round: checkpoint.commit_round + 1,
             first_checkpoint: index + 1,
             ..self.epoch.descriptor().clone()
         };
-        let expected = (is_due && self.has_quorum_support()).then(|| next_epoch.compute_digest());
+        let expected = (is_upgrade || changes_committee).then(|| next_epoch.compute_digest());
         ensure!(
             Epoch,
             actual == expected,
@@ -132,6 +158,12 @@ impl ReferenceLedger {
         if actual.is_some() {
             self.upgrades.next_epoch = Some(next_epoch);
             self.suspend_challenges(index, closed_round);
+        }
+        if changes_committee {
+            self.committees.proposal = None;
+            self.committees.change_count += 1;
+            self.upgrades.support_rounds.clear();
+            self.restore_challenge_windows();
         }
         Ok(())
     }
@@ -142,6 +174,7 @@ impl ReferenceLedger {
         let is_restart = epoch.config().version == self.epoch.config().version;
         let kept = if is_restart { self.upgrades.clone() } else { Upgrades::default() };
         self.epoch = epoch;
+        self.committees.reports.clear();
         self.upgrades = Upgrades { awaits_first_commit: true, next_epoch: None, ..kept };
     }
 }
