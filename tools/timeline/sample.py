@@ -27,9 +27,9 @@ def read_sample(process: Path) -> dict[str, object]:
     ticks = [
         int(field) for field in Path("/proc/stat").read_text().split(maxsplit=9)[1:9]
     ]
-    links = [line.replace(":", " ").split() for line in (process / "net/dev").open()][
-        2:
-    ]
+    rows = [line.replace(":", " ").split() for line in (process / "net/dev").open()]
+    # A tunnel can deliver what it receives through loopback, which then counts as sent.
+    links = [row for row in rows[2:] if row[0] != "lo"] or rows[2:]
     seconds = [count / os.sysconf("SC_CLK_TCK") for count in ticks]
     return {
         "time": time.time(),
