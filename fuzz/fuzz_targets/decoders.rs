@@ -85,7 +85,10 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         0 => _ = decode_prefix::<PeerEnvelope>(bytes),
         1 => _ = decode_prefix::<Block>(bytes).map(|block| block.verify(chain.genesis_epoch())),
         2 => _ = decode_prefix::<Commit>(bytes).map(|commit| commit.leader().round()),
-        3 => _ = read_consensus_state(&bytes.to_vec().into()).map(|state| check_sequence_state(&state)),
+        3 => {
+            _ = read_consensus_state(&bytes.to_vec().into())
+                .map(|state| check_sequence_state(&state))
+        }
         4 => _ = decode_body::<SubmitRequest>(bytes),
         5 => {
             _ = decode_body::<SubmitResponse>(bytes)
