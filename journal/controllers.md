@@ -65,4 +65,4 @@ Each has its own entry, with its gain.
 
 1. [The congestion window sees only queues](congestion-signal.md). That removes the allowance and the delayed pongs.
 2. [There is one tick](one-tick.md), which opens as many fragments as the windows hold. That removes the slow and the starved tick.
-3. A message waits only as long as its receipt allows. That saves the CPU time for which those two existed, and removes the listing delay.
+3. [A message waits only as long as its receipt allows](deadline-ticks.md). That saves the CPU time for which those two existed, and removes the listing delay.

@@ -3,7 +3,7 @@
 **Problem.** A starved validator ticked only with its own blocks, and an overloaded one every 100 ms. Each tick opened one fragment. Both modes saved CPU time on a shared machine
 ([one-machine.md](one-machine.md)), but a quorum that needed such a validator waited for a round, and the round waited for the same validator.
 
-**Decision.** The tick is 20 ms whatever the load, and opens fragments until the windows are full. Deadlines will save the CPU time instead.
+**Decision.** The tick is 20 ms whatever the load, and opens fragments until the windows are full. [Deadlines](deadline-ticks.md) save the CPU time instead.
 
 | Option | Result |
 | --- | --- |

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use proofledger_api::{ApiConfig, TlsConfig};
 use proofledger_types::{CheckpointIndex, PublicKey};
+use proofledger_validator::Batching;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +35,7 @@ pub struct NodeConfig {
     pub max_log_bytes: u64,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout_ms: NonZeroU64,
-    /// Ignored. The configuration files of earlier releases have it.
-    #[serde(skip_serializing)]
+    /// In a large committee, messages wait for a shared write while receipts take less than this.
     pub receipt_target_ms: u32,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
@@ -74,7 +74,7 @@ impl Default for NodeConfig {
             api_listen_address: (Ipv4Addr::LOCALHOST, 7200).into(),
             max_log_bytes: 16 << 30,
             leader_timeout_ms: NonZeroU64::new(250).expect("250 is not zero"),
-            receipt_target_ms: 270,
+            receipt_target_ms: Batching::default().receipt_target.as_millis() as u32,
             snapshot_threshold_commits: 200,
             lost_history_ranges: Vec::new(),
             observer_keys: Vec::new(),

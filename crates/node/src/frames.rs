@@ -6,18 +6,20 @@ use proofledger_transport::{Frame, Priority};
 use proofledger_types::Digest;
 use proofledger_validator::{PeerEnvelope, PeerMessage, SendClass, StreamMessage};
 
-/// The frames of the own fragments that one iteration of the sequencer sends, by digest and offset.
-/// Connections that have carried the same fragments have the same offset, and so share a frame.
+/// The frames of the own fragments that one iteration of the sequencer sends, by digest, offset and
+/// `promise_within_ms`. Connections that have carried the same fragments have the same offset.
 #[derive(Default)]
-pub(crate) struct FrameCache(HashMap<(Digest, u64), Frame>);
+pub(crate) struct FrameCache(HashMap<(Digest, u64, u16), Frame>);
 
 impl FrameCache {
     pub fn encode_frame(&mut self, envelope: &PeerEnvelope) -> Frame {
-        let PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }) = &envelope.message
+        let PeerMessage::Stream(StreamMessage::Fragment { offset, promise_within_ms, fragment }) =
+            &envelope.message
         else {
             return encode_frame(envelope);
         };
-        self.0.entry((fragment.digest(), *offset)).or_insert_with(|| encode_frame(envelope)).clone()
+        let key = (fragment.digest(), *offset, *promise_within_ms);
+        self.0.entry(key).or_insert_with(|| encode_frame(envelope)).clone()
     }
 }
 
@@ -32,17 +34,19 @@ pub(crate) fn encode_frame(envelope: &PeerEnvelope) -> Frame {
 }
 
 #[test]
-fn only_messages_with_the_same_fragment_and_offset_share_a_frame() {
+fn only_messages_with_the_same_fields_share_a_frame() {
     use proofledger_types::{Fragment, FragmentBody, Round};
 
     let mut cache = FrameCache::default();
-    for (round, offset) in [(1, 0), (2, 0), (1, 28), (1, 0), (2, 0)] {
+    for (round, offset, promise_within_ms) in
+        [(1, 0, 0), (2, 0, 0), (1, 28, 0), (1, 0, 0), (2, 0, 10)]
+    {
         let fragment = Fragment::new(FragmentBody { round: Round(round), ..Default::default() });
         let (epoch, fragment) = (Default::default(), fragment.into());
-        let envelope =
-            PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }).into_envelope(epoch);
+        let message = StreamMessage::Fragment { offset, promise_within_ms, fragment };
+        let envelope = PeerMessage::Stream(message).into_envelope(epoch);
         let (actual, expected) = (cache.encode_frame(&envelope), encode_frame(&envelope));
         assert_eq!(format!("{actual:?}"), format!("{expected:?}"));
     }
-    assert_eq!(cache.0.len(), 3);
+    assert_eq!(cache.0.len(), 4);
 }

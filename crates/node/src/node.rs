@@ -13,8 +13,8 @@ use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
 use proofledger_validator::{
-    Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION, Sequencer,
-    restore,
+    Batching, Config, Evaluator, FatalError, MAX_PEER_MESSAGE_BYTES, PEER_PROTOCOL_VERSION,
+    Sequencer, restore,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
@@ -240,6 +240,10 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
         chain,
         keys,
         leader_timeout: Duration::from_millis(config.leader_timeout_ms.get()),
+        batching: Batching {
+            receipt_target: Duration::from_millis(config.receipt_target_ms.into()),
+            ..Batching::default()
+        },
         snapshot_threshold_commits: config.snapshot_threshold_commits,
         max_protocol_version: proofledger_types::LATEST_PROTOCOL_VERSION,
     })

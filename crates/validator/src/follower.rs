@@ -270,12 +270,14 @@ impl Follower {
         }
     }
 
-    pub fn handle_log_synced(&mut self, now: Duration) {
+    /// Returns whether the sync covered an own block.
+    pub fn handle_log_synced(&mut self, now: Duration) -> bool {
         let group = self.log.finish_sync(now, get_small_sync_bytes(&self.core.epoch));
         self.core.consensus.handle_commits_synced(group.leader_round);
         if group.has_proposal {
             self.core.consensus.handle_proposal_synced(now);
         }
+        group.has_proposal
     }
 
     /// Signs the block of [`Consensus::get_proposal_round`] with the caller's `key`, and syncs it.

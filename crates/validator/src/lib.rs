@@ -55,6 +55,6 @@ pub use sequencer::{Effect, Sequencer};
 pub use startup::{Config, FollowerConfig, restore, restore_follower};
 pub use store::*;
 pub use streams::{
-    CertifiedFragment, CheckedLists, CheckedPromises, OrderedList, OrderedPayload, PayloadOrder,
-    PromiseCheck, SignatureCheck, decode_stream_header,
+    Batching, CertifiedFragment, CheckedLists, CheckedPromises, OrderedList, OrderedPayload,
+    PayloadOrder, PromiseCheck, SignatureCheck, decode_stream_header,
 };

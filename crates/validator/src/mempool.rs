@@ -137,6 +137,11 @@ impl<Ticket> Mempool<Ticket> {
         QueueDelay::from_duration(self.delay_meter.delay())
     }
 
+    /// Returns the size of the queued evidence, or `None` if no batch of any kind is queued.
+    pub fn count_queued_evidence_bytes(&self) -> Option<usize> {
+        self.scheduler.find_next_batch().map(|_| self.queued_evidence_bytes)
+    }
+
     /// Returns the highest `cleared_round` that the admitted evidence allows.
     pub fn get_clearing_limit(&self) -> Round {
         self.clearing_limits.get_lowest(self.epoch.config())

@@ -84,6 +84,8 @@ pub enum StreamMessage {
     /// on this connection and in this epoch.
     Fragment {
         offset: u64,
+        /// The witness may hold its acknowledgement for this long, to share a sync and a write.
+        promise_within_ms: u16,
         fragment: Arc<Fragment>,
     },
     Acknowledgement(StreamAcknowledgement),

@@ -83,7 +83,7 @@ impl<Ticket> Proposer<Ticket> {
             own_index,
             admission,
             mempool,
-            sender: Sender::new(epoch.clone(), own_index),
+            sender: Sender::new(epoch.clone(), own_index, config.batching),
             witness: Witness::new(epoch.clone(), own_index, config.keys.signing_key.clone()),
             attestations: Attestations::new(epoch.clone(), own_index),
             outbox,

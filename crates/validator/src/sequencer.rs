@@ -210,9 +210,9 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Reports that the oldest unreported [`LogCommand::Sync`] has completed.
     pub fn handle_log_synced(&mut self, now: Duration) {
-        self.follower.handle_log_synced(now);
+        let has_block = self.follower.handle_log_synced(now);
         if let Some(proposer) = self.proposer.as_mut().filter(|_| self.follower.is_live()) {
-            proposer.handle_log_synced(&mut self.follower, now);
+            proposer.handle_log_synced(&mut self.follower, now, has_block);
         }
     }
 

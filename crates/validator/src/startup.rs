@@ -27,6 +27,7 @@ pub struct Config {
     pub keys: ValidatorKeys,
     /// How long a proposer waits for the leader's block.
     pub leader_timeout: Duration,
+    pub batching: crate::Batching,
     /// Catch-up prefers a snapshot that skips at least this many commits.
     pub snapshot_threshold_commits: u64,
     /// The latest protocol version that the validator announces. It stops at a later one.

@@ -2,6 +2,7 @@
 
 mod assembler;
 mod attestations;
+mod batching;
 mod evaluation_window;
 #[cfg(test)]
 mod fixtures;
@@ -26,6 +27,7 @@ use proofledger_types::{Digest, Fragment, ProtocolConfig, Round, StreamHeader};
 pub(crate) use assembler::{Assembler, CompleteCommit};
 pub(crate) use attestations::Attestations;
 pub use attestations::{CheckedLists, SignatureCheck};
+pub use batching::Batching;
 pub(crate) use evaluation_window::EvaluatorLoad;
 pub use forwarding::{CheckedPromises, PromiseCheck};
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};

@@ -71,7 +71,7 @@ impl Attacker {
         message: &PeerMessage,
     ) -> Option<PeerMessage> {
         self.record_message(epoch, message);
-        let PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }) = message else {
+        let PeerMessage::Stream(StreamMessage::Fragment { offset, fragment, .. }) = message else {
             return None;
         };
         self.attacks.contains(&Attack::FalseWitness).then(|| {

@@ -30,6 +30,9 @@ pub struct Schedule {
     pub parameters: Parameters,
     pub limits: Limits,
     pub leader_timeout: Duration,
+    /// Fragments and promises wait for a shared write as long as in the largest committee.
+    #[serde(default)]
+    pub has_long_batching: bool,
     pub snapshot_threshold_commits: u64,
     /// The rounds that a pruned log keeps in addition to those that a restart reads.
     pub retained_rounds: u64,
@@ -434,6 +437,7 @@ impl Schedule {
             },
             limits: Limits::default(),
             leader_timeout: Duration::from_millis(250),
+            has_long_batching: false,
             snapshot_threshold_commits: u64::MAX,
             retained_rounds: u64::MAX,
             max_heap_bytes: (validator_count as u64 + 2) << 18,

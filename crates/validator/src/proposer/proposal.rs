@@ -18,6 +18,7 @@ impl<Ticket> Proposer<Ticket> {
         phase: NodePhase,
     ) {
         self.detect_outage(follower, round);
+        self.open_fragments(follower, now, true);
         let payload = self.build_payload(follower, now, round);
         let block =
             follower.add_proposal(now, &self.config.keys.signing_key, unix_time_ms, payload);
@@ -43,7 +44,7 @@ impl<Ticket> Proposer<Ticket> {
         let mut payload = header.encode(epoch.config());
         // A block after the close is never ordered. It only helps the peers to decide the closing leader.
         if !follower.is_closed() {
-            payload.extend(encode(&self.build_stream_header(follower, now, round)));
+            payload.extend(encode(&self.build_stream_header(follower, round)));
         }
         payload
     }

@@ -16,7 +16,7 @@ use crate::{
 /// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
 const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Each tick is one sync and then one write per peer, with its acknowledgement and a fragment.
+/// Each tick is at most one sync, and then one write to each peer for which a message is due.
 #[derive(Default)]
 pub(super) struct StreamClock {
     pub next_tick_at: Duration,
@@ -46,41 +46,71 @@ impl<Ticket> Proposer<Ticket> {
         self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
         self.witness.reopen_windows(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
-        if self.witness.needs_sync(follower.log().count_started_syncs())
+        if self.witness.needs_sync(self.stream_clock.next_tick_at, follower.log())
             && !follower.log().is_syncing()
         {
             self.stream_clock.is_send_due = true;
             follower.start_sync(now);
         } else {
-            self.send_stream_messages(follower, now, true);
+            self.open_fragments(follower, now, false);
+            self.write_messages(follower, now, false);
         }
     }
 
-    pub fn handle_log_synced(&mut self, follower: &mut Follower, now: Duration) {
-        self.send_stream_messages(follower, now, self.stream_clock.is_send_due);
+    /// If the sync `has_block`, that block is about to be written to every peer.
+    pub fn handle_log_synced(&mut self, follower: &mut Follower, now: Duration, has_block: bool) {
+        if self.stream_clock.is_send_due {
+            self.open_fragments(follower, now, false);
+        }
+        self.write_messages(follower, now, has_block);
     }
 
-    fn send_stream_messages(&mut self, follower: &mut Follower, now: Duration, is_tick: bool) {
-        self.stream_clock.is_send_due &= !is_tick;
+    pub(super) fn open_fragments(
+        &mut self,
+        follower: &mut Follower,
+        now: Duration,
+        has_block: bool,
+    ) {
+        self.stream_clock.is_send_due &= has_block;
         // An author that is behind could not list a fragment, so its witnesses would forward it.
-        if is_tick && !follower.is_behind() {
-            let tick = Tick {
-                now,
-                interval: self.get_stream_tick_interval(),
-                round_duration: self.pacing.round_duration(),
-                progress: get_progress(follower),
-            };
-            for (peer, message) in self.sender.handle_tick(tick, &mut self.mempool) {
-                self.send_stream_message(follower, now, peer, message);
+        if follower.is_behind() {
+            return;
+        }
+        let tick = Tick {
+            now,
+            interval: self.get_stream_tick_interval(),
+            round_duration: self.pacing.round_duration(),
+            progress: get_progress(follower),
+            has_block,
+        };
+        self.sender.handle_tick(tick, &mut self.mempool);
+        self.write_peer_messages(follower, now, self.own_index);
+    }
+
+    /// A peer that is written to anyway, or for which anything is due, gets all that waits for it.
+    fn write_messages(&mut self, follower: &mut Follower, now: Duration, has_block: bool) {
+        let next_tick_at = self.stream_clock.next_tick_at;
+        for peer in self.sender.list_witnesses() {
+            if has_block
+                || peer == self.own_index
+                || self.sender.is_write_due(now, peer)
+                || self.witness.is_acknowledgement_due(next_tick_at, follower.log(), peer)
+            {
+                self.write_peer_messages(follower, now, peer);
             }
         }
-        for (author, acknowledgement) in self.witness.take_acknowledgements(now, follower.log()) {
-            self.send_stream_message(
-                follower,
-                now,
-                author,
-                StreamMessage::Acknowledgement(acknowledgement),
-            );
+    }
+
+    fn write_peer_messages(
+        &mut self,
+        follower: &mut Follower,
+        now: Duration,
+        peer: ValidatorIndex,
+    ) {
+        let acknowledgement = self.witness.take_acknowledgement(now, follower.log(), peer);
+        let messages = self.sender.take_messages(now, peer).into_iter();
+        for message in messages.chain(acknowledgement.map(StreamMessage::Acknowledgement)) {
+            self.send_stream_message(follower, now, peer, message);
         }
     }
 
@@ -107,10 +137,11 @@ impl<Ticket> Proposer<Ticket> {
         // An overdue tick shows a stop of this process, for which the message may have been unread.
         let arrived_at = now.min(self.stream_clock.next_tick_at);
         match message {
-            StreamMessage::Fragment { offset, fragment } => {
+            StreamMessage::Fragment { offset, promise_within_ms, fragment } => {
                 let (progress, can_promise) = (get_progress(follower), !self.recovery.is_active());
                 let sync_number = follower.log().count_started_syncs() + 1;
-                let arrival = Arrival { arrived_at, sender: from, offset, sync_number };
+                let arrival =
+                    Arrival { arrived_at, sender: from, offset, promise_within_ms, sync_number };
                 if let Some(is_promised) =
                     self.witness.handle_fragment(progress, can_promise, arrival, &fragment)
                 {
@@ -170,7 +201,6 @@ impl<Ticket> Proposer<Ticket> {
     pub(super) fn build_stream_header(
         &mut self,
         follower: &Follower,
-        now: Duration,
         round: Round,
     ) -> StreamHeader {
         let queue_delay = self.get_queue_delay();
@@ -200,7 +230,7 @@ impl<Ticket> Proposer<Ticket> {
         let promised_limit = witness.promises.get_clearing_limit(round);
         StreamHeader {
             version: Default::default(),
-            fragments: sender.take_listable(now, round),
+            fragments: sender.take_listable(round),
             held_parents,
             held_predecessors,
             held_committed: held_committed.into_iter().collect(),

@@ -1,6 +1,7 @@
 //! The author's side of the streams: it puts batches into fragments, sends those to every witness,
 //! collects promises, lists the fragments in blocks, and retries what expires.
 
+mod peer;
 mod promises;
 
 use std::cmp::Reverse;
@@ -14,12 +15,13 @@ use proofledger_types::{
 };
 use tracing::{debug, error};
 
+use self::peer::Peer;
 pub use self::promises::CertifiedFragment;
 use self::promises::PromiseTally;
+use super::batching::{Batching, MAX_WAITING_BYTES, Plan};
 use super::evaluation_window::EvaluationWindow;
 use super::receipt_timer::ReceiptTimer;
 use super::timeline::trace_step;
-use super::window::Window;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
 use crate::mempool::{BatchId, Capacity, Mempool};
 use crate::{BatchOutcome, StreamAcknowledgement, StreamMessage};
@@ -30,8 +32,6 @@ const MAX_UNLISTED_FRAGMENTS: usize = 2 * MAX_LISTED_FRAGMENTS;
 /// Each unlisted fragment beyond half a list puts this much time before the next opening. So fragments
 /// grow while own blocks are rare, and that limit is 5 s away.
 const OPENING_DELAY_PER_UNLISTED: Duration = Duration::from_millis(4);
-/// Without a queue, a fragment can be listed one tick after it was sent, or after this time.
-const MAX_LISTING_DELAY: Duration = Duration::from_millis(100);
 /// The ordering is stalled while an own fragment has been listed and unordered for this many rounds.
 const STALL_ROUNDS: u64 = 16;
 /// After a batch's second expiry, the `round` of its fragment is ahead by this time, which doubles
@@ -50,22 +50,26 @@ pub(crate) struct Tick {
     /// The recent time between own blocks.
     pub round_duration: Duration,
     pub progress: Progress,
+    /// An own block follows, which can list a fragment and share its write.
+    pub has_block: bool,
 }
 
 /// An own fragment that is neither ordered nor expired.
 struct OwnFragment {
     fragment: Arc<Fragment>,
     batch_ids: Vec<BatchId>,
+    /// That of its oldest batch.
+    admitted_at: Duration,
     /// The size of all own fragments just after it was opened.
     flight_bytes: usize,
     /// The batches that a quorum of promises covers, each with the index of its submission.
     promised_batches: Vec<(BatchId, u32)>,
     /// `None` once it is certified, or if it asks for no promise.
     promises: Option<PromiseTally>,
-    /// The witnesses to which it has been written, if that is enough to list it.
+    /// The witnesses for which it has been queued, if that is enough to list it.
     recipients: Option<StakeTally>,
     synced: StakeTally,
-    listable_at: Duration,
+    is_listable: bool,
     /// The round of the first block that listed it.
     listed_round: Option<Round>,
     /// The round of the block that listed it again.
@@ -76,13 +80,6 @@ impl OwnFragment {
     fn is_stalled(&self, evaluated_round: Round) -> bool {
         self.listed_round.is_some_and(|round| round + STALL_ROUNDS <= evaluated_round)
     }
-}
-
-/// A connected witness.
-struct Peer {
-    window: Window,
-    /// Every own fragment with a lower sequence number has been sent on this connection.
-    next_sequence: u64,
 }
 
 /// The author in one epoch. It treats the own witness like any other.
@@ -98,13 +95,16 @@ pub(crate) struct Sender {
     receipt_timer: ReceiptTimer,
     /// The validators that have sent an invalid promise.
     offenders: Bitmap,
-    tick_interval: Duration,
+    batching: Batching,
+    plan: Plan,
     opened_at: Duration,
+    /// The last tick that found or left the mempool's queue empty.
+    drained_at: Duration,
     evaluated_round: Round,
 }
 
 impl Sender {
-    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex) -> Self {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, batching: Batching) -> Self {
         let mut sender = Self {
             offenders: Bitmap::new(epoch.committee().size()),
             epoch,
@@ -115,8 +115,10 @@ impl Sender {
             peers: BTreeMap::new(),
             evaluation_window: EvaluationWindow::default(),
             receipt_timer: ReceiptTimer::default(),
-            tick_interval: Duration::ZERO,
+            batching,
+            plan: Plan::default(),
             opened_at: Duration::ZERO,
+            drained_at: Duration::ZERO,
             evaluated_round: Round(0),
         };
         sender.set_connected(own_index, true);
@@ -126,7 +128,7 @@ impl Sender {
     /// A new connection starts at offset 0, and gets every own fragment again.
     pub fn set_connected(&mut self, peer: ValidatorIndex, is_connected: bool) {
         match is_connected {
-            true => self.peers.insert(peer, Peer { window: Window::new(), next_sequence: 0 }),
+            true => self.peers.insert(peer, Peer::new()),
             false => self.peers.remove(&peer),
         };
     }
@@ -152,23 +154,51 @@ impl Sender {
         committee.find_threshold(&mut delays, Committee::exceeds_one_third)
     }
 
-    /// Opens as many fragments as the windows hold. Returns the messages to send, distant peers first.
-    pub fn handle_tick<Ticket>(
-        &mut self,
-        tick: Tick,
-        mempool: &mut Mempool<Ticket>,
-    ) -> Vec<(ValidatorIndex, StreamMessage)> {
-        self.tick_interval = tick.interval;
+    /// Once the queued batches can wait no longer, opens as many fragments as the windows hold.
+    pub fn handle_tick<Ticket>(&mut self, tick: Tick, mempool: &mut Mempool<Ticket>) {
+        let round_trips = (self.peers.iter())
+            .filter(|(index, _)| !self.offenders.contains(index.to_usize()))
+            .filter_map(|(&index, peer)| Some((peer.get_promise_round_trip(tick.now)?, index)));
+        let committee = self.epoch.committee();
+        self.plan = Plan::new(self.batching, committee, tick.interval, round_trips.collect());
         self.expire_fragments(tick.progress.own_round, mempool);
-        let excess_count = self.count_unlisted().saturating_sub(MAX_LISTED_FRAGMENTS / 2) as u32;
-        let mut messages = self.take_messages(tick.now);
-        if tick.now >= self.opened_at + OPENING_DELAY_PER_UNLISTED * excess_count {
+        self.queue_fragments(tick.now);
+        if self.is_opening_due(tick, mempool) {
             while self.open_fragments(tick, mempool) {
-                messages.extend(self.take_messages(tick.now));
+                self.queue_fragments(tick.now);
             }
+            self.queue_fragments(tick.now);
         }
-        messages.extend(self.take_messages(tick.now));
-        messages
+        if mempool.count_queued_evidence_bytes().is_none() {
+            self.drained_at = tick.now;
+        }
+    }
+
+    /// An empty queue is due too, because taking from it updates its delay.
+    fn is_opening_due<Ticket>(&self, tick: Tick, mempool: &Mempool<Ticket>) -> bool {
+        let Some(byte_count) = mempool.count_queued_evidence_bytes() else { return true };
+        let due_at = self.plan.compute_opening_time(self.drained_at, byte_count > 0);
+        let excess_count = self.count_unlisted().saturating_sub(MAX_LISTED_FRAGMENTS / 2) as u32;
+        (tick.has_block || byte_count >= MAX_WAITING_BYTES || self.plan.is_due(tick.now, due_at))
+            && tick.now >= self.opened_at + OPENING_DELAY_PER_UNLISTED * excess_count
+    }
+
+    /// Returns the connected witnesses, the distant ones first.
+    pub fn list_witnesses(&self) -> Vec<ValidatorIndex> {
+        let mut witnesses = Vec::from_iter(self.peers.keys().copied());
+        witnesses.sort_by_cached_key(|index| Reverse(self.peers[index].window.get_round_trip()));
+        witnesses
+    }
+
+    /// Returns whether a fragment for `witness` cannot wait for the next tick.
+    pub fn is_write_due(&self, now: Duration, witness: ValidatorIndex) -> bool {
+        self.peers.get(&witness).is_some_and(|peer| peer.is_write_due(now, &self.plan))
+    }
+
+    /// Returns all that waits for a write to `witness`.
+    pub fn take_messages(&mut self, now: Duration, witness: ValidatorIndex) -> Vec<StreamMessage> {
+        let peer = self.peers.get_mut(&witness);
+        peer.map_or_else(Vec::new, |peer| peer.take_messages(now, &self.plan, witness))
     }
 
     pub fn handle_acknowledgement<Ticket>(
@@ -179,12 +209,13 @@ impl Sender {
         mempool: &mut Mempool<Ticket>,
     ) {
         let (epoch, committee) = (&self.epoch, self.epoch.committee());
-        let Some(Peer { window, .. }) = self.peers.get_mut(&from) else { return };
-        for sequence in window.acknowledge_offsets(now, &acknowledgement) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        peer.unanswered_since.take_if(|_| !acknowledgement.promises.is_empty());
+        for sequence in peer.window.acknowledge_offsets(now, &acknowledgement) {
             if let Some(own) = self.fragments.get_mut(&sequence)
                 && completes_quorum(&mut own.synced, committee, from)
             {
-                own.listable_at = own.listable_at.min(now);
+                own.is_listable = true;
             }
         }
         for (digest, signature) in acknowledgement.promises {
@@ -240,11 +271,11 @@ impl Sender {
     }
 
     /// Returns the list of the own block at `block_round`.
-    pub fn take_listable(&mut self, now: Duration, block_round: Round) -> Vec<FragmentRef> {
+    pub fn take_listable(&mut self, block_round: Round) -> Vec<FragmentRef> {
         let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
         let listable = self.fragments.values_mut().filter(|own| {
             let rounds = own.fragment.round..=own.fragment.round + lifetime_rounds;
-            own.listed_round.is_none() && own.listable_at <= now && rounds.contains(&block_round)
+            own.listed_round.is_none() && own.is_listable && rounds.contains(&block_round)
         });
         let list_fragment = |own: &mut OwnFragment| {
             own.listed_round = Some(block_round);
@@ -255,20 +286,22 @@ impl Sender {
         if list.is_empty() { self.take_stalled(block_round) } else { list }
     }
 
-    /// Lists the stalled fragments once more, because their block may never be committed. They share
-    /// no list with a new fragment: a witness that has since evaluated one cannot vote for the list.
+    /// Repeats the oldest stalled list, because its block may never be committed. It gets no other
+    /// fragment: a witness that has since evaluated one fragment of a list cannot vote for the rest.
     fn take_stalled(&mut self, block_round: Round) -> Vec<FragmentRef> {
         let lifetime_rounds = self.epoch.config().payload_lifetime_rounds;
-        let stalled = self.fragments.values_mut().filter(|own| {
+        let mut stalled = Vec::from_iter(self.fragments.values_mut().filter(|own| {
             own.is_stalled(self.evaluated_round)
                 && own.relisted_round.is_none()
                 && block_round <= own.fragment.round + lifetime_rounds
-        });
+        }));
+        let oldest_round = stalled.iter().filter_map(|own| own.listed_round).min();
+        stalled.retain(|own| own.listed_round == oldest_round);
         let relist_fragment = |own: &mut OwnFragment| {
             own.relisted_round = Some(block_round);
             own.fragment.reference()
         };
-        stalled.take(MAX_LISTED_FRAGMENTS).map(relist_fragment).collect()
+        stalled.into_iter().map(relist_fragment).collect()
     }
 
     /// Retries the batches of the fragments that can no longer be listed or ordered. Every later
@@ -358,11 +391,12 @@ impl Sender {
         let mut due_round = progress.commit_limit.min(round + config.max_promise_rounds);
         let can_promise = expiry_count == 0 && due_round >= min_due_round;
         let (mut submissions, mut promised_batches) = (Vec::new(), Vec::new());
-        let mut total_wait = Duration::ZERO;
+        let (mut total_wait, mut admitted_at) = (Duration::ZERO, tick.now);
         for &id in &batch_ids {
             let entry = mempool.get_entry(id).expect("the batch has just been taken");
             let batch = &entry.batch;
             total_wait += tick.now.saturating_sub(entry.admitted_at);
+            admitted_at = admitted_at.min(entry.admitted_at);
             if can_promise && let Some(due_limit) = batch.get_due_limit(min_due_round) {
                 due_round = due_round.min(due_limit);
                 promised_batches.push((id, submissions.len() as u32));
@@ -391,11 +425,12 @@ impl Sender {
         if is_promised {
             self.receipt_timer.record_opening(tick.now, sequence);
         }
-        // Without a queue, a fragment reaches the witnesses before the block that lists it.
+        // Without a queue, a fragment reaches the witnesses with the block that lists it, or earlier.
         let is_listed_early = expiry_count == 0 && mempool.queue_delay() < QueueDelay::BUSY;
         let flight_bytes = self.count_flight_bytes() + fragment.reference().byte_count as usize;
         let own = self.fragments.entry(sequence).or_insert_with(|| OwnFragment {
             batch_ids: Vec::new(),
+            admitted_at,
             flight_bytes,
             promised_batches,
             promises: is_promised
@@ -403,37 +438,25 @@ impl Sender {
             fragment: Arc::new(fragment),
             recipients: is_listed_early.then(|| StakeTally::new(epoch.committee())),
             synced: StakeTally::new(epoch.committee()),
-            listable_at: Duration::MAX,
+            is_listable: false,
             listed_round: None,
             relisted_round: None,
         });
         own.batch_ids.extend(batch_ids);
     }
 
-    fn take_messages(&mut self, now: Duration) -> Vec<(ValidatorIndex, StreamMessage)> {
-        let mut peers: Vec<_> = self.peers.iter_mut().collect();
-        peers.sort_by_cached_key(|(_, peer)| Reverse(peer.window.get_round_trip()));
-        let listing_delay = self.tick_interval.min(MAX_LISTING_DELAY);
-        let mut messages = Vec::new();
-        for (&index, Peer { window, next_sequence }) in peers {
-            if window.try_ping(now) {
-                messages.push((index, StreamMessage::Ping));
-            }
-            for (&sequence, own) in self.fragments.range_mut(*next_sequence..) {
-                let byte_count = own.fragment.reference().byte_count;
-                let Some(offset) = window.try_send(now, sequence, byte_count) else { break };
-                *next_sequence = sequence + 1;
-                trace_step!("sent", own.fragment.digest(), peer = index.0);
-                let fragment = own.fragment.clone();
-                messages.push((index, StreamMessage::Fragment { offset, fragment }));
-                if let Some(recipients) = &mut own.recipients
-                    && completes_quorum(recipients, self.epoch.committee(), index)
-                {
-                    own.listable_at = own.listable_at.min(now + listing_delay);
+    /// Queues for each witness the fragments that its windows hold.
+    fn queue_fragments(&mut self, now: Duration) {
+        for (&index, peer) in &mut self.peers {
+            for (&sequence, own) in self.fragments.range_mut(peer.next_sequence..) {
+                if !peer.try_queue(now, &self.plan, (sequence, &own.fragment), own.admitted_at) {
+                    break;
+                }
+                if let Some(recipients) = &mut own.recipients {
+                    own.is_listable |= completes_quorum(recipients, self.epoch.committee(), index);
                 }
             }
         }
-        messages
     }
 }
 

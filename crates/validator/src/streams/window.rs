@@ -95,6 +95,17 @@ impl Window {
         })
     }
 
+    /// Records that the last `fragment_count` fragments of [`Self::try_send`] leave only now.
+    pub fn record_write(&mut self, now: Duration, fragment_count: usize) {
+        let written = self.transmissions.iter_mut().rev().take(fragment_count);
+        written.for_each(|sent| sent.sent_at = now);
+    }
+
+    /// A window that follows a steady rate is only half full.
+    pub fn is_nearly_full(&self) -> bool {
+        4 * (self.sent_offset - self.synced_offset) > 3 * self.congestion_window_bytes
+    }
+
     /// Returns the queue on the path, unless no fragment has measured it recently.
     pub fn get_queue_delay(&self, now: Duration) -> Option<Duration> {
         self.queue_delay.get_recent_delay(now)

@@ -9,6 +9,7 @@ use proofledger_types::{
     ValidatorIndex,
 };
 
+use super::batching::MAX_DELAY;
 use super::promises::Promises;
 use super::receive_window::{ReceiveWindow, get_reopening_rate};
 use super::timeline::trace_step;
@@ -22,6 +23,7 @@ pub(crate) struct Arrival {
     pub arrived_at: Duration,
     pub sender: ValidatorIndex,
     pub offset: u64,
+    pub promise_within_ms: u16,
     /// The number of the log sync that will cover it.
     pub sync_number: u64,
 }
@@ -32,6 +34,8 @@ struct Unacknowledged {
     end_offset: u64,
     /// When the last fragment arrived.
     arrived_at: Duration,
+    /// The earliest time by which the author has asked for an answer.
+    due_at: Duration,
     promises: Vec<(Digest, Signature)>,
 }
 
@@ -51,6 +55,19 @@ struct Author {
     window: ReceiveWindow,
     held_count: usize,
     connection: Option<Connection>,
+}
+
+impl Author {
+    fn compute_limit_offset(&self, connection: &Connection) -> u64 {
+        connection.received_offset.saturating_add(self.window.count_free_bytes() as u64)
+    }
+
+    /// An author that still has most of its window learns the limit with its next fragment.
+    fn is_limit_due(&self, connection: &Connection) -> bool {
+        let added_bytes =
+            self.compute_limit_offset(connection).saturating_sub(connection.granted_offset);
+        added_bytes > self.window.count_free_bytes() as u64 / 4
+    }
 }
 
 pub(crate) struct Witness {
@@ -130,7 +147,7 @@ impl Witness {
         &mut self,
         progress: Progress,
         can_promise: bool,
-        Arrival { arrived_at, sender, offset, sync_number }: Arrival,
+        Arrival { arrived_at, sender, offset, promise_within_ms, sync_number }: Arrival,
         fragment: &Arc<Fragment>,
     ) -> Option<bool> {
         let (limits, author) = (self.epoch.limits(), &self.authors[sender.to_usize()]);
@@ -155,11 +172,14 @@ impl Witness {
         let promise = is_valid.then(|| self.promises.find_signature(fragment.digest())).flatten();
         let connection = self.authors[sender.to_usize()].connection.as_mut()?;
         connection.received_offset = offset.saturating_add(byte_count as u64);
+        let due_at = arrived_at + MAX_DELAY.min(Duration::from_millis(promise_within_ms.into()));
         if connection.unsynced.back().is_none_or(|&(number, _)| number < sync_number) {
-            connection.unsynced.push_back((sync_number, Unacknowledged::default()));
+            let part = Unacknowledged { due_at, ..Unacknowledged::default() };
+            connection.unsynced.push_back((sync_number, part));
         }
         let (_, unsynced) = connection.unsynced.back_mut()?;
         (unsynced.end_offset, unsynced.arrived_at) = (connection.received_offset, arrived_at);
+        unsynced.due_at = unsynced.due_at.min(due_at);
         // Repeated fragments take no window, so their promises need a limit of their own.
         if unsynced.promises.len() < self.epoch.limits().held_fragments {
             unsynced.promises.extend(promise.map(|signature| (fragment.digest(), signature)));
@@ -201,48 +221,58 @@ impl Witness {
         }
     }
 
-    /// Returns whether an acknowledgement waits for a sync after the first `started_count`.
-    pub fn needs_sync(&self, started_count: u64) -> bool {
+    /// Returns whether an acknowledgement that is due before `next_tick_at` waits for a sync that
+    /// `log` has not started.
+    pub fn needs_sync(&self, next_tick_at: Duration, log: &LogBacklog) -> bool {
         let connections = self.authors.iter().flat_map(|author| &author.connection);
         let mut newest_parts = connections.filter_map(|connection| connection.unsynced.back());
-        newest_parts.any(|&(number, _)| number > started_count)
+        newest_parts
+            .any(|(number, part)| *number > log.count_started_syncs() && part.due_at < next_tick_at)
     }
 
-    /// Returns an acknowledgement for each author that has a fragment in the finished syncs of
-    /// `log`, or whose window has grown.
-    pub fn take_acknowledgements(
+    /// Returns whether an acknowledgement for `author` is ready, and due before `next_tick_at`.
+    pub fn is_acknowledgement_due(
+        &self,
+        next_tick_at: Duration,
+        log: &LogBacklog,
+        author: ValidatorIndex,
+    ) -> bool {
+        let author = &self.authors[author.to_usize()];
+        author.connection.as_ref().is_some_and(|connection| {
+            let mut synced = connection.unsynced.iter().filter(|part| log.has_synced(part.0));
+            author.is_limit_due(connection) || synced.any(|(_, part)| part.due_at < next_tick_at)
+        })
+    }
+
+    /// Returns an acknowledgement if `author` has a fragment in the finished syncs of `log`, or if
+    /// its window has grown.
+    pub fn take_acknowledgement(
         &mut self,
         now: Duration,
         log: &LogBacklog,
-    ) -> Vec<(ValidatorIndex, StreamAcknowledgement)> {
-        let sync_number = log.finished_count();
-        let authors = self.epoch.committee().iter_validators().zip(&mut self.authors);
-        let acknowledgements = authors.filter_map(|(index, Author { window, connection, .. })| {
-            let connection = connection.as_mut()?;
-            let (mut promises, mut hold_time) = (Vec::new(), None);
-            while let Some((_, part)) =
-                connection.unsynced.pop_front_if(|(number, _)| *number <= sync_number)
-            {
-                connection.synced_offset = part.end_offset;
-                hold_time = Some((now - part.arrived_at).saturating_sub(log.queue_delay()));
-                part.promises.iter().for_each(|(digest, _)| trace_step!("acknowledged", *digest));
-                promises.extend(part.promises);
-            }
-            let free_bytes = window.count_free_bytes() as u64;
-            let limit_offset = connection.received_offset.saturating_add(free_bytes);
-            // An author that still has most of its window learns the limit with its next fragment.
-            let is_limit_due =
-                limit_offset.saturating_sub(connection.granted_offset) > free_bytes / 4;
-            (hold_time.is_some() || is_limit_due).then(|| {
-                connection.granted_offset = limit_offset;
-                let synced_offset = connection.synced_offset;
-                let mut acknowledgement =
-                    StreamAcknowledgement { synced_offset, limit_offset, hold_us: 0, promises };
-                acknowledgement.add_hold_time(hold_time.unwrap_or_default());
-                (index, acknowledgement)
-            })
-        });
-        acknowledgements.collect()
+        author: ValidatorIndex,
+    ) -> Option<StreamAcknowledgement> {
+        let (author, sync_number) = (&mut self.authors[author.to_usize()], log.finished_count());
+        let limit_offset = author.compute_limit_offset(author.connection.as_ref()?);
+        let is_limit_due = author.is_limit_due(author.connection.as_ref()?);
+        let connection = author.connection.as_mut()?;
+        let (mut promises, mut hold_time) = (Vec::new(), None);
+        while let Some((_, part)) =
+            connection.unsynced.pop_front_if(|(number, _)| *number <= sync_number)
+        {
+            connection.synced_offset = part.end_offset;
+            hold_time = Some((now - part.arrived_at).saturating_sub(log.queue_delay()));
+            part.promises.iter().for_each(|(digest, _)| trace_step!("acknowledged", *digest));
+            promises.extend(part.promises);
+        }
+        (hold_time.is_some() || is_limit_due).then(|| {
+            connection.granted_offset = limit_offset;
+            let synced_offset = connection.synced_offset;
+            let mut acknowledgement =
+                StreamAcknowledgement { synced_offset, limit_offset, hold_us: 0, promises };
+            acknowledgement.add_hold_time(hold_time.unwrap_or_default());
+            acknowledgement
+        })
     }
 
     /// Reopens the windows for the time since the last call. Reopening them by rounds would lower

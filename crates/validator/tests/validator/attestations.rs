@@ -61,7 +61,8 @@ fn order_attested_challenge(key: SecretSeed) -> Vec<(usize, bool)> {
         ..Default::default()
     }));
     let header = StreamHeader { fragments: vec![fragment.reference()], ..Default::default() };
-    let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
+    let message =
+        PeerMessage::Stream(StreamMessage::Fragment { offset: 0, promise_within_ms: 0, fragment });
     for to in 0..AUTHOR {
         let (epoch, message) = (Default::default(), message.clone());
         cluster.packets.push(durable_cluster::Packet { epoch, from: AUTHOR, to, message });

@@ -65,6 +65,7 @@ impl Network {
             chain: self.chain.clone(),
             keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(100),
+            batching: Default::default(),
             snapshot_threshold_commits,
             max_protocol_version: LATEST_PROTOCOL_VERSION,
         };

@@ -144,6 +144,7 @@ impl Cluster {
             chain: Arc::new(self.chain.clone_at_genesis()),
             keys: self.keys[index].clone(),
             leader_timeout: Duration::from_millis(250),
+            batching: Default::default(),
             snapshot_threshold_commits: self.snapshot_threshold_commits,
             max_protocol_version: self.max_protocol_version,
         }

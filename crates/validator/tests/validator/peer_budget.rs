@@ -87,7 +87,11 @@ fn list_messages(network: &Network) -> Vec<PeerMessage> {
     let promises = vec![(Digest::default(), Signature([0; 64])); 10];
     let streams = [
         StreamMessage::Ping,
-        StreamMessage::Fragment { offset: 0, fragment: Arc::new(Fragment::new(body)) },
+        StreamMessage::Fragment {
+            offset: 0,
+            promise_within_ms: 0,
+            fragment: Arc::new(Fragment::new(body)),
+        },
         StreamMessage::Acknowledgement(StreamAcknowledgement { promises, ..Default::default() }),
     ];
     messages.extend(streams.map(PeerMessage::Stream));

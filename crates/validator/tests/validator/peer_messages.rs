@@ -116,8 +116,9 @@ fn generate_stream_message(epoch: FragmentEpoch) -> impl Strategy<Value = Stream
     prop_oneof![
         Just(StreamMessage::Ping),
         Just(StreamMessage::Pong),
-        (generate_integer(), generate_fragment(epoch))
-            .prop_map(|(offset, fragment)| StreamMessage::Fragment { offset, fragment }),
+        (generate_integer(), generate_fragment(epoch)).prop_map(|(offset, fragment)| {
+            StreamMessage::Fragment { offset, promise_within_ms: offset as u16, fragment }
+        }),
         offsets.prop_map(|(synced_offset, limit_offset, hold_us)| {
             let promises = Vec::new();
             StreamMessage::Acknowledgement(StreamAcknowledgement {

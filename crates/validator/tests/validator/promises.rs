@@ -77,7 +77,8 @@ impl Cluster {
     fn send_fragment(&mut self, witness: usize, body: &FragmentBody) -> StreamAcknowledgement {
         let (from, offset) = (body.author.to_usize(), self.now.as_micros() as u64 * 1000);
         let fragment = Arc::new(self.build_fragment(body));
-        let message = PeerMessage::Stream(StreamMessage::Fragment { offset, fragment });
+        let message =
+            PeerMessage::Stream(StreamMessage::Fragment { offset, promise_within_ms: 0, fragment });
         self.packets.push(Packet { epoch: EpochTag::default(), from, to: witness, message });
         let mut answer = None;
         self.run_until(|cluster| {
@@ -391,7 +392,8 @@ fn promise_waits_for_the_sync_of_its_fragment() {
     let mut cluster = start_cluster();
     let body = build_body(vec![cluster.encode_proof()]);
     let fragment = Arc::new(cluster.build_fragment(&body));
-    let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
+    let message =
+        PeerMessage::Stream(StreamMessage::Fragment { offset: 0, promise_within_ms: 0, fragment });
     let mut now = cluster.now;
     let sequencer = &mut cluster.get_validator(0).sequencer;
     let has_promise = |sequencer: &mut Sequencer<()>| {
@@ -483,7 +485,11 @@ fn copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit() {
     for index in 0..30 {
         let fragment =
             cluster.build_fragment(&build_body(vec![proof.clone(); max_count - index])).into();
-        let message = PeerMessage::Stream(StreamMessage::Fragment { offset: 0, fragment });
+        let message = PeerMessage::Stream(StreamMessage::Fragment {
+            offset: 0,
+            promise_within_ms: 0,
+            fragment,
+        });
         cluster.packets.push(Packet { epoch: EpochTag::default(), from: AUTHOR, to: 0, message });
     }
     let mut forwarded_count = 0;

@@ -57,7 +57,11 @@ pub fn build_hostile_messages(
     let acknowledgement =
         StreamAcknowledgement { synced_offset, limit_offset, hold_us: id as u32, promises };
     vec![
-        PeerMessage::Stream(StreamMessage::Fragment { offset, fragment }),
+        PeerMessage::Stream(StreamMessage::Fragment {
+            offset,
+            promise_within_ms: id as u16,
+            fragment,
+        }),
         PeerMessage::Stream(StreamMessage::Acknowledgement(acknowledgement)),
         PeerMessage::Stream(StreamMessage::Pong),
         PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)),

@@ -144,7 +144,11 @@ impl Coalition {
             for to in self.list_audience(audience) {
                 let window = StreamAcknowledgement { limit_offset: u64::MAX, ..Default::default() };
                 let messages = (fragment.clone().into_iter())
-                    .map(|fragment| StreamMessage::Fragment { offset: 0, fragment })
+                    .map(|fragment| StreamMessage::Fragment {
+                        offset: 0,
+                        promise_within_ms: 0,
+                        fragment,
+                    })
                     .chain([StreamMessage::Acknowledgement(window)]);
                 messages
                     .for_each(|each| self.send_copies(author, to, PeerMessage::Stream(each), 1));
@@ -197,7 +201,7 @@ impl Coalition {
     ) -> Option<StreamMessage> {
         let (offset, fragment) = match message {
             StreamMessage::Ping => return Some(StreamMessage::Pong),
-            StreamMessage::Fragment { offset, fragment } => (*offset, fragment),
+            StreamMessage::Fragment { offset, fragment, .. } => (*offset, fragment),
             StreamMessage::Acknowledgement(_) | StreamMessage::Pong => return None,
         };
         let key = self.dag.factory.get_key(member);

@@ -46,6 +46,7 @@ impl Generator {
     }
 
     /// Makes any validators of one schedule in four lack CPU time, or gives them uneven disks.
+    /// Half of the schedules batch their messages as a large committee does.
     pub(super) fn add_slow_machines(&mut self, schedule: &mut Schedule) {
         let interval = schedule.parameters.min_round_interval();
         let everyone = Vec::from_iter((0..schedule.stakes.len() as u16).map(ValidatorId));
@@ -62,6 +63,7 @@ impl Generator {
             let fault = self.draw_timing(schedule, kind, validators);
             schedule.faults.push(fault);
         }
+        schedule.has_long_batching = self.0.random();
     }
 
     pub(super) fn draw_capacity(&mut self, schedule: &Schedule) -> Capacity {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_types::api::{Membership, NodePhase, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{AddressRecord, Chain, ValidatorId, ValidatorKeys};
-use proofledger_validator::{CertifiedView, Config, restore};
+use proofledger_validator::{Batching, CertifiedView, Config, restore};
 use rand::seq::IteratorRandom;
 use tracing::{info, info_span};
 
@@ -58,6 +58,13 @@ impl Host {
                 chain,
                 keys,
                 leader_timeout,
+                batching: match schedule.has_long_batching {
+                    true => Batching {
+                        delay_per_validator: Duration::from_secs(1),
+                        ..Batching::default()
+                    },
+                    false => Batching::default(),
+                },
                 snapshot_threshold_commits,
                 max_protocol_version: schedule.get_last_version(),
             },

@@ -132,3 +132,30 @@ fn disk_that_slows_down_in_a_bare_quorum_adds_only_its_syncs() {
     let disk = Fault::new(FaultKind::SlowDisk(Duration::from_millis(200)), [9], FAULT_ROUND + 10);
     check_faults(1.0, &[disk, build_pause()], [460, 750]);
 }
+
+/// Returns the peak load, with the waits for a shared write that a large committee has.
+fn build_batched_schedule(faults: Vec<Fault>) -> Schedule {
+    Schedule { faults, has_long_batching: true, ..build_schedule(0, 10, 1.0) }
+}
+
+/// With a write at every tick, the run has 73,000, of which the blocks take 19,000.
+#[test]
+fn batching_halves_the_writes_and_meets_the_receipt_target() {
+    let report = check_latency(&build_batched_schedule(Vec::new()), [210, 300]);
+    let write_count = report.counters.get(Counter::SocketWrites);
+    assert!(write_count < 42_000, "{write_count} socket writes");
+    assert_eq!(report.counters.get(Counter::FragmentRequests), 0);
+}
+
+/// The distant witnesses are not hurried in the first second of the pause.
+#[test]
+fn batching_follows_a_pause_of_the_needed_witnesses() {
+    check_latency(&build_batched_schedule(vec![build_pause()]), [290, 420]);
+}
+
+#[test]
+fn batching_does_not_count_on_witnesses_that_forge_their_promises() {
+    let (audiences, promisings) = (vec![Audience::Everyone], vec![Promising::Forged]);
+    let streams = StreamStrategy { audiences, promisings, ..Default::default() };
+    check_latency(&build_batched_schedule(vec![build_stream_attack(PAUSED, streams)]), [290, 335]);
+}

@@ -98,6 +98,8 @@ fn blocks_that_arrive_at_the_gc_floor_break_no_receipt() {
     let reports = run_variants(40, |schedule| {
         use_late_clients(schedule);
         (schedule.parameters.gc_depth, schedule.parameters.period_rounds) = (3, 20);
+        // Proofs that wait at the slow validator could otherwise move the deadline past all others.
+        schedule.parameters.max_pause_rounds = Some(0);
         schedule.leader_timeout = Duration::from_millis(20);
         let delay = Duration::from_millis(200 + 3 * schedule.seed);
         let kind = [FaultKind::SlowLinks, FaultKind::SlowDisk][schedule.seed as usize % 2](delay);

@@ -58,7 +58,8 @@ fn ordered_conflicting_blocks_with_different_lists_order_nothing_that_is_unavail
 #[test]
 fn forged_lists_get_no_vote_and_their_promised_evidence_is_forwarded() {
     for report in run_variants(2, |schedule| {
-        use_long_deadlines(schedule, 62, 58);
+        // The members pass on a forged proof in any round. 16 rounds later they get no more promises.
+        use_long_deadlines(schedule, 74, 70);
         (schedule.stakes, schedule.max_heap_bytes) = (vec![Stake(1); 7], 4 << 20);
         schedule.load = Load { slot_count: 12, target_count: Some(2), ..schedule.load };
         let streams = StreamStrategy {

@@ -24,7 +24,7 @@ impl Network {
     /// Returns an author to which every witness has granted an unlimited window.
     fn start() -> Self {
         let author = Author::start();
-        let sender = Sender::new(author.epoch.clone(), OWN_INDEX);
+        let sender = Sender::new(author.epoch.clone(), OWN_INDEX, Batching::default());
         let mut network = Self {
             author,
             sender,
@@ -62,13 +62,16 @@ impl Network {
             (self.author.now, self.author.own_round, self.commit_limit);
         let progress =
             Progress { own_round: round, highest_round: round, leader_round: round, commit_limit };
-        let tick =
-            Tick { now, interval: TICK_INTERVAL, round_duration: self.round_duration, progress };
+        let (interval, round_duration) = (TICK_INTERVAL, self.round_duration);
+        let tick = Tick { now, interval, round_duration, progress, has_block: false };
         let received_count = self.received[1].len();
-        for (witness, message) in self.sender.handle_tick(tick, &mut self.author.mempool) {
-            if let StreamMessage::Fragment { offset, fragment } = message {
-                assert_eq!(offset, self.count_received_bytes(witness.to_usize()));
-                self.received[witness.to_usize()].push(fragment);
+        self.sender.handle_tick(tick, &mut self.author.mempool);
+        for witness in self.sender.list_witnesses() {
+            for message in self.sender.take_messages(now, witness) {
+                if let StreamMessage::Fragment { offset, fragment, .. } = message {
+                    assert_eq!(offset, self.count_received_bytes(witness.to_usize()));
+                    self.received[witness.to_usize()].push(fragment);
+                }
             }
         }
         self.received[1][received_count..].to_vec()
@@ -99,7 +102,7 @@ impl Network {
     }
 
     fn take_list(&mut self, block_round: u64) -> Vec<FragmentRef> {
-        self.sender.take_listable(self.author.now, Round(block_round))
+        self.sender.take_listable(Round(block_round))
     }
 
     /// Evaluates commits up to `leader_round`. The last one orders `fragments`.
@@ -327,11 +330,9 @@ fn new_connection_gets_the_fragments_that_are_not_ordered() {
 }
 
 #[test]
-fn idle_author_lists_a_tick_after_sending_and_a_busy_one_after_a_quorum_has_synced() {
+fn idle_author_lists_at_once_and_a_busy_one_after_a_quorum_has_synced() {
     let mut network = Network::start();
     let (_, fragment) = network.send_proof(0);
-    assert_eq!(network.take_list(1), []);
-    network.run_tick();
     assert_eq!(
         [0, 1, 2].map(|round| network.take_list(round)),
         [vec![], vec![fragment.reference()], vec![]]
@@ -419,6 +420,17 @@ fn stalled_fragment_is_listed_once_more_apart_from_new_ones() {
     assert!(network.sender.is_stalled());
     network.evaluate_commit(23, &[first]);
     assert!(!network.sender.is_stalled());
+}
+
+#[test]
+fn stalled_lists_are_repeated_apart_from_each_other() {
+    let mut network = Network::start();
+    let lists = [0, 1].map(|index| {
+        network.send_proof(index);
+        network.take_list(2 + u64::from(index))
+    });
+    network.evaluate_commit(20, &[]);
+    assert_eq!([21, 22].map(|block_round| network.take_list(block_round)), lists);
 }
 
 #[test]

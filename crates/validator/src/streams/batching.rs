@@ -1,0 +1,153 @@
+//! Decides how long a fragment or a promise may wait for a write that happens anyway.
+//!
+//! Writes are most of a large committee's CPU time, and every validator writes its block to every
+//! peer in each round. So a message waits for that write, unless a receipt would miss its target.
+//! The plan follows the least round trips and no measured delay, so a delay causes no further writes.
+
+use std::time::Duration;
+
+use proofledger_types::{Committee, ValidatorIndex};
+
+/// The longest wait at the author, and again at the witness. It is above the usual round, so that a
+/// block normally comes first.
+pub(super) const MAX_DELAY: Duration = Duration::from_millis(150);
+/// This many bytes wait no longer. Larger bursts to all peers would delay blocks on the uplink.
+pub(super) const MAX_WAITING_BYTES: usize = 16 << 10;
+/// The part of the receipt target that is left to syncs, jitter, verification and the client.
+const RECEIPT_MARGIN: Duration = Duration::from_millis(40);
+/// A witness that is up to this much farther than the nearest quorum is needed too, as a spare.
+const SPARE_DISTANCE: Duration = Duration::from_millis(15);
+
+/// The local settings that trade the latency of receipts against CPU time.
+#[derive(Clone, Copy, Debug)]
+pub struct Batching {
+    /// The time from a submission to its certified receipt that waits may use up.
+    pub receipt_target: Duration,
+    /// A message waits at most this long for each validator, so a small committee, whose writes are
+    /// cheap, sends at every tick.
+    pub delay_per_validator: Duration,
+}
+
+impl Default for Batching {
+    fn default() -> Self {
+        Self {
+            receipt_target: Duration::from_millis(300),
+            delay_per_validator: Duration::from_micros(1500),
+        }
+    }
+}
+
+/// The waits that an author allows at one tick.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Plan {
+    tick_interval: Duration,
+    max_delay: Duration,
+    /// The time from an admission to the arrival of the needed promises.
+    promise_time: Duration,
+    /// The round trip of the farthest needed witness. Without a responsive quorum none is needed.
+    needed_round_trip: Option<Duration>,
+}
+
+/// The latest times for one fragment and one witness.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Deadlines {
+    pub write_at: Duration,
+    /// The time of the witness's answer, if the fragment reached it at once.
+    pub answer_at: Duration,
+}
+
+impl Plan {
+    /// `round_trips` are those of the witnesses that promise.
+    pub fn new(
+        batching: Batching,
+        committee: &Committee,
+        tick_interval: Duration,
+        mut round_trips: Vec<(Duration, ValidatorIndex)>,
+    ) -> Self {
+        let quorum_time = committee.find_threshold(&mut round_trips, Committee::is_quorum);
+        let needed_round_trip = quorum_time.and_then(|quorum_time| {
+            let round_trips = round_trips.iter().map(|&(round_trip, _)| round_trip);
+            round_trips.filter(|&round_trip| round_trip <= quorum_time + SPARE_DISTANCE).max()
+        });
+        Self {
+            tick_interval,
+            max_delay: MAX_DELAY.min(batching.delay_per_validator * committee.size() as u32),
+            // Near witnesses need not hurry for a target that the quorum cannot meet.
+            promise_time: (batching.receipt_target.saturating_sub(RECEIPT_MARGIN))
+                .max(quorum_time.unwrap_or_default()),
+            needed_round_trip,
+        }
+    }
+
+    /// Returns whether the tick at `now` is the last one before `deadline`.
+    pub fn is_due(&self, now: Duration, deadline: Duration) -> bool {
+        now + self.tick_interval > deadline
+    }
+
+    /// Returns the deadlines for what was admitted at `admitted_at`. `round_trip` is that of the
+    /// witness, or `None` if no promise is expected of it.
+    pub fn compute_deadlines(
+        &self,
+        admitted_at: Duration,
+        round_trip: Option<Duration>,
+    ) -> Deadlines {
+        let needed = round_trip.filter(|&time| Some(time) <= self.needed_round_trip);
+        let slack = needed.map_or(2 * MAX_DELAY, |time| self.promise_time.saturating_sub(time));
+        // The witness needs one tick.
+        let author_delay = slack.saturating_sub(self.tick_interval).min(self.max_delay);
+        Deadlines { write_at: admitted_at + author_delay, answer_at: admitted_at + slack }
+    }
+
+    /// Returns when to open a fragment for what was admitted at `admitted_at`.
+    pub fn compute_opening_time(&self, admitted_at: Duration, has_evidence: bool) -> Duration {
+        let round_trip = self.needed_round_trip.filter(|_| has_evidence);
+        self.compute_deadlines(admitted_at, round_trip).write_at
+    }
+
+    /// Returns the `promise_within_ms` of a fragment that is written at `now`. It is a multiple of
+    /// 10, so that most witnesses get the same bytes.
+    pub fn compute_answer_delay_ms(&self, now: Duration, answer_at: Duration) -> u16 {
+        (answer_at.saturating_sub(now).min(self.max_delay).as_millis() / 10 * 10) as u16
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofledger_types::Stake;
+
+    use super::*;
+
+    /// Returns the plan of 100 validators, which have each of `round_trips_ms` 20 times.
+    fn build_plan(round_trips_ms: &[u64], receipt_target_ms: u64) -> Plan {
+        let round_trips = round_trips_ms.repeat(20).into_iter().map(Duration::from_millis);
+        let round_trips = round_trips.zip((0..).map(ValidatorIndex)).collect();
+        let receipt_target = Duration::from_millis(receipt_target_ms);
+        let batching = Batching { receipt_target, ..Batching::default() };
+        let committee = Committee::new(vec![Stake(1); 100]);
+        Plan::new(batching, &committee, Duration::from_millis(20), round_trips)
+    }
+
+    #[test]
+    fn only_the_needed_witnesses_are_hurried_and_only_as_much_as_the_target_requires() {
+        let (frankfurt, tokyo) = ([0, 13, 91, 123, 233], [0, 143, 164, 233, 243]);
+        // Each case has the responsive regions, the target, one witness and its two expected waits.
+        for case @ (round_trips_ms, target_ms, round_trip_ms, expected_ms) in [
+            (&frankfurt[..], 300, 13, [150, 90]),
+            (&frankfurt, 300, 123, [117, 20]),
+            (&frankfurt, 300, 233, [150, 150]),
+            (&frankfurt, 1, 13, [90, 20]),
+            (&frankfurt, 1, 123, [0, 0]),
+            (&[0, 13, 91, 233], 300, 233, [7, 20]),
+            (&[0, 13, 91], 300, 91, [150, 150]),
+            (&tokyo, 300, 143, [97, 20]),
+            (&tokyo, 300, 243, [0, 10]),
+        ] {
+            let plan = build_plan(round_trips_ms, target_ms);
+            let round_trip = Some(Duration::from_millis(round_trip_ms));
+            let Deadlines { write_at, answer_at } =
+                plan.compute_deadlines(Duration::ZERO, round_trip);
+            let answer_ms = plan.compute_answer_delay_ms(write_at, answer_at);
+            assert_eq!([write_at.as_millis() as u16, answer_ms], expected_ms, "{case:?}");
+        }
+    }
+}
