@@ -105,8 +105,7 @@ define_limits! {
     /// Blocks are dropped while this much awaits the evaluator or the disk. Catch-up replaces them.
     backlog_bytes: catch_up_backlog_bytes..=192 << 20,
 
-    /// The checkpoints of one backfill request. It also bounds the hash chain in the evidence for a
-    /// backfilled verdict, if any peer has the certificates for that.
+    /// The hash chain in the evidence for a backfilled verdict, if any peer has the certificates for that.
     backfill_checkpoints: 1..=32,
     /// The summaries of one summary page, and the items of one blob.
     catch_up_items: backfill_checkpoints + 1..=512,

@@ -1,7 +1,6 @@
 //! Catch-up: fetches attested commits or a certified snapshot, and backfills the verdict history.
 
 mod backfill;
-mod backfill_probe;
 mod commits;
 mod customers;
 mod downloader;
@@ -19,7 +18,7 @@ use borsh::BorshDeserialize;
 use proofledger_consensus::Commit;
 use proofledger_types::{
     Chain, Checkpoint, CheckpointIndex, CommitIndex, Committee, Digest, Epoch, EpochIndex, Limits,
-    Stake, StakeTally, ValidatorIndex,
+    Stake, ValidatorIndex,
 };
 use tracing::{debug, info};
 
@@ -228,7 +227,8 @@ impl CatchUp {
             CatchUpResponse::Chunk { blob, offset, bytes } => (blob, offset, bytes),
             CatchUpResponse::Fragments(_) => return,
             CatchUpResponse::Customers(response) => {
-                if let Some(fetch) = self.backfill.get_customer_fetch() {
+                let mut fetches = self.backfill.iter_customer_fetches();
+                if let Some(fetch) = fetches.find(|fetch| fetch.has_query(response.request)) {
                     fetch.handle_response(self.epoch.committee(), peer, response);
                 }
                 return;
@@ -236,8 +236,8 @@ impl CatchUp {
         };
         let is_refusal = chunk.is_none();
         let bytes = self.downloader.handle_chunk(now, peer, blob, offset, chunk);
-        if is_refusal || bytes.is_some() {
-            self.backfill.record_answer(peer, blob);
+        if (is_refusal || bytes.is_some()) && self.backfill.is_awaited(blob) {
+            self.backfill.search.record_answer(peer);
         }
         let Some(bytes) = bytes else { return };
         let outcome = match blob {
@@ -255,7 +255,7 @@ impl CatchUp {
                 outcome
             }
             BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
-                self.backfill.handle_blob(&self.chain, (self.epoch.committee(), peer), blob, &bytes)
+                self.backfill.handle_blob(&self.chain, (self.epoch.committee(), peer), blob, bytes)
             }
         };
         if outcome.is_none() {
@@ -349,10 +349,14 @@ impl CatchUp {
         if !needs_snapshot && (!prefers_snapshot || is_stalled || self.needs_commits_too) {
             blobs.extend(self.commits.plan_blobs(link));
         }
-        self.finish_backfill_search();
+        for peer in self.backfill.apply_prefetched(&self.chain, self.epoch.committee()) {
+            self.downloader.penalize_peer(now, peer);
+        }
+        self.finish_backfill_search(now, link.round_trip);
         let customer_requests = self.plan_customer_requests(now, link.round_trip);
-        blobs.extend(self.backfill.plan_blob());
-        let (claims, asked_peers) = (&self.claims, self.backfill.asked_peers());
+        blobs.extend(self.backfill.plan_blobs());
+        let awaited_blob = self.backfill.plan_blob().map(|(blob, _)| blob);
+        let (claims, search) = (&self.claims, &self.backfill.search);
         let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
             BlobId::Commits { start, count } => {
                 claims[peer.to_usize()].last_commit_index >= start + u64::from(count) - 1
@@ -360,15 +364,17 @@ impl CatchUp {
             BlobId::SnapshotCheckpoint | BlobId::Segment(..) => {
                 claims[peer.to_usize()].snapshot_commit_index > complete
             }
-            BlobId::Checkpoints { .. } | BlobId::Records { .. } => !asked_peers.contains(&peer),
+            BlobId::Checkpoints { .. } | BlobId::Records { .. } => {
+                Some(blob) != awaited_blob || search.can_ask(now, peer)
+            }
         };
         let has_late_chunk = self.downloader.has_late_chunk(now);
         let mut requests = self.downloader.plan_requests(now, link, &blobs, can_serve);
         for (peer, request) in &requests {
             if let CatchUpRequest::Chunk { blob, .. } = request
-                && matches!(blob, BlobId::Checkpoints { .. } | BlobId::Records { .. })
+                && Some(*blob) == awaited_blob
             {
-                self.backfill.record_request(*peer);
+                self.backfill.search.record_request(now, *peer);
             }
         }
         requests.extend(customer_requests);
@@ -410,11 +416,13 @@ impl CatchUp {
         now: Duration,
         round_trip: Duration,
     ) -> Vec<(ValidatorIndex, CatchUpRequest)> {
-        let Some(fetch) = self.backfill.get_customer_fetch() else { return Vec::new() };
         let peers = Vec::from_iter(self.downloader.iter_connected_peers());
-        let requests =
-            fetch.plan_requests(now, round_trip, (self.epoch.committee(), self.own_index), &peers);
-        self.has_new_response |= self.backfill.release_records();
+        let requests = Vec::from_iter(self.backfill.iter_customer_fetches().flat_map(|fetch| {
+            fetch.plan_requests(now, round_trip, (self.epoch.committee(), self.own_index), &peers)
+        }));
+        while self.backfill.release_records() {
+            self.has_new_response = true;
+        }
         requests
             .into_iter()
             .map(|(peer, request)| (peer, CatchUpRequest::Customers(request)))
@@ -423,16 +431,19 @@ impl CatchUp {
 
     /// Ends the search for the backfill's blob once it has reached every responsive peer, and no
     /// answer is outstanding. Silent peers would cost a timeout in each batch.
-    fn finish_backfill_search(&mut self) {
-        let (peers, committee) = (self.backfill.asked_peers(), self.epoch.committee());
-        if let Some((blob, _)) = self.backfill.plan_blob()
-            && !peers.is_empty()
-            && self.downloader.iter_responsive_peers().all(|peer| peers.contains(&peer))
-            && !self.downloader.is_downloading(blob)
+    fn finish_backfill_search(&mut self, now: Duration, round_trip: Duration) {
+        let (awaited, committee) = (self.backfill.plan_blob(), self.epoch.committee());
+        let search = &mut self.backfill.search;
+        if awaited.is_none_or(|(blob, _)| self.downloader.is_downloading(blob)) {
+            return;
+        }
+        search.charge_last_peer(now, round_trip, committee);
+        let has_quorum_answered = search.has_quorum_answered(committee, self.own_index);
+        if search.has_started()
+            && !self.downloader.iter_responsive_peers().any(|peer| search.can_ask(now, peer))
+            && (has_quorum_answered || !search.include_skipped_peers())
         {
-            let validators = self.backfill.answered_peers().iter().copied().chain(self.own_index);
-            let stake = StakeTally::from_validators(committee, validators).stake();
-            self.backfill.finish_search(committee.is_quorum(stake));
+            self.backfill.finish_search(has_quorum_answered);
         }
     }
 

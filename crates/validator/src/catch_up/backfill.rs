@@ -9,7 +9,11 @@
 //!
 //! No hash chain leads below a range that no peer holds. A [`Probe`] finds a trusted digest there.
 
-use std::collections::{BTreeSet, VecDeque};
+mod prefetch;
+mod probe;
+mod search;
+
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
 use proofledger_types::{
@@ -19,7 +23,9 @@ use proofledger_types::{
 };
 use tracing::info;
 
-use super::backfill_probe::Probe;
+use self::prefetch::Prefetched;
+use self::probe::Probe;
+use self::search::Search;
 use super::customers::CustomerFetch;
 use super::{BlobRequest, decode_items, measure_blob};
 use crate::{ArchiveCommand, BlobId, HistoryGap, RETAINED_CHALLENGE_COUNT};
@@ -58,27 +64,31 @@ struct PendingGroup {
 
 pub(super) struct Backfill {
     limits: Limits,
-    /// The customers of the first are fetched, concurrently with the next records.
+    /// Their customers are fetched concurrently with the next records.
     pending_groups: VecDeque<PendingGroup>,
     /// The first gap is being filled, from its end. There is one per snapshot install.
     gaps: Vec<HistoryGap>,
-    /// The last checkpoints of the first gap, in ascending order.
-    headers: Vec<Header>,
+    /// The last checkpoints of the first gap: the newest batch first, and each in ascending order.
+    batches: VecDeque<Vec<Header>>,
+    prefetched: BTreeMap<BlobId, Prefetched>,
     /// The lowest certificate that the backfill of the first gap has kept.
     certified_index: Option<CheckpointIndex>,
     /// How many checkpoints below the last of the gap a request names. It shrinks while no peer
     /// answers, because peers refuse a range that they hold only in part.
     batch_size: u64,
     probe: Probe,
-    /// The peers that have been asked for the planned blob.
-    asked_peers: BTreeSet<ValidatorIndex>,
-    /// Those of them whose answer, or refusal, has arrived.
-    answered_peers: BTreeSet<ValidatorIndex>,
+    /// The search for [`Self::plan_blob`].
+    pub search: Search,
     fallback: Option<Fallback>,
     /// Honest peers have deleted the slots of earlier challenges.
     first_retained_challenge: u64,
     commands: Vec<ArchiveCommand>,
     unsynced_groups: VecDeque<UnsyncedGroup>,
+}
+
+/// Returns how many checkpoints fit in one blob, beside their predecessor.
+fn get_max_batch_size(limits: &Limits) -> u64 {
+    limits.catch_up_items.min(limits.blob_chunk_bytes / MAX_CHECKPOINT_BYTES) as u64 - 1
 }
 
 impl Backfill {
@@ -87,12 +97,12 @@ impl Backfill {
             limits,
             pending_groups: VecDeque::new(),
             gaps: Vec::new(),
-            headers: Vec::new(),
+            batches: VecDeque::new(),
+            prefetched: BTreeMap::new(),
             certified_index: None,
-            batch_size: limits.backfill_checkpoints as u64,
+            batch_size: get_max_batch_size(&limits),
             probe: Probe::default(),
-            asked_peers: BTreeSet::new(),
-            answered_peers: BTreeSet::new(),
+            search: Search::default(),
             fallback: None,
             first_retained_challenge: 0,
             commands: Vec::new(),
@@ -109,7 +119,7 @@ impl Backfill {
             Some(position) => {
                 let first_index = self.gaps[position].first_index.min(gap.first_index);
                 self.gaps[position] = HistoryGap { first_index, ..gap };
-                (self.headers, self.certified_index) = (Vec::new(), None);
+                (self.batches, self.certified_index) = Default::default();
                 self.cancel_search();
             }
             None => self.gaps.push(gap),
@@ -154,6 +164,7 @@ impl Backfill {
         }
     }
 
+    /// Returns the blob that the backfill waits for.
     pub fn plan_blob(&self) -> Option<BlobRequest> {
         let pending_sizes = self.pending_groups.iter().map(|group| group.byte_count);
         let unsynced_sizes = self.unsynced_groups.iter().map(|group| group.byte_count);
@@ -163,48 +174,41 @@ impl Backfill {
         if let Some(start) = self.probe.get_index() {
             return Some((BlobId::Checkpoints { start, count: 1 }, MAX_CHECKPOINT_BYTES as u64));
         }
-        if self.headers.is_empty() {
-            // The checkpoint before the batch gives the slash count of the batch's first record.
-            let start = gap
-                .last_index
-                .saturating_sub(self.batch_size)
-                .max(gap.first_index - 1)
-                .max(CheckpointIndex(1));
-            let count = gap.last_index + 1 - start;
-            return Some((
-                BlobId::Checkpoints { start, count: count as u32 },
-                count * MAX_CHECKPOINT_BYTES as u64,
-            ));
-        }
-        let (count, max_bytes) = measure_blob(
-            &self.limits,
-            self.headers.iter().rev().map(|header| header.max_record_bytes),
-        );
-        Some((BlobId::Records { start: gap.last_index + 1 - u64::from(count), count }, max_bytes))
-    }
-
-    pub fn asked_peers(&self) -> &BTreeSet<ValidatorIndex> {
-        &self.asked_peers
-    }
-
-    /// Notes a request to `peer` for the planned blob.
-    pub fn record_request(&mut self, peer: ValidatorIndex) {
-        self.asked_peers.insert(peer);
-    }
-
-    pub fn answered_peers(&self) -> &BTreeSet<ValidatorIndex> {
-        &self.answered_peers
-    }
-
-    /// Notes that `peer` has sent or refused `blob`.
-    pub fn record_answer(&mut self, peer: ValidatorIndex, blob: BlobId) {
-        if self.asked_peers.contains(&peer) && self.plan_blob().is_some_and(|plan| plan.0 == blob) {
-            self.answered_peers.insert(peer);
+        match self.batches.front() {
+            Some(headers) => self.iter_record_blobs(headers).next(),
+            None => Some(self.plan_checkpoints(gap.last_index)),
         }
     }
 
-    fn forget_peers(&mut self) {
-        (self.asked_peers, self.answered_peers) = Default::default();
+    /// Returns the index and the digest of the highest checkpoint of the first gap that no batch has.
+    fn get_header_cursor(&self) -> (CheckpointIndex, Digest) {
+        match self.batches.back().map(|headers| &headers[0].checkpoint) {
+            Some(lowest) => (lowest.index - 1, lowest.previous_digest),
+            None => (self.gaps[0].last_index, self.gaps[0].last_digest),
+        }
+    }
+
+    /// The checkpoint before the batch gives the slash count of the batch's first record.
+    fn plan_checkpoints(&self, last_index: CheckpointIndex) -> BlobRequest {
+        let min_index = (self.gaps[0].first_index - 1).max(CheckpointIndex(1));
+        let start = last_index.saturating_sub(self.batch_size).max(min_index);
+        let count = last_index + 1 - start;
+        (BlobId::Checkpoints { start, count: count as u32 }, count * MAX_CHECKPOINT_BYTES as u64)
+    }
+
+    /// Iterates over the blobs with the records of `headers`, newest first.
+    fn iter_record_blobs(&self, mut headers: &[Header]) -> impl Iterator<Item = BlobRequest> {
+        std::iter::from_fn(move || {
+            let sizes = headers.iter().rev().map(|header| header.max_record_bytes);
+            let (count, max_bytes) = measure_blob(&self.limits, sizes);
+            let start =
+                headers.split_off(headers.len() - count as usize..)?.first()?.checkpoint.index;
+            Some((BlobId::Records { start, count }, max_bytes))
+        })
+    }
+
+    pub fn is_awaited(&self, blob: BlobId) -> bool {
+        self.plan_blob().is_some_and(|(awaited, _)| awaited == blob)
     }
 
     /// Ends a search in which no peer gave a complete answer. The best answer is used only if
@@ -214,12 +218,12 @@ impl Backfill {
         if self.fallback.is_some() {
             return match has_quorum_answered {
                 true => self.accept_fallback(),
-                false => self.asked_peers.clone_from(&self.answered_peers),
+                false => self.search.repeat_unanswered_requests(),
             };
         }
-        self.forget_peers();
-        if !self.headers.is_empty() {
-            (self.headers, self.certified_index) = (Vec::new(), None);
+        self.search.restart();
+        if !self.batches.is_empty() {
+            (self.batches, self.certified_index) = Default::default();
         }
         if self.batch_size > 0 {
             self.batch_size /= 4;
@@ -234,34 +238,32 @@ impl Backfill {
         let lower_gap = HistoryGap { last_index, last_digest, ..self.gaps[0] };
         self.gaps[0].first_index = last_index + 1;
         self.gaps.insert(0, lower_gap);
-        self.batch_size = self.limits.backfill_checkpoints as u64;
+        self.batch_size = get_max_batch_size(&self.limits);
         // No later certificate covers these records, so an answer without one is only a fallback.
-        self.certified_index = Some(last_index + self.batch_size + 1);
+        self.certified_index = Some(last_index + self.limits.backfill_checkpoints as u64 + 1);
         self.cancel_search();
     }
 
     fn accept_fallback(&mut self) {
-        self.forget_peers();
+        self.search.restart();
         match self.fallback.take() {
-            Some(Fallback::Headers { headers, .. }) => {
-                let certified = headers.iter().find(|header| header.certificate.is_some());
-                let next_index = self.get_next_certified_index();
-                self.certified_index =
-                    Some(certified.map_or(next_index, |header| header.checkpoint.index));
-                self.headers = headers;
-            }
+            Some(Fallback::Headers { headers, .. }) => self.push_batch(headers),
             Some(Fallback::Records(records)) => self.add_records(records),
             None => {}
         }
     }
 
+    fn push_batch(&mut self, headers: Vec<Header>) {
+        let certified = headers.iter().find(|header| header.certificate.is_some());
+        let next_index = self.get_next_certified_index();
+        self.certified_index = Some(certified.map_or(next_index, |header| header.checkpoint.index));
+        self.batches.push_back(headers);
+    }
+
     /// Forgets the search, whose peers belong to an earlier committee.
     pub fn cancel_search(&mut self) {
-        self.forget_peers();
-        self.fallback = None;
-        if let Some(fetch) = self.get_customer_fetch() {
-            fetch.clear_answers();
-        }
+        (self.search, self.fallback, self.prefetched) = Default::default();
+        self.iter_customer_fetches().for_each(CustomerFetch::clear_answers);
         self.probe.cancel();
     }
 
@@ -270,13 +272,19 @@ impl Backfill {
         self.certified_index.unwrap_or(self.gaps[0].last_index + 1)
     }
 
-    /// Uses `headers` unless the evidence for one of them would have too many successors.
-    fn offer_headers(&mut self, headers: Vec<Header>) {
+    /// Returns the most successors that the evidence for one of `headers` would have.
+    fn count_successors(&self, headers: &[Header]) -> u64 {
         let (mut certified_index, mut successor_count) = (self.get_next_certified_index(), 0);
         for Header { checkpoint, certificate, .. } in headers.iter().rev() {
             certified_index = certificate.as_ref().map_or(certified_index, |_| checkpoint.index);
             successor_count = successor_count.max(certified_index - checkpoint.index);
         }
+        successor_count
+    }
+
+    /// Uses `headers` unless the evidence for one of them would have too many successors.
+    fn offer_headers(&mut self, headers: Vec<Header>) {
+        let successor_count = self.count_successors(&headers);
         match self.fallback {
             Some(Fallback::Headers { successor_count: best, .. }) if best <= successor_count => {}
             _ => self.fallback = Some(Fallback::Headers { headers, successor_count }),
@@ -313,11 +321,11 @@ impl Backfill {
         chain: &Chain,
         (committee, peer): (&Committee, ValidatorIndex),
         blob: BlobId,
-        bytes: &[u8],
+        bytes: Vec<u8>,
     ) -> Option<()> {
-        match self.plan_blob().map(|(planned, _)| planned).filter(|&planned| planned == blob) {
+        match self.is_awaited(blob).then_some(blob) {
             Some(BlobId::Checkpoints { start, .. }) if self.probe.get_index().is_some() => {
-                let entries: Vec<(Checkpoint, Option<Certificate>)> = decode_items(bytes, 1)?;
+                let entries: Vec<(Checkpoint, Option<Certificate>)> = decode_items(&bytes, 1)?;
                 let digest = entries[0].0.compute_digest();
                 if self.probe.add_answer(committee, peer, digest) {
                     self.split_gap(start, digest);
@@ -325,41 +333,60 @@ impl Backfill {
                 Some(())
             }
             Some(BlobId::Checkpoints { count, .. }) => {
-                let headers = self.verify_headers(chain, decode_items(bytes, count as usize)?)?;
+                let headers = self.verify_headers(chain, decode_items(&bytes, count as usize)?)?;
                 self.offer_headers(headers);
                 Some(())
             }
             Some(BlobId::Records { count, .. }) => {
-                let records: Vec<CheckpointRecord> = decode_items(bytes, count as usize)?;
+                let records: Vec<CheckpointRecord> = decode_items(&bytes, count as usize)?;
                 let is_authentic = |(record, header): (&CheckpointRecord, &Header)| {
                     record.checkpoint == header.checkpoint && record.verify_contents().is_ok()
                 };
-                let mut pairs = records.iter().rev().zip(self.headers.iter().rev());
+                let mut pairs = records.iter().rev().zip(self.batches[0].iter().rev());
                 pairs.all(is_authentic).then(|| self.offer_records(records))
             }
-            _ => Some(()),
+            _ => {
+                self.add_prefetched(peer, blob, bytes);
+                Some(())
+            }
         }
     }
 
-    /// Each certificate costs a pairing, so only the first, the last and those that close a period
-    /// are kept.
+    /// Each certificate costs a pairing. So it keeps only those that close a period, the lowest, and the
+    /// fewest others that leave no evidence with more than `backfill_checkpoints` successors.
+    fn select_certificates(&self, entries: &mut [(Checkpoint, Option<Certificate>)]) {
+        let mut kept_index = self.get_next_certified_index();
+        let mut certified = entries.iter_mut().rev().filter(|entry| entry.1.is_some()).peekable();
+        while let Some((checkpoint, certificate)) = certified.next() {
+            let max_distance = self.limits.backfill_checkpoints as u64 + 1;
+            match certified
+                .peek()
+                .is_some_and(|(lower, _)| kept_index - lower.index <= max_distance)
+                && checkpoint.closed_period.is_none()
+            {
+                true => *certificate = None,
+                false => kept_index = checkpoint.index,
+            }
+        }
+    }
+
     fn verify_headers(
         &self,
         chain: &Chain,
-        entries: Vec<(Checkpoint, Option<Certificate>)>,
+        mut entries: Vec<(Checkpoint, Option<Certificate>)>,
     ) -> Option<Vec<Header>> {
-        let gap = self.gaps[0];
-        entries.iter().try_rfold(gap.last_digest, |expected, (checkpoint, _)| {
+        let (gap, (_, last_digest)) = (self.gaps[0], self.get_header_cursor());
+        entries.iter().try_rfold(last_digest, |expected, (checkpoint, _)| {
             (checkpoint.compute_digest() == expected).then_some(checkpoint.previous_digest)
         })?;
-        let last_certified = entries.iter().rposition(|(_, certificate)| certificate.is_some());
         let mut previous_slash_count = match &entries[..] {
             [(first, _), ..] if first.index == 1 && gap.first_index == 1 => Some(0),
             [(only, _)] => Some(only.slash_count.saturating_sub(MAX_UNKNOWN_SLASH_COUNT)),
             _ => None,
         };
-        let (mut headers, mut has_certificate) = (Vec::new(), false);
-        for (position, (checkpoint, certificate)) in entries.into_iter().enumerate() {
+        self.select_certificates(&mut entries[usize::from(previous_slash_count.is_none())..]);
+        let mut headers = Vec::new();
+        for (checkpoint, certificate) in entries {
             let Some(earlier_slashes) = previous_slash_count.replace(checkpoint.slash_count) else {
                 continue;
             };
@@ -368,14 +395,9 @@ impl Backfill {
             let certificate =
                 match handover.filter(|_| checkpoint.get_next_epoch_digest().is_some()) {
                     Some(handover) => Some(handover.certified.certificate.clone()),
-                    None => certificate.filter(|_| {
-                        !has_certificate
-                            || Some(position) == last_certified
-                            || checkpoint.closed_period.is_some()
-                    }),
+                    None => certificate,
                 };
             if let Some(certificate) = &certificate {
-                has_certificate = true;
                 let is_for_checkpoint = certificate.digest == checkpoint.compute_digest();
                 let epoch = chain.find_certifying_epoch(checkpoint.index);
                 epoch.verify_certificate(certificate).ok().filter(|()| is_for_checkpoint)?;
@@ -393,14 +415,14 @@ impl Backfill {
         Some(headers)
     }
 
-    pub fn get_customer_fetch(&mut self) -> Option<&mut CustomerFetch> {
-        self.pending_groups.front_mut().map(|group| &mut group.customers)
+    pub fn iter_customer_fetches(&mut self) -> impl Iterator<Item = &mut CustomerFetch> {
+        self.pending_groups.iter_mut().map(|group| &mut group.customers)
     }
 
     /// Archives the first pending records if the fetch of their customers has ended, and returns whether it has.
     pub fn release_records(&mut self) -> bool {
-        let Some(mut commands) = self.get_customer_fetch().and_then(CustomerFetch::take_commands)
-        else {
+        let first_fetch = self.iter_customer_fetches().next();
+        let Some(mut commands) = first_fetch.and_then(CustomerFetch::take_commands) else {
             return false;
         };
         let group = self.pending_groups.pop_front().expect("the fetch belongs to the group");
@@ -413,7 +435,7 @@ impl Backfill {
     }
 
     fn add_records(&mut self, records: Vec<CheckpointRecord>) {
-        let (start, record_count) = (self.headers.len() - records.len(), records.len() as u64);
+        let (start, record_count) = (self.batches[0].len() - records.len(), records.len() as u64);
         let ranges = records.iter().map(|CheckpointRecord { checkpoint, .. }| {
             checkpoint.closed_challenge_start.0.max(self.first_retained_challenge)
                 ..checkpoint.closed_challenge_end.0
@@ -421,7 +443,7 @@ impl Backfill {
         let customers = CustomerFetch::new(ranges);
         let mut commands = Vec::new();
         // Newest first, so that a crash leaves a single gap that ends at a trusted digest.
-        for (record, header) in records.into_iter().zip(self.headers.drain(start..)).rev() {
+        for (record, header) in records.into_iter().zip(self.batches[0].drain(start..)).rev() {
             let gap = &mut self.gaps[0];
             (gap.last_index, gap.last_digest) =
                 (gap.last_index - 1, record.checkpoint.previous_digest);
@@ -437,8 +459,9 @@ impl Backfill {
             commands,
             customers,
         });
+        self.batches.pop_front_if(|headers| headers.is_empty());
         self.release_records();
-        self.batch_size = (2 * self.batch_size).clamp(1, self.limits.backfill_checkpoints as u64);
+        self.batch_size = (2 * self.batch_size).clamp(1, get_max_batch_size(&self.limits));
         if self.gaps[0].last_index < self.gaps[0].first_index {
             self.probe.forget_gap(&self.gaps.remove(0));
             self.certified_index = None;

@@ -53,6 +53,10 @@ impl CustomerFetch {
         }
     }
 
+    pub fn has_query(&self, request: CustomerRequest) -> bool {
+        self.queries.iter().any(|query| query.build_request(request.needs_values) == request)
+    }
+
     pub fn handle_response(
         &mut self,
         committee: &Committee,

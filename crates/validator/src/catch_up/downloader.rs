@@ -23,6 +23,8 @@ const MAX_TIMEOUT_DOUBLINGS: u32 = 5;
 const RETRY_DELAY: Duration = Duration::from_millis(300);
 /// The latency assumed for a peer that has not answered anything.
 const UNKNOWN_LATENCY: Duration = Duration::from_millis(500);
+/// The further small blobs that one peer serves at once.
+const EXTRA_SMALL_BLOBS: usize = 3;
 /// A peer counts as unresponsive after this many consecutive timeouts.
 const UNRESPONSIVE_TIMEOUT_COUNT: u32 = 2;
 
@@ -238,6 +240,7 @@ impl Downloader {
         self.downloads.retain(|blob, _| blobs.iter().any(|(needed, _)| needed == blob));
         let mut requests = Vec::new();
         for &(blob, max_bytes) in blobs {
+            let link = self.widen_link(link, blob, max_bytes);
             let download = self.downloads.get(&blob);
             if let Some(download) = download.filter(|download| self.is_overdue(now, link, download))
             {
@@ -270,6 +273,17 @@ impl Downloader {
             }
         }
         requests
+    }
+
+    /// Lets a peer serve several small blobs of the history at once, unless chunks have timed out.
+    fn widen_link(&self, link: Link, blob: BlobId, max_bytes: u64) -> Link {
+        let is_small = matches!(blob, BlobId::Checkpoints { .. } | BlobId::Records { .. })
+            && 2 * max_bytes <= self.chunk_bytes as u64
+            && self.doubling_count == 0;
+        Link {
+            extra_chunks: link.extra_chunks + if is_small { EXTRA_SMALL_BLOBS } else { 0 },
+            ..link
+        }
     }
 
     /// Returns the request for the next chunk of `blob`, if there is one and its peer has capacity.

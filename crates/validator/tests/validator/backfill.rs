@@ -1,9 +1,9 @@
 //! The backfill of the verdict history.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_expected_failure::expect_failure;
 use proofledger_storage::ChallengeFilter;
 use proofledger_types::api::NodePhase;
 use proofledger_types::*;
@@ -51,6 +51,10 @@ fn omit_challenged_slots(message: &mut PeerMessage) {
 
 /// Nobody proves the `slot_count` slots.
 fn start_cluster(slot_count: usize) -> Cluster {
+    start_cluster_with_batch_size(slot_count, Limits::default().catch_up_items - 1)
+}
+
+fn start_cluster_with_batch_size(slot_count: usize, batch_size: usize) -> Cluster {
     let parameters = Parameters {
         period_rounds: 80,
         min_round_interval_ms: 20,
@@ -61,7 +65,9 @@ fn start_cluster(slot_count: usize) -> Cluster {
     };
     let registry = SEED.build_registry(2, 1, vec![ProviderId(0); slot_count]);
     let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
-    let mut cluster = Cluster::new(genesis, registry);
+    let mut cluster = Cluster::new(genesis.clone(), registry);
+    let limits = Limits { catch_up_items: batch_size + 1, ..Limits::default() };
+    cluster.chain = Arc::new(Chain::new(genesis).unwrap().with_limits(limits).unwrap());
     cluster.initialize_validators(4);
     cluster.snapshot_threshold_commits = 1;
     cluster
@@ -147,7 +153,7 @@ fn backfill_completes_if_no_peer_has_certificates() {
 /// Validator 3 asks every peer for each batch that `omitting_peers` send without certificates. Returns
 /// how long that takes if the checkpoints from validator 0 are late by `delay`, and the cluster.
 fn measure_backfill(delay: Duration, omitting_peers: Range<usize>) -> (Duration, Cluster) {
-    let mut cluster = start_cluster(1);
+    let mut cluster = start_cluster_with_batch_size(1, 32);
     cluster.run_until_checkpoint(0, 121);
     cluster.restart_with_empty_disk(3);
     let (started_at, mut delayed) = (cluster.now, Vec::new());
@@ -181,15 +187,57 @@ fn backfill_waits_for_a_slow_peer_that_alone_has_the_certificates() {
 }
 
 #[test]
-fn known_issue_peer_that_answers_just_in_time_slows_every_batch_of_a_backfill() {
+fn peer_that_answers_just_in_time_does_not_slow_every_batch_of_a_backfill() {
     let delay = Duration::from_millis(1400);
     let [usual, attacked] = [Duration::ZERO, delay].map(|delay| measure_backfill(delay, 0..3).0);
-    expect_failure("the backfill took", || {
-        assert!(
-            attacked <= usual + 2 * delay,
-            "the backfill took {attacked:?} instead of {usual:?}"
-        );
+    assert!(attacked <= usual + 2 * delay, "the backfill took {attacked:?} instead of {usual:?}");
+}
+
+/// The history has ten batches. Validator 0 sends each of them with `alter`.
+fn count_backfill_round_trips(alter: fn(&mut PeerMessage)) -> u32 {
+    const ROUND_TRIP: Duration = Duration::from_millis(400);
+    let mut cluster = start_cluster_with_batch_size(1, 32);
+    cluster.run_until_checkpoint(0, 321);
+    cluster.restart_with_empty_disk(3);
+    cluster.run_until(|cluster| cluster.get_readiness(3).1 > 0);
+    let (started_at, mut delayed) = (cluster.now, Vec::new());
+    cluster.run_until(|cluster| {
+        let now = cluster.now;
+        for mut packet in cluster.packets.extract_if(.., |packet| {
+            matches!(packet.message, PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { .. }))
+        }) {
+            if packet.from == 0 {
+                alter(&mut packet.message);
+            }
+            delayed.push((now + ROUND_TRIP, packet));
+        }
+        let due = delayed.extract_if(.., |(due_at, _)| *due_at <= now);
+        cluster.packets.extend(due.map(|(_, packet)| packet));
+        cluster.get_readiness(3).1 == 0
     });
+    let history = cluster.get_validator(3).storage.history();
+    for index in (1..=300).map(CheckpointIndex) {
+        let successors = history.get_certified_checkpoint(index).unwrap().unwrap().successors;
+        assert!(successors.len() <= 32, "checkpoint {index} has {} successors", successors.len());
+    }
+    (cluster.now - started_at).div_duration_f64(ROUND_TRIP) as u32
+}
+
+#[test]
+fn backfill_takes_fewer_round_trips_than_batches_beside_a_faulty_peer() {
+    let flip_bit = |message: &mut PeerMessage| {
+        if let PeerMessage::CatchUpResponse(CatchUpResponse::Chunk { bytes: Some(bytes), .. }) =
+            message
+        {
+            bytes[20] ^= 1;
+        }
+    };
+    let cases: [(fn(&mut PeerMessage), u32); 3] =
+        [(|_| {}, 5), (omit_certificates, 9), (flip_bit, 9)];
+    for (alter, max_count) in cases {
+        let count = count_backfill_round_trips(alter);
+        assert!(count <= max_count, "{count} round trips, expected at most {max_count}");
+    }
 }
 
 fn start_cluster_with_closed_challenge() -> Cluster {
