@@ -54,3 +54,9 @@ Cells are the worst p99 of 5 s after the return in ms, the refused challenges of
 **Only the first pair is clean, so the gain rests on one run of each.** The others lacked CPU time from the start of the load, and the generator lagged by 43 to 194 ms in all. Pacing made the last validator ready about a second later.
 
 Those runs let the rate grow by e in 2 s. A model of the link with the signal's delay of 0.7 s then showed queues of 279 ms, so it is now 5 s. A first version allowed one answer per refill of 10 ms, however small, which limited a replay to 100 commits a second per peer.
+
+## On 100 machines
+
+With 32% paused for 20 s, every returning validator installed a snapshot of 7.9 MB within 3.3 s, and was then only 13 commits behind. Yet they needed 6 to 21 s, and the p99 stayed above 1 s for 10 s.
+Starved survivors had slowed the rounds to 2.2 a second, so those commits held about 150 MB, and 12 of them counted as recent and were not paced. A commit is now recent for at most 2 s, and a validator that lacks CPU time lowers its rate as for a queue.
+Neither change has been measured on those machines.

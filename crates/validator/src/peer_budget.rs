@@ -20,7 +20,7 @@ use tracing::warn;
 use crate::{PeerEnvelope, PeerMessage};
 use account::Account;
 pub use account::PeerUsage;
-use bulk::{BulkRate, is_bulk_request};
+use bulk::{BulkRate, RecentCommits};
 use cost::Cost;
 
 const REFILL_INTERVAL: Duration = Duration::from_millis(10);
@@ -37,8 +37,7 @@ pub(crate) struct PeerBudgets {
     /// Includes every peer that is throttled or has queued requests.
     backlogged: BTreeSet<ValidatorId>,
     bulk_rate: BulkRate,
-    /// The own last commit, as of the last refill.
-    commit_index: CommitIndex,
+    recent_commits: RecentCommits,
     refilled_at: Duration,
     refilled_round: Round,
     next_log_at: Duration,
@@ -53,7 +52,7 @@ impl PeerBudgets {
             accounts: members.map(|peer| (peer, Account::new(capacity))).collect(),
             backlogged: BTreeSet::new(),
             bulk_rate: BulkRate::new(&epoch),
-            commit_index: CommitIndex(0),
+            recent_commits: RecentCommits::default(),
             refilled_at: now,
             refilled_round: epoch.descriptor().first_round - 1,
             next_log_at: now + LOG_INTERVAL,
@@ -119,7 +118,7 @@ impl PeerBudgets {
             return Some(envelope);
         }
         let max_bytes = self.epoch.limits().peer_request_bytes;
-        let is_bulk = is_bulk_request(&envelope.message, self.commit_index);
+        let is_bulk = self.recent_commits.is_bulk_request(&envelope.message);
         let Account { requests, bulk_requests, usage, .. } = self.edit_account(peer);
         let queue = if is_bulk { bulk_requests } else { requests };
         usage.dropped_count += queue.push_message(envelope, byte_count, max_bytes);
@@ -226,7 +225,8 @@ impl PeerBudgets {
         let guaranteed_credit =
             compute_credit(limits.peer_us_per_second + cost::estimate_stream_rate(&self.epoch))
                 + round_count * cost::estimate_round(&self.epoch);
-        (self.refilled_at, self.refilled_round, self.commit_index) = (now, round, commit_index);
+        (self.refilled_at, self.refilled_round) = (now, round);
+        self.recent_commits.observe_commit(now, commit_index);
         let debts = self.accounts.values_mut().map(|account| &mut account.bulk_debt);
         let debts = Vec::from_iter(debts.filter(|debt| debt.count_bytes(now) > 0));
         let queue_delay = (!debts.is_empty()).then(get_queue_delay).flatten();

@@ -3,6 +3,7 @@
 //! Own fragments and acknowledgements share that link, and a quorum may need them. So the rate of
 //! these *bulk* answers yields to a queue that is too short to shrink a congestion window.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use proofledger_types::{CommitIndex, Epoch};
@@ -27,15 +28,42 @@ const DECAY_TIME: Duration = Duration::from_millis(500);
 /// The rate stays above this fraction of the initial one, so that it recovers within seconds.
 const MIN_FACTOR: f64 = 0.25;
 
-/// Returns whether `message` asks for stored data on behalf of a peer that is too far behind
-/// `commit_index` to sign blocks. A quorum may be waiting for any other peer.
-pub(super) fn is_bulk_request(message: &PeerMessage, commit_index: CommitIndex) -> bool {
-    match message {
-        PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { .. }) => true,
-        PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)) => {
-            commit_index.saturating_sub(request.commit) > MAX_UNEVALUATED_COMMITS as u64
+/// A peer that the quorum may need asks for a commit's fragments within this time, also in a retry.
+const RECENT_COMMIT_TIME: Duration = Duration::from_secs(2);
+
+/// The own commits whose fragments are not bulk, with the times at which they were first seen. Slow
+/// rounds make large commits, so their number alone would not bound the bytes.
+#[derive(Default)]
+pub(super) struct RecentCommits {
+    commits: VecDeque<(Duration, CommitIndex)>,
+    /// The last commit that is no longer recent.
+    last_old_index: CommitIndex,
+}
+
+impl RecentCommits {
+    pub fn observe_commit(&mut self, now: Duration, index: CommitIndex) {
+        if index > self.commits.back().map_or(self.last_old_index, |&(_, last)| last) {
+            self.commits.push_back((now, index));
         }
-        _ => false,
+        // A peer that is further behind signs no block.
+        let min_index = index.saturating_sub(MAX_UNEVALUATED_COMMITS as u64 + 1);
+        self.last_old_index = self.last_old_index.max(min_index);
+        while let Some((_, old_index)) =
+            self.commits.pop_front_if(|(time, _)| *time + RECENT_COMMIT_TIME <= now)
+        {
+            self.last_old_index = self.last_old_index.max(old_index);
+        }
+    }
+
+    /// Returns whether `message` asks for stored data on behalf of a peer that is catching up.
+    pub fn is_bulk_request(&self, message: &PeerMessage) -> bool {
+        match message {
+            PeerMessage::CatchUpRequest(CatchUpRequest::Chunk { .. }) => true,
+            PeerMessage::CatchUpRequest(CatchUpRequest::Fragments(request)) => {
+                request.commit <= self.last_old_index
+            }
+            _ => false,
+        }
     }
 }
 
@@ -165,6 +193,18 @@ mod tests {
             let (mean_rate, max_delay, _) = run_uplink(spare_rate);
             assert!(mean_rate > 0.5 * spare_rate, "{mean_rate} of {spare_rate} bytes per second");
             assert!(max_delay.as_millis() < 200, "the queue reached {max_delay:?}");
+        }
+    }
+
+    #[test]
+    fn commit_is_recent_for_twelve_further_commits_and_two_seconds() {
+        for (interval_ms, expected_index) in [(100, 87), (500, 96), (5000, 99)] {
+            let mut recent = RecentCommits::default();
+            for index in 1..=100 {
+                recent
+                    .observe_commit(Duration::from_millis(index * interval_ms), CommitIndex(index));
+            }
+            assert_eq!(recent.last_old_index, expected_index, "commits of {interval_ms} ms");
         }
     }
 
