@@ -24,8 +24,10 @@ With `proofledger-catch-up-bench`, 30,000 checkpoints with ten challenges each c
 
 | Code | Time, s | CPU time, s |
 | --- | --- | --- |
-| Before | BEFORE | |
+| Before, one run | 201 | 13.5 |
 | Pipelined | 3.1; 3.0; 3.1 | 2.7; 2.7; 2.9 |
+
+In those runs the ledger was current only when the history was, instead of after 0.9 s: the prefetches kept both peers too busy to be asked for commits. They now wait for those.
 
 The limit is now CPU time, of which the pairings are half (computed). The changes were not measured apart. Records at the peak load are larger, and then the link's spare capacity is the limit.
 

@@ -354,7 +354,11 @@ impl CatchUp {
         }
         self.finish_backfill_search(now, link.round_trip);
         let customer_requests = self.plan_customer_requests(now, link.round_trip);
-        blobs.extend(self.backfill.plan_blobs());
+        // Prefetching keeps every peer busy, so it yields to commits and snapshots.
+        match blobs.is_empty() {
+            true => blobs = self.backfill.plan_blobs(),
+            false => blobs.extend(self.backfill.plan_blob()),
+        }
         let awaited_blob = self.backfill.plan_blob().map(|(blob, _)| blob);
         let (claims, search) = (&self.claims, &self.backfill.search);
         let can_serve = |peer: ValidatorIndex, blob: BlobId| match blob {
