@@ -272,12 +272,16 @@ impl Backfill {
         self.certified_index.unwrap_or(self.gaps[0].last_index + 1)
     }
 
-    /// Returns the most successors that the evidence for one of `headers` would have.
+    /// Returns the most successors that the evidence for one of `headers` would have. The close of a
+    /// period carries most verdicts, so any successor of it counts as too many.
     fn count_successors(&self, headers: &[Header]) -> u64 {
         let (mut certified_index, mut successor_count) = (self.get_next_certified_index(), 0);
         for Header { checkpoint, certificate, .. } in headers.iter().rev() {
             certified_index = certificate.as_ref().map_or(certified_index, |_| checkpoint.index);
-            successor_count = successor_count.max(certified_index - checkpoint.index);
+            let is_unsigned_close = checkpoint.closed_period.is_some() && certificate.is_none();
+            let penalty =
+                if is_unsigned_close { self.limits.backfill_checkpoints as u64 } else { 0 };
+            successor_count = successor_count.max(certified_index - checkpoint.index + penalty);
         }
         successor_count
     }

@@ -193,8 +193,10 @@ fn peer_that_answers_just_in_time_does_not_slow_every_batch_of_a_backfill() {
     assert!(attacked <= usual + 2 * delay, "the backfill took {attacked:?} instead of {usual:?}");
 }
 
+type Alteration = fn(&mut PeerMessage);
+
 /// The history has ten batches. Validator 0 sends each of them with `alter`.
-fn count_backfill_round_trips(alter: fn(&mut PeerMessage)) -> u32 {
+fn count_backfill_round_trips(alter: Alteration) -> u32 {
     const ROUND_TRIP: Duration = Duration::from_millis(400);
     let mut cluster = start_cluster_with_batch_size(1, 32);
     cluster.run_until_checkpoint(0, 321);
@@ -232,8 +234,7 @@ fn backfill_takes_fewer_round_trips_than_batches_beside_a_faulty_peer() {
             bytes[20] ^= 1;
         }
     };
-    let cases: [(fn(&mut PeerMessage), u32); 3] =
-        [(|_| {}, 5), (omit_certificates, 9), (flip_bit, 9)];
+    let cases: [(Alteration, u32); 3] = [(|_| {}, 5), (omit_certificates, 9), (flip_bit, 9)];
     for (alter, max_count) in cases {
         let count = count_backfill_round_trips(alter);
         assert!(count <= max_count, "{count} round trips, expected at most {max_count}");
