@@ -40,3 +40,20 @@ A probe counts as failed only if the last one failed and none has succeeded for 
 | Validators restart beside cleanly stopped providers; those have started again behind such a firewall | No pause. The previous rule paused both, for 2.5 hours by default |
 
 The last two slash a provider that the previous rule protected, but only behind a firewall with an exception for validators.
+
+## Runs
+
+These are single runs of the [independent test's](review-pause.md) scenarios on real processes, behind nftables.
+
+| Scenario | Before | After |
+| --- | --- | --- |
+| An outage from genesis, with dropped packets; with resets | 18 of 18 slots slashed; not run | No slash; no slash |
+| An outage that spares 55, 70 and 95% of the slots, but no validator | 7 of 11 daemons slashed at 55% | No slash |
+| A rolling restart beside a stopped provider with 60% | 535 of 650 rounds paused | None |
+| A provider with 5% is killed beside a stopped one | 285 of 400 rounds paused | None |
+
+Outages with restarts, a rotation of the sample, a dead proxy, 39% packet loss or a firewall that spares only validators still slashed nobody. Healthy networks, also behind nginx with TLS, did not pause.
+
+**The lockout was not reproduced as a slash.** We restarted four validators under 4,000 separate TLS clients, with 6% and 15% of their CPU time. The previous rule slashed nobody, because the sampled daemons stayed out
+about as long as the others. With more clients or less margin, the generator itself ran out of CPU time on four cores. In one of those runs the new rule paused for as long as handshakes were refused, where the previous one
+had let the period close. So that witness rests on its argument and on unit tests. It lets 64 accounts that fill the queues of over 1/3 of stake pause deadlines, but those keep honest providers out too.
