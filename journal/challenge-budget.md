@@ -49,3 +49,13 @@ Both scenarios then refused none, in one run each.
 
 **The reserve was missed.** Without it, the other customers beside a flood filed 68 challenges in `customer_that_fills_the_limit_on_openings_displaces_no_other`, against 110 before. Admission now stops the customer that holds
 twice the room left under the ledger's limit, and the others file 190. The ledger rejects 12 of theirs, which admission had refused before, so the test now counts what they file.
+
+## Single runs with both changes
+
+| Run | Result |
+| --- | --- |
+| The scale model on links of 33 Mbit/s, at its load and at twice that | 1,655 and 1,631 receipts a second. At twice the load, about 880 proofs and 190 challenges counted a second, against 673 and 500. Receipts were normal within 10 s of the last proof, and no honest provider was slashed. The first load is sustained, but may not be the highest that is |
+| `proof-overload.toml` on links of 20 Mbit/s, before the second change | Exact verdicts, and 350 paused rounds |
+| One provider sends a burst of 16,000 proofs every 8 s | 578 of 665 rounds were paused, and its response counted after three windows |
+
+The last is unchanged in kind. A block's flag does not say whether it reports a burst or an outage, and a shorter hold would return less than the time that detecting an outage takes.
