@@ -141,7 +141,7 @@ impl ReferenceLedger {
             epoch: chain.genesis_epoch().clone(),
             chain,
         };
-        ledger.release_uncovered_slots(&[]);
+        ledger.release_uncovered_slots(&BTreeSet::new());
         ledger
     }
 

@@ -220,15 +220,14 @@ impl ReferenceLedger {
     }
 
     /// Runs at a period's close, after the owners have changed.
-    pub(super) fn release_uncovered_slots(&mut self, unproved: &[(SlotId, Period, ProviderId)]) {
+    pub(super) fn release_uncovered_slots(&mut self, proved: &BTreeSet<SlotId>) {
         let mut released = BTreeMap::new();
         let mut owed_slots = BTreeMap::<_, Vec<_>>::new();
         for (slot, provider) in self.iter_owed_slots() {
             owed_slots.entry(provider).or_default().push(slot);
         }
-        let unproved = BTreeSet::from_iter(unproved.iter().map(|miss| miss.0));
         for (provider, mut slots) in owed_slots {
-            slots.sort_by_key(|slot| unproved.contains(slot));
+            slots.sort_by_key(|slot| !proved.contains(slot));
             let unslashed_count = self.count_unslashed_misses(provider);
             while !self.can_pay_slashes(provider, slots.len() + unslashed_count, Amount(0))
                 && let Some(slot) = slots.pop()

@@ -64,6 +64,8 @@ impl ReferenceLedger {
         for slot in self.waived_slots.take().unwrap_or_default() {
             self.slots[slot.to_usize()].is_proved = true;
         }
+        let owed = self.iter_owed_slots().map(|(slot, _)| slot);
+        let proved = owed.filter(|slot| self.slots[slot.to_usize()].is_proved).collect();
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
@@ -87,7 +89,7 @@ impl ReferenceLedger {
             }
         }
         self.raise_withdrawn_totals();
-        self.release_uncovered_slots(&unproved);
+        self.release_uncovered_slots(&proved);
         // A raised total can leave an accepted slot uncovered, so that its provider never owes it.
         moves.retain(|acceptance| self.slots[acceptance.slot.to_usize()].owner.is_some());
         self.effective_items.extend(moves.iter().map(|it| ItemKey::from_acceptance(period, it)));
