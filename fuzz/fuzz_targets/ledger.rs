@@ -61,7 +61,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let (epoch, author) = (chain.genesis_epoch(), ValidatorIndex(0));
     let key = ValidatorKeys::from_seed(&SEED.derive_validator_seed(author)).signing_key;
     let mut executor = Executor::new(epoch.clone(), REGISTRY.clone());
-    let admission = Admission::new(epoch.clone(), author, key.clone(), executor.ledger().clone());
+    let admission = Admission::new(epoch.clone(), key.clone(), executor.ledger().clone());
     let (mut order, mut round) = (PayloadOrder::new(epoch), Round(0));
     for index in CommitIndex::iter(CommitIndex(1)..) {
         let Ok((round_count, saturated_quarters, header, bodies, time_ms, own_header)) =

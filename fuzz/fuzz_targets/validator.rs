@@ -34,7 +34,11 @@ fn inject_messages(mut bytes: &[u8]) {
         && let Some(message) = decode_message(&EMPTY, encoding)
     {
         let cluster = cluster.get_or_insert_with(|| Cluster::start(&EMPTY, 4));
-        cluster.packets.push(Packet { from: BYZANTINE, to: ValidatorId(1), message });
+        cluster.packets.push(Packet {
+            from: ValidatorId(BYZANTINE.0),
+            to: ValidatorId(1),
+            message,
+        });
         cluster.run_step();
     }
     cluster.iter_mut().for_each(assert_progress);
