@@ -91,11 +91,13 @@ impl<T: OperationOptions> Input<T> {
                 result => result.map(Some),
             })?;
         let mut rows = Vec::from_iter(rows.into_iter().flatten());
-        let mut selected = rows.split_off(rows.partition_point(|row| row.number < self.first_row));
-        T::complete_rows(connection, &mut selected)
+        let skipped =
+            Vec::from_iter(rows.drain(..rows.partition_point(|row| row.number < self.first_row)));
+        T::complete_rows(connection, &mut rows)
             .await
             .with_context(|| path.display().to_string())?;
-        rows.append(&mut selected);
+        rows.splice(..0, skipped);
+        rows.shrink_to_fit();
         let request = Request::new(rows, Some((path, table.compute_digest())), name);
         Ok(Request { first_row: self.first_row, ..request })
     }

@@ -209,7 +209,8 @@ pub fn add_customer_steps(
         return vec![plan];
     }
     let mut steps = vec![plan_customers(request, earlier_slots)];
-    for creations in plan.chunks(OPERATIONS_PER_BATCH / 2) {
+    // A step is one batch unless its slots have more than about 1,000 customers.
+    for creations in plan.chunks(OPERATIONS_PER_BATCH / 4 * 3) {
         steps.last_mut().expect("there is a step").extend_from_slice(creations);
         let slots = creations.iter().filter_map(|planned| match planned.operation {
             MarketOperation::AssignSlot { slot, .. } => Some((planned.row_index, slot)),

@@ -24,8 +24,8 @@ use super::send_window::SendWindow;
 use crate::connection::Connection;
 use crate::output::is_pipe_closed;
 
-/// This many operations fit one request, which a validator orders as a whole.
-pub(super) const OPERATIONS_PER_BATCH: usize = 2048;
+/// A batch fits one request, which a validator orders as a whole. Each waits for its commit.
+pub(super) const OPERATIONS_PER_BATCH: usize = proofledger_types::MAX_SUBMIT_ITEMS;
 
 pub struct Session {
     /// It is current, so that nothing is signed for an old state.

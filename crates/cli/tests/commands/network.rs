@@ -85,8 +85,12 @@ impl Network {
 
     /// Restores `backup_name` on every validator, and continues the chain from it with `recover`.
     pub fn recover_from_backup(&mut self, backup_name: &str) {
-        let validators = self.devnet.validators_mut();
-        validators.iter_mut().for_each(|validator| validator.roll_back_data(backup_name).unwrap());
+        self.recover_with(|validator| validator.roll_back_data(backup_name));
+    }
+
+    /// Calls `stop` with every validator, and continues the chain from their data with `recover`.
+    pub fn recover_with(&mut self, stop: impl Fn(&mut ValidatorProcess) -> anyhow::Result<()>) {
+        self.devnet.validators_mut().iter_mut().for_each(|validator| stop(validator).unwrap());
         let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
         let command = format!("recover --config{}", String::from_iter(configs));
         let report = self.directory.try_command(&command).unwrap_err();

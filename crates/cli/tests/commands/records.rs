@@ -197,6 +197,26 @@ fn backfilled_validator_serves_the_same_slot_states() {
     assert_eq!(network.list_rows("slots --unowned")[0]["reason"], "released");
 }
 
+#[test]
+fn recovery_gives_the_events_to_validators_that_lost_their_disks() {
+    let mut network = start_network();
+    network.directory.run_command("market set-customer --slot 3 --customer 0");
+    network.directory.run_command("market release --slot 3");
+    network.wait_for_deadline(network.wait_for_slot(3, "provider", json!(null)));
+    let commands = ["market log", "history --slot 3 --period 0", "market statement --period 0"];
+    let expected = commands.map(|command| network.list_rows(command));
+    // Another period gives every validator a snapshot after those records.
+    network.wait_for_deadline(network.wait_for_slot(3, "provider", json!(null)));
+    network.restart_all(|validator| validator.back_up_data("all"));
+    network.recover_with(|validator| match validator.index() {
+        ValidatorId(0) => validator.roll_back_data("all"),
+        _ => validator.wipe_data(),
+    });
+    network.devnet.get_validator(ValidatorId(0)).kill().unwrap();
+    assert_eq!(commands.map(|command| network.list_rows(command)), expected);
+    assert_eq!(expected[1][0]["provider"], 1);
+}
+
 /// The reference sums each slot's own history, which uses no event.
 #[test]
 fn statement_matches_the_reference_ledger() {
