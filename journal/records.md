@@ -65,7 +65,7 @@ Four validators and the command shared two cores. There were 40,000 providers wi
 | --- | --- | --- | --- |
 | Listing every slot of each provider | 20.8, 20.1, 21.1 s | 6.3 s | 4.1 s |
 | Asking for the slots that match 384 (provider, commitment prefix) pairs at a time | 16.7, 14.4, 15.8 s | 1.0 s | 0.8 s |
-| And batches of 4,096 instead of 2,048 | BATCHFIGURES | | |
+| And batches of 4,096 instead of 2,048 | 10.5, 10.3, 10.3 s | 1.0 s | 1.0 s |
 
 I expected the lists to be most of the time. They were a quarter: the rest is one commit per batch. Batches are still not pipelined, for [the reason given before](commands-at-scale.md#bulk-market-operations).
 

@@ -43,10 +43,12 @@ fn market_file_is_applied_over_a_slow_uplink() {
 #[test]
 fn pages_of_slashes_are_fetched_one_at_a_time() {
     const SLOT_COUNT: usize = 10_001;
+    // A page has all slashes of a checkpoint, so the second page is of the second period.
+    const ROW_COUNT: usize = SLOT_COUNT + 1;
     let files = (0..SLOT_COUNT).map(|_| (ProviderId(0), "file".to_owned(), vec![0]));
     let network = Network::start_with_files(ProofScheme::Token, files, |_| {});
-    let command = format!("slashes --csv --limit {SLOT_COUNT}");
-    let is_complete = |output: String| output.lines().count() == 1 + SLOT_COUNT;
+    let command = format!("slashes --csv --limit {ROW_COUNT}");
+    let is_complete = |output: String| output.lines().count() == 1 + ROW_COUNT;
     wait_until(|| network.directory.try_command(&command).is_ok_and(is_complete));
 
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
@@ -55,7 +57,7 @@ fn pages_of_slashes_are_fetched_one_at_a_time() {
     proxy.set_rewrite({
         let requests = requests.clone();
         move |request| {
-            let Some(query) = request.path.strip_prefix("/v1/slashes?") else {
+            let Some(query) = request.path.strip_prefix("/v1/slashes/proof?") else {
                 return request.forward();
             };
             let is_first_page = query.starts_with("cursor=0&");
