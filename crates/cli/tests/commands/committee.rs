@@ -24,7 +24,7 @@ impl Network {
     fn sign_proposal(&self, key_files: &[&str]) -> String {
         let sign =
             |key| self.directory.run_command(&format!("operation sign proposal.json --key {key}"));
-        key_files.iter().map(sign).next_back().unwrap()
+        Vec::from_iter(key_files.iter().map(sign)).pop().unwrap()
     }
 
     fn get_period(&self) -> u32 {
