@@ -1,5 +1,6 @@
 //! Assembles the router and, from the same handlers, the OpenAPI document.
 
+mod archive;
 mod committee;
 mod deposits;
 mod explorer;
@@ -121,6 +122,7 @@ fn is_submission(method: &Method, uri: &Uri) -> bool {
 
 fn build_router(state: SharedState) -> Router {
     let (router, document) = OpenApiRouter::with_openapi(BaseDocument::openapi())
+        .merge(archive::build_routes())
         .merge(market::build_routes())
         .merge(deposits::build_routes())
         .merge(lifecycle::build_routes())

@@ -1,5 +1,7 @@
 //! `proofledger history`.
 
+mod archive;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::PathBuf;
@@ -36,8 +38,12 @@ const PAGE_PERIOD_COUNT: usize = 256;
 #[derive(Args)]
 #[command(after_help = "Examples:
   proofledger history --slot 7 --csv > slot-7.csv
-  proofledger history --from-csv slots.csv --first-period 700 --json")]
+  proofledger history --from-csv slots.csv --first-period 700 --json
+  proofledger history export --output archive --follow")]
+#[command(subcommand_negates_reqs = true)]
 pub struct HistoryArguments {
+    #[command(subcommand)]
+    archive: Option<archive::ArchiveSubcommand>,
     /// The slot's identifier
     #[arg(long, required_unless_present = "from_csv")]
     slot: Option<SlotId>,
@@ -87,6 +93,13 @@ impl ListItem for SlotRow {
 
 impl HistoryArguments {
     pub async fn run(self) -> Result<()> {
+        if let Some(command) = self.archive {
+            ensure!(
+                self.slot.is_none() && self.from_csv.is_none(),
+                "an archive has every slot, so --slot and --from-csv do not apply to it"
+            );
+            return command.run(&self.network).await;
+        }
         let selected = self.periods.get_range()?;
         let slots = self.from_csv.as_deref().map(read_slots).transpose()?;
         let mut connection = self.network.connect().await?;

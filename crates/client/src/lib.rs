@@ -8,6 +8,7 @@
 
 #![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
 
+mod archive_queries;
 mod batch_queue;
 mod byte_budget;
 mod certificates;
@@ -48,6 +49,7 @@ mod tls;
 mod upgrades;
 mod verified_promises;
 
+pub use archive_queries::RecordEntry;
 pub use client::{Client, ClientConfig, ClientStatistics};
 // Public for the validator. It is not part of the stable interface.
 #[doc(hidden)]

@@ -36,6 +36,8 @@ pub const STALE_HEADER: &str = "proofledger-stale";
 pub const COMMITTEE_TAG_HEADER: &str = "proofledger-committee";
 /// The largest `limit` of a paged request.
 pub const MAX_PAGE_ITEMS: usize = 10_000;
+/// The length of a full answer of `GET /v1/records`.
+pub const RECORD_CHUNK_BYTES: usize = 2 << 20;
 
 /// One page of a list. Paged endpoints take the query parameters `cursor` and `limit`.
 #[derive(

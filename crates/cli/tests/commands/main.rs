@@ -5,6 +5,7 @@ mod committee;
 mod customer;
 mod founding;
 mod harness;
+mod history_archive;
 mod lifecycle;
 mod local_network;
 mod lying_validator;

@@ -65,7 +65,7 @@ impl History {
     }
 
     /// Like [`Self::read_gaps`], for a `snapshot` checkpoint that need not be certified yet.
-    pub(crate) fn read_gaps_through(&self, snapshot: Checkpoint) -> Result<Vec<HistoryGap>> {
+    pub fn read_gaps_through(&self, snapshot: Checkpoint) -> Result<Vec<HistoryGap>> {
         let view = self.begin_read()?;
         let headers = HEADERS.open(&view.transaction)?;
         let (mut gaps, mut first_index) = (Vec::new(), CheckpointIndex(1));
