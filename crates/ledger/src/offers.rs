@@ -14,18 +14,33 @@ use crate::accounts::Accounts;
 use crate::packing::{append_records, read_records};
 use crate::segment_writer::{PartCache, SegmentWriter, split_range};
 
-/// The offers that a provider counts for, where a snapshot divides the providers into parts.
-const TYPICAL_OFFER_COUNT: usize = 32;
-
 /// At most one offer per slot. Each change marks the status of its provider as changed.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct OfferTable {
     by_provider: BTreeMap<ProviderId, ProviderOffers>,
-    providers: BTreeMap<SlotId, ProviderId>,
+    by_slot: BTreeMap<SlotId, SlotEntry>,
     next_sequence: u64,
-    /// By provider.
+    /// By slot.
     #[borsh(skip)]
     parts: PartCache,
+}
+
+/// It repeats the fields of an [`Offer`] that a snapshot needs, which then reads no provider's tree.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct SlotEntry {
+    provider: ProviderId,
+    #[borsh(skip)]
+    sequence: u64,
+    #[borsh(skip)]
+    flags: u8,
+}
+
+impl From<&Offer> for SlotEntry {
+    fn from(offer: &Offer) -> Self {
+        let is_released = offer.origin == OfferOrigin::InsufficientCollateral;
+        let flags = u8::from(offer.is_accepted) | u8::from(is_released) << 1;
+        Self { provider: offer.provider, sequence: offer.sequence, flags }
+    }
 }
 
 /// The offers of one provider. It is never empty.
@@ -48,20 +63,16 @@ impl ProviderOffers {
 }
 
 impl OfferTable {
-    /// Appends the encoding of snapshot format 5, which omits the contents and the index by slot.
-    pub fn append_packed(&self, writer: &mut SegmentWriter, provider_count: u32) {
-        let (provider_count, span) =
-            (u64::from(provider_count), writer.get_span(TYPICAL_OFFER_COUNT));
+    /// Appends the encoding of snapshot format 5, which omits the contents and the index by provider.
+    pub fn append_packed(&self, writer: &mut SegmentWriter, slot_count: u32) {
+        let (slot_count, span) = (u64::from(slot_count), writer.get_span(1));
         writer.pending.extend(self.next_sequence.to_le_bytes());
-        writer.pending.extend((provider_count.div_ceil(span) as u32).to_le_bytes());
-        writer.append_parts(&self.parts, split_range(0..provider_count, span), |range, bytes| {
-            let providers = self.iter_providers(range.start as u32..range.end as u32);
-            let records =
-                Vec::from_iter(providers.flat_map(|(_, own)| own.offers.values()).map(|offer| {
-                    let is_released = offer.origin == OfferOrigin::InsufficientCollateral;
-                    let flags = u64::from(offer.is_accepted) | u64::from(is_released) << 1;
-                    [offer.provider.0.into(), offer.slot.0.into(), offer.sequence, flags]
-                }));
+        writer.pending.extend((slot_count.div_ceil(span) as u32).to_le_bytes());
+        writer.append_parts(&self.parts, split_range(0..slot_count, span), |slots, bytes| {
+            let entries = self.by_slot.range(SlotId(slots.start as u32)..SlotId(slots.end as u32));
+            let records = Vec::from_iter(entries.map(|(slot, entry)| {
+                [slot.0.into(), entry.provider.0.into(), entry.sequence, entry.flags.into()]
+            }));
             append_records(bytes, records.len(), |index| records[index]);
         });
     }
@@ -71,7 +82,7 @@ impl OfferTable {
         get_content: impl Fn(SlotId) -> SlotContent,
     ) -> io::Result<Self> {
         let (next_sequence, part_count) = <(u64, u32)>::deserialize_reader(reader)?;
-        let build_offer = |[provider, slot, sequence, flags]: [u64; 4]| {
+        let build_offer = |[slot, provider, sequence, flags]: [u64; 4]| {
             let (slot, provider) = (SlotId(slot as u32), ProviderId(provider as u32));
             let origin =
                 [OfferOrigin::Market, OfferOrigin::InsufficientCollateral][flags as usize >> 1];
@@ -84,22 +95,30 @@ impl OfferTable {
                 is_accepted: flags & 1 == 1,
             }
         };
-        let (mut table, mut providers) = (Self { next_sequence, ..Self::default() }, Vec::new());
+        let mut table = Self { next_sequence, ..Self::default() };
         for _ in 0..part_count {
-            let offers = read_records(reader, build_offer)?;
-            providers.extend(offers.iter().map(|offer| (offer.slot, offer.provider)));
-            for own in offers.chunk_by(|first, second| first.provider == second.provider) {
-                let accepted_count = own.iter().filter(|offer| offer.is_accepted).count() as u32;
-                let offers = own.iter().map(|offer| (offer.slot, *offer)).collect();
-                let entry = ProviderOffers { offers, accepted_count, ..Default::default() };
-                table.by_provider.insert(own[0].provider, entry);
+            for offer in read_records(reader, build_offer)? {
+                let own = table.by_provider.entry(offer.provider).or_default();
+                own.offers.insert(offer.slot, offer);
+                own.accepted_count += u32::from(offer.is_accepted);
             }
         }
-        Ok(Self { providers: providers.into_iter().collect(), ..table })
+        table.restore_entries();
+        Ok(table)
+    }
+
+    /// Rebuilds the index by slot, of which the derived encoding holds only the providers.
+    pub fn restore_entries(&mut self) {
+        let offers = self.by_provider.values().flat_map(|own| own.offers.values());
+        self.by_slot = offers.map(|offer| (offer.slot, offer.into())).collect();
+    }
+
+    fn get_provider(&self, slot: SlotId) -> Option<ProviderId> {
+        Some(self.by_slot.get(&slot)?.provider)
     }
 
     pub fn get_offer(&self, slot: SlotId) -> Option<&Offer> {
-        self.by_provider[self.providers.get(&slot)?].offers.get(&slot)
+        self.by_provider[&self.get_provider(slot)?].offers.get(&slot)
     }
 
     /// Returns the `sequence` of the next offer.
@@ -121,18 +140,18 @@ impl OfferTable {
 
     /// Iterates in ascending order of slot, starting at `from`.
     pub fn iter_offers(&self, from: SlotId) -> impl Iterator<Item = &Offer> {
-        self.providers
+        self.by_slot
             .range(from..)
-            .map(|(slot, provider)| &self.by_provider[provider].offers[slot])
+            .map(|(slot, entry)| &self.by_provider[&entry.provider].offers[slot])
     }
 
     /// Returns whether `limits` allow an offer of `slot` to `provider`.
     pub fn has_capacity(&self, limits: &Limits, slot: SlotId, provider: ProviderId) -> bool {
-        let replaced = self.providers.get(&slot);
+        let replaced = self.get_provider(slot);
         let own_count = self.by_provider.get(&provider).map_or(0, |own| own.offers.len());
-        replaced == Some(&provider)
+        replaced == Some(provider)
             || (own_count < limits.offers_per_provider
-                && (replaced.is_some() || self.providers.len() < limits.offers))
+                && (replaced.is_some() || self.by_slot.len() < limits.offers))
     }
 
     /// Replaces an offer of `slot` to another provider. One to `provider` stays as it is.
@@ -143,20 +162,20 @@ impl OfferTable {
         provider: ProviderId,
         origin: OfferOrigin,
     ) {
-        if self.providers.get(&slot) == Some(&provider) {
+        if self.get_provider(slot) == Some(provider) {
             return;
         }
         self.remove_offer(accounts, slot);
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        self.providers.insert(slot, provider);
         let offer = Offer { slot, content, provider, sequence, origin, is_accepted: false };
-        self.edit_offers(accounts, provider).offers.insert(slot, offer);
+        self.by_slot.insert(slot, (&offer).into());
+        self.edit_offers(accounts, provider, slot).offers.insert(slot, offer);
     }
 
     pub fn remove_offer(&mut self, accounts: &mut Accounts, slot: SlotId) {
-        let Some(provider) = self.providers.remove(&slot) else { return };
-        let own = self.edit_offers(accounts, provider);
+        let Some(SlotEntry { provider, .. }) = self.by_slot.remove(&slot) else { return };
+        let own = self.edit_offers(accounts, provider, slot);
         let offer = own.offers.remove(&slot).expect("both indexes have the offer");
         own.accepted_count -= u32::from(offer.is_accepted);
         if own.offers.is_empty() {
@@ -166,20 +185,23 @@ impl OfferTable {
 
     /// `slot` must have an offer.
     pub fn set_accepted(&mut self, accounts: &mut Accounts, slot: SlotId, is_accepted: bool) {
-        let own = self.edit_offers(accounts, self.providers[&slot]);
+        let own = self.edit_offers(accounts, self.by_slot[&slot].provider, slot);
         let offer = own.offers.get_mut(&slot).expect("both indexes have the offer");
         own.accepted_count -= u32::from(offer.is_accepted);
         own.accepted_count += u32::from(is_accepted);
         offer.is_accepted = is_accepted;
+        let entry = SlotEntry::from(&*offer);
+        self.by_slot.insert(slot, entry);
     }
 
     fn edit_offers(
         &mut self,
         accounts: &mut Accounts,
         provider: ProviderId,
+        slot: SlotId,
     ) -> &mut ProviderOffers {
         accounts.edit_account(provider);
-        self.parts.invalidate(provider.0);
+        self.parts.invalidate(slot.0);
         let own = self.by_provider.entry(provider).or_default();
         own.hashed_list.take();
         own

@@ -41,6 +41,7 @@ pub fn decode_extension(state: &mut State, reader: &mut impl io::Read) -> io::Re
     let State { upgrades, postponed_rounds, slasher, seeds, market, .. } = state;
     (*upgrades, *postponed_rounds, slasher.earlier_amounts, *seeds, market.offers, slasher.debts) =
         BorshDeserialize::deserialize_reader(reader)?;
+    market.offers.restore_entries();
     Ok(())
 }
 

@@ -95,7 +95,7 @@ impl Market {
             let entries = self.previous_owners.range(first..=last);
             entries.map(|(&slot, &owner)| pack_owner((slot, owner))).collect()
         });
-        self.offers.append_packed(writer, self.count_providers());
+        self.offers.append_packed(writer, self.count_slots());
     }
 
     /// Appends the number of parts, and for each the records that `list_records` returns for its slots.
