@@ -36,3 +36,11 @@ The last two runs do not count under the benchmark's own rules, because of the g
 - **These machines barely carry three times the peak at all**: the bare streams have a p99 of 2.5 s there. The validators carried about 69 MB/s.
 - **Wrong guess:** I took the uploads for balanced, because every validator showed at least 31 MB/s. The sampler reported the busiest interface, and the tunnel passes all ingress through loopback.
   In fact three of a region's twenty validators uploaded over 70 MB/s at the plain peak.
+
+## Second question
+
+Ticks by deadline apply only above 13 validators, so the scale model does not show them, and 100 validators overload one machine.
+
+1. Do they lower the CPU time at the peak without raising the p99, against ad9a83b and the bare streams on the same machines?
+2. With them, the token bucket for challenges and balanced uploads, what is left of the pause's 1.9 s?
+3. Does catch-up after a partition complete for 100 validators at the peak? That has never been verified.
