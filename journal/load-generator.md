@@ -77,3 +77,24 @@ The old network's certificates truthfully confirm each proof, so the session sen
 
 A random value in genesis would separate the runs, but the commands exchange nothing, and an optional argument would be forgotten. So `bench` now recognizes the
 other run. A generator refuses a network that is past its first period, and every command stops at a lower commit with a later commit time, which one history cannot have.
+
+## The cost with real signatures
+
+On 100 machines the generators took 1.0 ms of CPU time per submission at the peak, and 0.8 ms at three times the peak. With 10 validators and 16,500 submissions a second, the release build took 0.12 ms:
+
+| Part, by `perf` | Share |
+| --- | --- |
+| Signing submissions, and verifying receipts and the session's own key proofs | 31% |
+| Key proofs: deriving the key pair, and signing | 20% |
+| Sessions | 11% |
+| Allocation and copies | 8% |
+| The kernel; HTTP and the runtime; BLAKE3 | 8%; 6%; 5% |
+
+The difference is the [67 promises of a certified receipt](receipt-signatures.md), which take 0.7 ms per fragment and process (inferred, not profiled there). At the peak a generator has about one submission per fragment.
+So that cost follows the fragments, not the submissions: 20 nearby validators open at most 1,000 a second. At ten times the peak, each of 15 generators then needs 0.7 cores for promises and 1.3 for the rest, or 0.18 ms per submission (computed).
+
+| Option | Verdict |
+| --- | --- |
+| Derive each generated file's key pair once | Built. It removes one of the two base point multiplications of a key proof, about 10% (from the profile, not timed alone) |
+| Verify several receipts in one batch, which merges equal keys | Not built. At 1,000 receipts a second, eight take 8 ms to collect, and that adds to the measured latency |
+| Trust the generator's evidence, or sample the promises | The generator would no longer measure the default client |
