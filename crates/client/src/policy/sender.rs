@@ -19,7 +19,6 @@ use smallvec::SmallVec;
 use self::copies::{Check, CopyBudget, PROBE_TIMEOUT};
 use self::fallback::{Fallback, Lateness};
 use self::load::LoadView;
-use self::report::Report;
 use self::uplink::Uplink;
 use super::batch::{BatchId, DELAYED_AFTER};
 use super::chain_clock::RoundEstimate;
@@ -385,8 +384,7 @@ impl Sender {
         context.view.download_rates.record_answer(context.now, source);
         let requested_at = self.load.take_probe(source);
         self.load.record_table(context.now, table.clone());
-        let index = context.view.epoch().find_index(source);
-        self.handle_report(context, source, Report::new(index, &table));
+        self.handle_report(context, source, &table);
         if let Some(requested_at) = requested_at {
             self.copy_late_batches(context, source, (&table, requested_at));
         }

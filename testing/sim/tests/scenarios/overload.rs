@@ -121,12 +121,9 @@ fn eight_gateways_at_ten_times_the_disk_capacity_miss_nothing() {
     check_stampede(LIMITED_DISKS, 4, 8, 2.0);
 }
 
-/// If the sessions' draws leave three validators idle, each gets an urgent copy of the whole backlog.
 #[test]
 fn many_sessions_at_ten_times_the_cpu_capacity_miss_nothing() {
-    proofledger_expected_failure::allow_failure("sends_per_proof <= max_sends_per_proof", || {
-        check_stampede(LIMITED_CPU, 10, 16, 2.0)
-    });
+    check_stampede(LIMITED_CPU, 10, 16, 2.0);
 }
 
 /// The ten authors together admit ten times what an evaluator takes, and copies multiply that. Without

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::api::ItemResult;
+use proofledger_types::api::{ItemResult, LoadTable};
 use proofledger_types::{Round, ValidatorId};
 
 use super::report::{KnownDeadline, Report};
@@ -90,7 +90,7 @@ fn is_copy_due(report: Report, batch: Overdue) -> bool {
         && count_slack_rounds(report, batch.deadline) == 0
 }
 
-/// The same for an urgent `batch`. At the start of an overload, a busy source shows no postponement yet.
+/// The same for an urgent `batch`. At the start of an overload, no source shows the postponement yet.
 fn is_urgent_copy_due(report: Report, batch: Overdue) -> bool {
     batch.lateness.is_urgent
         && !report.is_busy
@@ -230,9 +230,16 @@ impl Sender {
         Some(*next_poll_at)
     }
 
-    /// Sends `source` the overdue batches that it lacks and whose deadline it reports as near.
-    pub(super) fn handle_report(&mut self, context: Context, source: ValidatorId, report: Report) {
+    /// Sends `source` the late batches that it lacks and whose deadline it reports as near. `table` must be
+    /// the last one that was recorded.
+    pub(super) fn handle_report(
+        &mut self,
+        context: Context,
+        source: ValidatorId,
+        table: &LoadTable,
+    ) {
         let Some(progress) = self.fallback.validators.get_mut(&source) else { return };
+        let report = Report::new(table, !self.load.is_idle_with_majority(context, source));
         progress.report = Some(report);
         let is_due = |batch| is_copy_due(report, batch) || is_urgent_copy_due(report, batch);
         if !self.fallback.earliest.iter_bounds().any(is_due) {

@@ -135,6 +135,15 @@ impl LoadView {
         self.get_queue_delay(context, validator).is_some_and(|delay| delay < bound)
     }
 
+    /// Returns whether `validator` and more than half of the stake are idle.
+    pub fn is_idle_with_majority(&self, context: Context, validator: ValidatorId) -> bool {
+        let is_idle = |&other: &_| self.is_below(context, other, QueueDelay::BUSY);
+        let committee = context.view.committee();
+        is_idle(&validator)
+            && context.view.sum_stake(committee.iter_validators().filter(is_idle)) * 2
+                > committee.total_stake()
+    }
+
     /// Returns a validator with room that has not reported saturation itself.
     pub fn find_unsaturated(
         &self,

@@ -1,7 +1,7 @@
 //! How far a deadline is according to one validator.
 
 use proofledger_types::api::LoadTable;
-use proofledger_types::{Obligation, QueueDelay, Round, ValidatorIndex};
+use proofledger_types::{Obligation, Round};
 
 use super::Transfer;
 
@@ -25,15 +25,14 @@ impl From<&Transfer> for KnownDeadline {
 pub(super) struct Report {
     pub round: Round,
     period_deadline_round: Round,
+    /// The table shows a queue at its source, or at half of the stake.
     pub is_busy: bool,
 }
 
 impl Report {
-    /// `source` is `None` if it has left the committee.
-    pub fn new(source: Option<ValidatorIndex>, table: &LoadTable) -> Self {
+    pub fn new(table: &LoadTable, is_busy: bool) -> Self {
         let &LoadTable { round, period_deadline_round, .. } = table;
-        let queue_delay = source.and_then(|index| *table.queue_delays.get(index.to_usize())?);
-        Self { round, period_deadline_round, is_busy: queue_delay >= Some(QueueDelay::BUSY) }
+        Self { round, period_deadline_round, is_busy }
     }
 
     /// Returns the rounds until `deadline`. A response's postponement is not reported.

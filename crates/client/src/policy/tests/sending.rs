@@ -128,8 +128,8 @@ fn fallback_reaches_each_validator_that_reports_the_deadline_as_near() {
 }
 
 #[test]
-fn urgent_evidence_goes_to_a_third_of_the_stake_but_not_to_busy_validators() {
-    for (delay_ms, expected_count) in [(300, 0), (0, 20 * VALIDATOR_COUNT / 3)] {
+fn urgent_evidence_goes_to_a_third_of_the_stake_unless_half_is_busy() {
+    for (busy_count, expected_count) in [(12, 0), (6, 0), (5, 20 * VALIDATOR_COUNT / 3)] {
         let mut script = Script::new(0, 20);
         // No validator is fast enough for an ordinary copy.
         (script.batch_bytes, script.promise_delay) = (100, Duration::from_secs(2));
@@ -137,7 +137,9 @@ fn urgent_evidence_goes_to_a_third_of_the_stake_but_not_to_busy_validators() {
             script.advance_time(ROUND_INTERVAL);
         }
         assert_eq!(script.request_proofs(0..20).len(), 20);
-        script.serve_tables_for(TIMEOUT + ROUND_INTERVAL / 2, |_| Some(delay_ms));
+        script.serve_tables_for(TIMEOUT + ROUND_INTERVAL / 2, |validator| {
+            Some(if validator.0 < busy_count { 300 } else { 0 })
+        });
         assert_eq!(script.attempts.len(), expected_count);
     }
 }
