@@ -39,7 +39,7 @@ A probe counts as failed only if the last one failed and none has succeeded for 
 | A small daemon is killed beside cleanly stopped ones; it is cut off by a firewall that lets validators through | No pause. The previous rule paused both, which let 5% of the slots pause a healthy network |
 | Validators restart beside cleanly stopped providers; those have started again behind such a firewall | No pause. The previous rule paused both, for 2.5 hours by default |
 
-The last two slash a provider that the previous rule protected, but only behind a firewall with an exception for validators.
+The last two slash a provider that the previous rule protected, but only behind a firewall with an exception for validators. A [review](review-outage-evidence.md) narrowed the first of them to providers with at most a quarter of the weight.
 
 ## Runs
 

@@ -154,16 +154,22 @@ impl OutageDetector {
             ProbeScope::AllProviders => served_weight,
             ProbeScope::NoProvider => sample_size,
         };
+        // After a maintenance, only a heartbeat tells a firewall between validators from an outage.
+        let is_awaiting_first_heartbeat =
+            self.heartbeats.values().map(|it| it.round).max() == Some(None);
         if self.has_last_probe_failed
             && !is_recent(self.probe_success_round.or(self.start_round), round)
-            && unaffected_weight < sample_size
+            && (unaffected_weight < sample_size || is_awaiting_first_heartbeat)
         {
             return Some("sampled providers are silent, and the validators' APIs are unreachable");
         }
         let lost_weights = self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round));
-        let [lost_weight, known_weight] =
-            [lost_weights, self.sum_weights(|_| true)].map(|weights| weights.iter().sum::<u32>());
-        (2 * lost_weight > known_weight).then_some("most sampled providers have become silent")
+        let [lost_weight, running_weight, known_weight] =
+            [lost_weights, self.sum_weights(|it| !it.is_stopping), self.sum_weights(|_| true)]
+                .map(|weights| weights.iter().sum::<u32>());
+        // Stopped providers witness nothing, but a small one must not become a majority beside them.
+        (2 * lost_weight > running_weight && 4 * lost_weight > known_weight)
+            .then_some("most sampled providers have become silent")
     }
 
     /// Updates the status for the own block of `round`.

@@ -221,6 +221,36 @@ fn silence_of_a_small_provider_beside_stopped_ones_is_an_outage_only_if_probes_f
     assert_eq!(fixture.run_rounds(0..0, 100), 100 - TIMEOUT);
 }
 
+/// A firewall with an exception for validators. Stopped providers cannot show that it lets daemons in.
+#[test]
+fn silence_of_most_running_providers_beside_stopped_ones_is_an_outage_from_a_quarter() {
+    for (before, after, is_outage) in
+        [(51, 0, true), (33, 0, true), (32, 0, false), (80, 39, true), (80, 40, false)]
+    {
+        let mut fixture = Fixture::start_providers(0..128);
+        fixture.stop_providers(before..128);
+        let expected_count = if is_outage { 100 - TIMEOUT } else { 0 };
+        assert_eq!(fixture.run_rounds(0..after, 100), expected_count, "{before} to {after}");
+        assert_eq!(fixture.run_rounds(0..before, 10), 0);
+    }
+}
+
+/// A maintenance stops all daemons, and the validators return without a reachable API.
+#[test]
+fn restart_behind_a_firewall_between_validators_is_an_outage_until_the_first_heartbeat() {
+    for firewall_rounds in [100, EXPIRY_ROUNDS + 100] {
+        let mut fixture = Fixture::new(ProbeFailed);
+        assert_eq!(fixture.run_rounds(0..128, firewall_rounds), 0);
+        fixture.stop_providers(0..128);
+        assert_eq!(fixture.run_rounds(0..0, 100), 0);
+        let mut restarted = fixture.restart_with(ProbeFailed);
+        assert_eq!(restarted.run_rounds(0..0, 100), 99 - TIMEOUT);
+        assert_eq!(restarted.run_rounds(0..1, 10), 0);
+        let outage_rounds = fixture.restart_with(ProbeFailed).run_rounds(0..0, 100_000);
+        assert_eq!(outage_rounds, EXPIRY_ROUNDS - TIMEOUT - 1);
+    }
+}
+
 #[test]
 fn empty_sample_ends_the_outage() {
     let mut fixture = Fixture::start_providers(0..128);
