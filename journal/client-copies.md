@@ -51,3 +51,4 @@ With 1,000 providers that each have their own client, `pause` gave a p99 of 562 
 `byzantine` gave 3.0 s before and 3.5 s after, but 600 to 800 ms while its faults were active. The high figures were those of the seconds in which every validator behaved. `bench` takes such a validator to be dishonest for the whole run,
 and ended a response's latency at its final confirmation, which waits for a status. The response had a covering certified receipt all that time, exactly like one from an honest author.
 `bench` now counts that receipt, if the confirmation upholds it without new evidence. **That corrects the measurement, and is no gain.**
+A [second reading](review-outage-evidence.md) moved that figure to `covering_receipt_latency_ms`, so that `receipt_latency_ms` keeps its definition.

@@ -237,9 +237,8 @@ impl Recorder {
                 self.measurements.confirmation.record_repeated(None, pending.obligation_count);
             }
             if !pending.is_receipted {
-                // A quorum's promises or a certificate are the first honest statement that the session got.
-                let answered_at = (pending.confirmed_at.filter(|_| pending.has_extra_receipt))
-                    .map(|confirmed_at| pending.covered_at.unwrap_or(confirmed_at));
+                // The confirmation is the first honest statement that the session got.
+                let answered_at = pending.confirmed_at.filter(|_| pending.has_extra_receipt);
                 self.record_receipt_latency(pending, answered_at);
                 let counts = &mut self.measurements.counts;
                 let count_if =
@@ -277,6 +276,10 @@ impl Recorder {
 
     fn record_receipt_latency(&mut self, pending: PendingSubmission, answered_at: Option<Instant>) {
         let latency = answered_at.map(|answered_at| answered_at - pending.due);
+        let is_upheld = !pending.is_receipted && pending.confirmed_at.is_some();
+        let covered_at = pending.covered_at.filter(|_| is_upheld).or(answered_at);
+        (self.measurements.covering_receipt)
+            .record_repeated(covered_at.map(|time| time - pending.due), pending.obligation_count);
         let load_start = self.context.load_start.get().copied().unwrap_or(pending.due);
         let window = ((pending.due - load_start).as_secs() / WINDOW_SECONDS) as usize;
         let Measurements { receipt_by_window, receipt_by_region, receipt_by_client_region, .. } =

@@ -82,7 +82,7 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
 }
 
 #[tokio::test]
-async fn provisional_confirmation_ends_the_latency_only_if_a_confirmation_upholds_it() {
+async fn upheld_provisional_confirmation_ends_only_the_covering_receipt_latency() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let to_time = |elapsed_ms| due + Duration::from_millis(elapsed_ms);
     let responses = [0, 1, 2].map(|id| Obligation::Response { challenge: ChallengeId(id) });
@@ -97,9 +97,10 @@ async fn provisional_confirmation_ends_the_latency_only_if_a_confirmation_uphold
         recorder.record_outcome(*response, Flags::CONFIRMED, to_time(2));
     }
 
-    let histogram = &recorder.finish().1.receipt_by_region[0];
-    let latencies = [0.3, 0.6, 1.0].map(|quantile| histogram.get_quantile_ms(quantile));
-    assert_eq!(latencies, [1.0, 2.0, INFINITE_MS]);
+    let measurements = recorder.finish().1;
+    let latencies = [&measurements.covering_receipt, &measurements.receipt_by_region[0]]
+        .map(|histogram| [0.3, 0.6, 1.0].map(|quantile| histogram.get_quantile_ms(quantile)));
+    assert_eq!(latencies, [[1.0, 2.0, INFINITE_MS], [2.0, 2.0, INFINITE_MS]]);
 }
 
 #[tokio::test]
