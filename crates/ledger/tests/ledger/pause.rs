@@ -92,6 +92,20 @@ fn lasting_pause_moves_a_challenge_by_max_pause_rounds() {
     }
 }
 
+/// A provider's bursts saturate the validators in 10 of every 80 rounds, and no client has a backlog.
+#[test]
+fn known_issue_short_bursts_pause_less_than_half_of_the_rounds() {
+    let mut harness = start_period(10, 1000);
+    for round in 12..812 {
+        harness.streams.is_saturated = round % 80 < 10;
+        harness.certify_each_round(Round(round));
+    }
+    let paused_rounds = harness.get_status().saturated_rounds;
+    proofledger_expected_failure::expect_failure("rounds were paused", || {
+        assert!(paused_rounds < 400, "{paused_rounds} of 800 rounds were paused");
+    });
+}
+
 #[test]
 fn pause_moves_no_period_whose_proofs_have_all_counted() {
     let mut harness = start_period(1, 1000);
