@@ -1,7 +1,7 @@
 //! No item with an honest validator's final rejection takes effect.
 
 use proofledger_types::Rejection::{
-    InvalidSignature, MissingApproval, UnauthorizedKey, UnknownSigner,
+    InvalidSignature, MissingApproval, SequenceUsed, UnauthorizedKey, UnknownSigner,
 };
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::*;
@@ -89,9 +89,15 @@ impl Checker<'_> {
     }
 
     pub(super) fn check_finality(&self) -> Checked {
-        let has_effect = |(key, _): &(&ItemKey, _)| match **key {
+        let has_effect = |(key, (reason, _)): &(&ItemKey, &(_, _))| match **key {
             ItemKey::Challenge { customer, nonce } => {
                 self.ledger.filed_nonces.contains(&(customer, nonce))
+            }
+            // The ledger gives this answer to an applied operation whose result it has forgotten.
+            ItemKey::SignedOperation(digest)
+                if *reason == SequenceUsed && !self.ledger.lifecycle.is_result_retained(digest) =>
+            {
+                false
             }
             _ => self.ledger.effective_items.contains(key),
         };

@@ -13,6 +13,8 @@ pub struct Lifecycle {
     pub authority_sequence: u64,
     /// The sequence and the period of each provider's operations.
     operations: BTreeMap<ProviderId, Vec<(u64, Period)>>,
+    /// The digests of the operations that have used a sequence, by provider. `None` is the authority.
+    used_digests: BTreeMap<Option<ProviderId>, Vec<Digest>>,
     /// The least sequence of any operation, which a recovery raises.
     min_sequence: u64,
     /// The provider and the release period of each slot with a notice.
@@ -29,6 +31,7 @@ impl Lifecycle {
             authority: Authority { threshold: 1, public_keys: vec![market_key] },
             authority_sequence: 0,
             operations: BTreeMap::new(),
+            used_digests: BTreeMap::new(),
             min_sequence: 0,
             notices: BTreeMap::new(),
             requests: BTreeMap::new(),
@@ -48,6 +51,12 @@ impl Lifecycle {
     pub fn get_next_sequence(&self, provider: ProviderId) -> u64 {
         let last = self.operations.get(&provider).and_then(|operations| operations.last());
         last.map_or(0, |&(sequence, _)| sequence + 1).max(self.min_sequence)
+    }
+
+    /// Returns whether the operation with `digest` is one of its signer's latest 16.
+    pub fn is_result_retained(&self, digest: Digest) -> bool {
+        let mut latest = self.used_digests.values().flat_map(|all| all.iter().rev().take(16));
+        latest.any(|&retained| retained == digest)
     }
 
     pub(super) fn raise_sequences(&mut self, min_sequence: u64) {
@@ -108,6 +117,7 @@ impl ReferenceLedger {
             return;
         }
         self.lifecycle.authority_sequence += 1;
+        self.lifecycle.used_digests.entry(None).or_default().push(signed.compute_digest());
         self.effective_items.insert(ItemKey::SignedOperation(signed.compute_digest()));
         match signed.operation {
             AuthorityAction::SetAuthority(ref authority) => {
@@ -139,6 +149,8 @@ impl ReferenceLedger {
         let used_count = operations.iter().filter(|entry| entry.1 == self.period).count();
         if sequence == next_sequence && self.period <= expiry_period && used_count < 16 {
             operations.push((sequence, self.period));
+            let digests = self.lifecycle.used_digests.entry(Some(provider)).or_default();
+            digests.push(signed.compute_digest());
             if self.apply_provider_action(provider, operation) {
                 self.effective_items.insert(ItemKey::SignedOperation(signed.compute_digest()));
             }
