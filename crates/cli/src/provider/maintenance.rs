@@ -44,6 +44,13 @@ impl MaintenanceArguments {
         let interval =
             signer.account.lifecycle.maintenance.context("the validators show no interval")?;
         let Maintenance { start_round, end_round } = interval;
+        ensure_coded!(
+            self.compute_round_count(&parameters) <= end_round - start_round,
+            InvalidInput,
+            "--for exceeds the {} that are announced already, until round {end_round}; an interval \
+             cannot be extended",
+            humantime::format_duration(parameters.compute_min_duration(end_round - start_round))
+        );
         print_diagnostic!(
             "The interval is from round {start_round} to {end_round}. Keep the daemon running."
         );
@@ -83,6 +90,12 @@ impl MaintenanceArguments {
         )?)
     }
 
+    fn compute_round_count(&self, parameters: &Parameters) -> u64 {
+        let round_count =
+            self.duration.as_millis().div_ceil(parameters.min_round_interval_ms.into());
+        u64::try_from(round_count).unwrap_or(u64::MAX)
+    }
+
     async fn schedule_interval(
         &self,
         signer: &mut Signer,
@@ -90,9 +103,7 @@ impl MaintenanceArguments {
         round: Round,
     ) -> Result<()> {
         let &Parameters { period_rounds, challenge_lifetime_rounds: lead_rounds, .. } = parameters;
-        let round_count =
-            self.duration.as_millis().div_ceil(parameters.min_round_interval_ms.into());
-        let round_count = u64::try_from(round_count).unwrap_or(u64::MAX);
+        let round_count = self.compute_round_count(parameters);
         ensure_coded!(
             (1..=period_rounds).contains(&round_count),
             InvalidInput,

@@ -209,6 +209,7 @@ fn announced_stop_causes_no_slash() {
     let _restarted = std::thread::scope(|scope| {
         let command = scope.spawn(|| {
             let result = directory.query_json(&format!("{maintenance} 7s"));
+            directory.assert_error(&format!("{maintenance} 8s"), "cannot be extended");
             assert!(agent.stop_with_signal(Signal::TERM).success());
             directory.assert_error(challenge, "announced maintenance until round");
             let return_round = result["return_round"].as_u64().unwrap();
