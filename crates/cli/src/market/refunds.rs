@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use proofledger_types::{Checkpoint, MAX_REASON_BYTES, MarketOperation};
+use proofledger_types::{Amount, Checkpoint, MAX_REASON_BYTES, MarketOperation, ProviderId};
 
 use super::OperationOptions;
 use super::request::{Request, RequestRow};
@@ -13,11 +13,18 @@ use crate::refunds::RefundFinder;
 use crate::slashes::fetch_slashes;
 use crate::table::Row;
 
+/// A row has these values until its slash is fetched, unless it states the expected ones.
+const UNSTATED_PROVIDER: ProviderId = ProviderId(u32::MAX);
+const UNSTATED_AMOUNT: Amount = Amount::MAX;
+
 #[derive(Args)]
 pub struct RefundSlash {
     /// The sequence number of the slash, as `proofledger slashes` prints it
     #[arg(long, value_name = "SEQUENCE")]
     slash: u64,
+    /// Refuse unless the slash is of this provider. After `recover`, a number can name another slash
+    #[arg(long)]
+    provider: Option<u32>,
     /// Why it is refunded. The text is public and permanent
     #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: Option<String>,
@@ -36,12 +43,16 @@ fn parse_reason(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
-fn build_operation(slash_sequence: u64, reason: Option<String>) -> MarketOperation {
-    let (provider, amount) = Default::default();
+fn build_operation(
+    slash_sequence: u64,
+    provider: Option<u32>,
+    amount: Option<Amount>,
+    reason: Option<String>,
+) -> MarketOperation {
     MarketOperation::RefundSlash {
         slash_sequence,
-        provider,
-        amount,
+        provider: provider.map_or(UNSTATED_PROVIDER, ProviderId),
+        amount: amount.unwrap_or(UNSTATED_AMOUNT),
         reason: reason.unwrap_or_default(),
     }
 }
@@ -66,27 +77,60 @@ impl OperationOptions for RefundSlash {
     const RESULT_COLUMNS: &[&str] = &["slash", "provider", "amount"];
 
     fn build_row(&self) -> RequestRow {
-        RequestRow::new(build_operation(self.slash, self.reason.clone()))
+        RequestRow::new(build_operation(self.slash, self.provider, None, self.reason.clone()))
     }
 
     fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
         let reason =
             row.has_value("reason").then(|| row.parse_field("reason", parse_reason)).transpose()?;
-        Ok(RequestRow::from_csv(row, build_operation(row.parse_integer("slash")?, reason), true))
+        let provider =
+            row.has_value("provider").then(|| row.parse_integer("provider")).transpose()?;
+        let amount = row.has_value("amount").then(|| row.parse_integer("amount")).transpose()?;
+        let operation = build_operation(row.parse_integer("slash")?, provider, amount, reason);
+        Ok(RequestRow::from_csv(row, operation, true))
     }
 
     async fn complete_rows(connection: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
         let indexes = index_refunds(rows)?;
         let sequences = Vec::from_iter(indexes.keys().copied());
         for slash in fetch_slashes(connection, &sequences, &Checkpoint::default()).await? {
-            if let MarketOperation::RefundSlash { provider, amount, .. } =
-                &mut rows[indexes[&slash.sequence]].operation
-            {
+            let row = &mut rows[indexes[&slash.sequence]];
+            if let MarketOperation::RefundSlash { provider, amount, .. } = &mut row.operation {
+                ensure!(
+                    [UNSTATED_PROVIDER, slash.provider].contains(provider)
+                        && [UNSTATED_AMOUNT, slash.amount].contains(amount),
+                    "{}slash {} took {} from provider {}, which is not the stated provider or amount; \
+                     a refund returns a whole slash, so check the number with `proofledger slashes`",
+                    row.number.map(|number| format!("row {number}: ")).unwrap_or_default(),
+                    slash.sequence,
+                    slash.amount,
+                    slash.provider
+                );
                 (*provider, *amount) = (slash.provider, slash.amount);
             }
         }
         Ok(())
     }
+}
+
+/// Validators list a refund only once it is certified. If `request` has refunds, this makes the later
+/// answers of `connection` include every refund that is committed now.
+pub async fn wait_for_committed_refunds(
+    connection: &mut Connection,
+    request: &Request,
+) -> Result<()> {
+    if index_refunds(&request.rows)?.is_empty() {
+        return Ok(());
+    }
+    let index = connection.wait_for_certificate().await?;
+    ensure_coded!(
+        connection.stale_reason.is_none(),
+        Unavailable,
+        "the earlier refunds are unknown, because {}; run the same command again",
+        connection.stale_reason.as_deref().unwrap_or_default()
+    );
+    connection.require_checkpoint(index);
+    Ok(())
 }
 
 /// Returns the indexes of the pending rows whose slash another command has refunded. Fails if such a

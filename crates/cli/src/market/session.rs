@@ -17,7 +17,7 @@ use super::existing_slots::match_existing_slots;
 use super::journal::{Journal, PlannedOperation, Run, get_default_directory};
 use super::payments::{fetch_states, get_deposit};
 use super::plan::plan_operations;
-use super::refunds::find_refunded_rows;
+use super::refunds::{find_refunded_rows, wait_for_committed_refunds};
 use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
@@ -146,6 +146,7 @@ impl Session {
         self.journal.state.runs.retain(|run| run.first_sequence < Some(next_sequence));
         request.start_run(&mut self.journal).context("nothing was applied")?;
         self.check_run(self.journal.state.runs.len() - 1, next_sequence).await?;
+        wait_for_committed_refunds(&mut self.connection, request).await?;
         let (connection, run) = (&self.connection, self.journal.get_newest_run());
         let earlier_count = run.count_applied_rows();
         let mut is_pending =
