@@ -3,6 +3,7 @@
 import asyncio
 import json
 import logging
+import os
 import re
 import shutil
 import signal
@@ -14,23 +15,31 @@ import aiohttp
 from .client.api import TRANSPORT_ERRORS, ValidatorClient
 from .client.chain import read_chain
 from .network import run_command
-from .scenario import Fault, Scenario
+from .scenario import Fault
 
 logger = logging.getLogger(__name__)
+BASE_PORT = 14100
+
+
+def get_loopback_host() -> str:
+    """A loopback address per process lets concurrent runs use the same ports."""
+    return "127." + ".".join(map(str, (2**23 + os.getpid()).to_bytes(3)))
 
 
 class LocalNetwork:
     def __init__(
-        self, scenario: Scenario, directory: Path, binary: Path, old_binary: Path | None
+        self,
+        directory: Path,
+        binary: Path,
+        old_binary: Path | None,
+        behaviors: dict[int, list[str]],
     ) -> None:
         self.chain = read_chain(directory / "genesis.json")
-        self.indexes = range(len(scenario.stakes))
+        self.indexes = range(len(self.chain.validators))
         self._binary = binary
         self._old_binary = old_binary
         self._directory = directory
-        self._behaviors = dict(
-            zip(scenario.byzantine_validators, scenario.byzantine_behaviors)
-        )
+        self._behaviors = behaviors
         self._processes: dict[int, subprocess.Popen[str]] = {}
         self._receipt_events = [asyncio.Event() for _ in self.indexes]
 

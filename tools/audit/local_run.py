@@ -1,11 +1,10 @@
 """Runs a whole scenario on one machine."""
 
 import asyncio
-import os
 from pathlib import Path
 
 from .driver import record_shard
-from .local_network import LocalNetwork
+from .local_network import BASE_PORT, LocalNetwork, get_loopback_host
 from .network import found_network, run_command
 from .record import Record, write_record
 from .report import Report, check_record, merge_summaries
@@ -30,10 +29,10 @@ def run_scenario(
     scenario: Scenario, directory: Path, binary: Path, old_binary: Path | None
 ) -> Report:
     """Leaves the network's files, `N.log` and each shard's `K.record` in `directory`."""
-    # A loopback address per process lets concurrent runs use the same ports.
-    host = "127." + ".".join(map(str, (2**23 + os.getpid()).to_bytes(3)))
-    found_network(scenario, old_binary or binary, directory, [host], 14100, host)
-    network = LocalNetwork(scenario, directory, binary, old_binary)
+    host = get_loopback_host()
+    found_network(scenario, old_binary or binary, directory, [host], BASE_PORT, host)
+    behaviors = dict(zip(scenario.byzantine_validators, scenario.byzantine_behaviors))
+    network = LocalNetwork(directory, binary, old_binary, behaviors)
     for index in network.indexes:
         run_command(
             old_binary or binary, "init", "--config", directory / f"{index}.toml"

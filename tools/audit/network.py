@@ -52,21 +52,19 @@ def write_tables(scenario: Scenario, directory: Path) -> list[str]:
     ]
 
 
-def found_network(
-    scenario: Scenario,
+def write_validator_files(
+    stakes: list[int],
+    node_settings: dict[str, int],
     binary: Path,
     directory: Path,
     hosts: list[str],
     base_port: int,
     listen_ip: str,
-) -> None:
-    """Writes genesis, the registry, and `N.key` and `N.toml` for each validator N.
-
-    Existing keys are kept, so machines that share the keys derive the same genesis.
-    """
+) -> list[Path]:
+    """Writes `N.key` and `N.toml` for each validator N, and returns the public files."""
     directory.mkdir(parents=True, exist_ok=True)
     public_files = []
-    for index, stake in enumerate(scenario.stakes):
+    for index, stake in enumerate(stakes):
         host, port = hosts[index % len(hosts)], base_port + 2 * index
         key_file = directory / f"{index}.key"
         public_files.append(key_file.with_suffix(".public.json"))
@@ -85,10 +83,28 @@ def found_network(
             "data_directory": f"{index}.data",
             "peer_listen_address": f"{listen_ip}:{port}",
             "api_listen_address": f"{listen_ip}:{port + 1}",
-            **scenario.node,
+            **node_settings,
         }
         lines = (f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
         key_file.with_suffix(".toml").write_text("".join(lines))
+    return public_files
+
+
+def found_network(
+    scenario: Scenario,
+    binary: Path,
+    directory: Path,
+    hosts: list[str],
+    base_port: int,
+    listen_ip: str,
+) -> None:
+    """Writes genesis, the registry, and `N.key` and `N.toml` for each validator N.
+
+    Existing keys are kept, so machines that share the keys derive the same genesis.
+    """
+    public_files = write_validator_files(
+        scenario.stakes, scenario.node, binary, directory, hosts, base_port, listen_ip
+    )
     with TemporaryDirectory() as table_directory:
         run_command(
             binary,

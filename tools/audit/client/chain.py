@@ -63,20 +63,23 @@ def verify_details(
         return "not_missing"
     verdict: Verdict
     if isinstance(obligation, ProofId):
-        chunk = details.chunk.slots
-        bitmap = chunk.unowed_slots if chunk else details.chunk.unowed_slots
-        tag = 2 + bool(chunk.states_root) if chunk else 0
-        leaf = bytes([tag]) + formats.encode_bytes(bytes.fromhex(bitmap))
-        if chunk:
-            leaf += formats.encode_slots(chunk.missing_providers)
-            leaf += bytes.fromhex(chunk.states_root or "")
-        is_owed = obligation.slot % formats.CHUNK_SIZE not in formats.decode_bitmap(
-            bitmap
+        leaf, offset = (
+            details.chunk.encode_slots(),
+            obligation.slot % formats.CHUNK_SIZE,
         )
+        is_owed = offset not in formats.decode_bitmap(details.chunk.get_unowed_bitmap())
         verdict = "proved" if is_owed else "not_owed"
+        if state := details.slot_state:
+            chunk = details.chunk.slots
+            states_root = (chunk.states_root if chunk else None) or ""
+            verify_condition(
+                is_valid_path(state.state.encode(), offset, state.path, states_root),
+                message,
+            )
     else:
         digest = details.chunk.challenged_slots or ""
-        leaf, verdict = b"\1" + bytes.fromhex(digest), "answered"
+        leaf, verdict = details.chunk.encode_challenges(), "answered"
+        verify_condition(details.slot_state is None, message)
         if slots := details.challenged_slots:
             encoded = formats.encode_slots(slots)
             verify_condition(
@@ -109,6 +112,8 @@ class Chain:
         self.genesis_version = genesis.version
         self.parameters = genesis.parameters
         self.validators = genesis.validators
+        self.market_public_key = genesis.market_public_key
+        self.registry_digest = genesis.registry_digest
         self.chain_id = hash_tagged("genesis", genesis.encode())
         members = (formats.Member(*member) for member in enumerate(self.validators))
         self.committee_digest = formats.compute_committee_digest(members)
@@ -240,12 +245,19 @@ class Chain:
     def _verify_signature(
         self, validator: int, tag: str, message: bytes, signature: Hex
     ) -> None:
-        key = VerifyKey(bytes.fromhex(self.validators[validator].public_key))
+        self.verify_signature(
+            self.validators[validator].public_key, tag, message, signature
+        )
+
+    def verify_signature(
+        self, public_key: Hex, tag: str, message: bytes, signature: Hex
+    ) -> None:
+        key = VerifyKey(bytes.fromhex(public_key))
         try:
             key.verify(self._add_namespace(tag, message), bytes.fromhex(signature))
         except (BadSignatureError, ValueError) as error:
             raise VerificationError(
-                f"invalid {tag} signature {signature} of validator {validator}"
+                f"invalid {tag} signature {signature} of key {public_key}"
             ) from error
 
     def _verify_committee(self, identity: formats.EpochIdentity | None) -> None:

@@ -34,6 +34,10 @@ def encode_optional_u64(value: int | None) -> bytes:
     return encode_option(None if value is None else pack("<Q", value))
 
 
+def encode_optional_u32(value: int | None) -> bytes:
+    return encode_option(None if value is None else pack("<I", value))
+
+
 def encode_challenge(challenge: int, extension: bytes | None, tag: int = 1) -> bytes:
     if extension is None:
         return pack("<Q", challenge)
@@ -84,7 +88,7 @@ class Parameters(Struct):
         if {pause_rounds, sample_size, notice, unbonding} != {None}:
             prefix = b"\5" + encode_optional_u64(pause_rounds)
             for count in sample_size, notice, unbonding:
-                prefix += encode_option(None if count is None else pack("<I", count))
+                prefix += encode_optional_u32(count)
         return (
             prefix
             + bytes([signatures, PROOF_SCHEMES.index(self.proof_scheme)])
@@ -402,6 +406,9 @@ class Member(Struct):
     id: int
     entry: ValidatorEntry
 
+    def encode(self) -> bytes:
+        return pack("<H", self.id) + self.entry.encode()
+
 
 def compute_committee_digest(members: Iterable[Member]) -> Hex:
     encoded = (
@@ -431,10 +438,7 @@ class EpochDescriptor(Struct):
             (b"\xff" * 4 + self.incarnation.encode() if self.incarnation else b"")
             + pack("<IIQQ", *astuple(self)[:4])
             + self.parameters.encode()
-            + encode_list(
-                pack("<H", member.id) + member.entry.encode()
-                for member in self.validators
-            )
+            + encode_list(member.encode() for member in self.validators)
             + encode_list(
                 pack("<IB", entry.slot_end, PROOF_SCHEMES.index(entry.scheme))
                 for entry in self.earlier_schemes
@@ -546,6 +550,51 @@ class OfferSummary(Struct):
         )
 
 
+class ListedKey(Struct):
+    public_key: Digest
+    key_index: int
+    activated_round: int
+
+    def encode(self) -> bytes:
+        return bytes.fromhex(self.public_key) + pack("<BQ", *astuple(self)[1:])
+
+
+class ReleaseSummary(Struct):
+    slot_count: int
+    first_period: int
+    last_period: int
+
+
+class WithdrawalRequest(Struct):
+    amount: int
+    period: int
+
+
+class MaintenanceInterval(Struct):
+    start_round: int
+    end_round: int
+
+
+class ProviderLifecycle(Struct):
+    rotated_key: ListedKey | None = None
+    releases: ReleaseSummary | None = None
+    withdrawal: WithdrawalRequest | None = None
+    withdrawn_total: int = 0
+    maintenance: MaintenanceInterval | None = None
+
+    def encode(self) -> bytes:
+        def encode_fields(layout: str, value: Struct | None) -> bytes:
+            return encode_option(pack(layout, *astuple(value)) if value else None)
+
+        return (
+            encode_option(self.rotated_key.encode() if self.rotated_key else None)
+            + encode_fields("<III", self.releases)
+            + encode_fields("<QI", self.withdrawal)
+            + pack("<Q", self.withdrawn_total)
+            + encode_fields("<QQ", self.maintenance)
+        )
+
+
 class ProviderStatus(Struct):
     provider: int
     collateral: int
@@ -555,10 +604,12 @@ class ProviderStatus(Struct):
     open_challenges: list[OpenChallenge]
     offers: OfferSummary | None = None
     is_heartbeat_required: bool = False
+    lifecycle: ProviderLifecycle | None = None
 
     def encode(self) -> bytes:
         return (
-            (b"\xfe\xff\xff\xff\1" if self.is_heartbeat_required else b"")
+            (b"\xfd\xff\xff\xff" + self.lifecycle.encode() if self.lifecycle else b"")
+            + (b"\xfe\xff\xff\xff\1" if self.is_heartbeat_required else b"")
             + (b"\xff" * 4 + self.offers.encode() if self.offers else b"")
             + pack("<IQI", self.provider, self.collateral, self.owed_count)
             + bytes.fromhex(self.owed_digest)
@@ -603,6 +654,11 @@ class VerdictChunk(Struct):
     slots: list[int] | None = None
     challenges: list[MissedChallenge] | None = None
 
+    def encode(self) -> bytes:
+        if self.slots is None:
+            return encode_challenge_chunk(self.challenges or [])
+        return encode_slot_chunk(self.slots)
+
 
 def encode_slot_chunk(slots: list[int]) -> bytes:
     return b"\0" + encode_slots(slots)
@@ -623,11 +679,48 @@ class DetailChunk(Struct):
     challenged_slots: Digest | None = None
     slots: SlotDetails | None = None
 
+    def get_unowed_bitmap(self) -> Hex:
+        return (self.slots or self).unowed_slots
+
+    def encode_slots(self) -> bytes:
+        bitmap = encode_bytes(bytes.fromhex(self.get_unowed_bitmap()))
+        if (details := self.slots) is None:
+            return b"\0" + bitmap
+        return (
+            bytes([2 + bool(details.states_root)])
+            + bitmap
+            + encode_slots(details.missing_providers)
+            + bytes.fromhex(details.states_root or "")
+        )
+
+    def encode_challenges(self) -> bytes:
+        return b"\1" + bytes.fromhex(self.challenged_slots or "")
+
+
+class SlotState(Struct, frozen=True, gc=False):
+    provider: int | None
+    customer: int | None
+    commitment: Digest
+    size_bytes: int
+
+    def encode(self) -> bytes:
+        return (
+            encode_optional_u32(self.provider)
+            + encode_optional_u32(self.customer)
+            + SlotContent(self.commitment, self.size_bytes).encode()
+        )
+
+
+class SlotStateProof(Struct):
+    state: SlotState
+    path: list[Digest]
+
 
 class DetailProof(Struct):
     chunk: DetailChunk
     path: list[Digest]
     challenged_slots: list[int]
+    slot_state: SlotStateProof | None = None
 
 
 class VerdictProof(Struct):

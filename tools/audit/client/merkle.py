@@ -1,4 +1,4 @@
-"""The Merkle trees under a checkpoint's `missing_root` and `provider_root`."""
+"""The Merkle trees whose roots a checkpoint holds."""
 
 from blake3 import blake3
 
@@ -22,9 +22,14 @@ def compute_root(values: list[bytes]) -> Digest:
     return level[0].hex()
 
 
-def is_valid_path(value: bytes, index: int, path: list[Digest], root: Digest) -> bool:
-    node = hash_leaf(value)
+def follow_path(subtree_root: Digest, index: int, path: list[Digest]) -> Digest | None:
+    """Returns the root of the tree, or None if `path` is too short for `index`."""
+    node = bytes.fromhex(subtree_root)
     for sibling in map(bytes.fromhex, path):
         node = hash_node(sibling, node) if index % 2 else hash_node(node, sibling)
         index //= 2
-    return index == 0 and node.hex() == root
+    return None if index else node.hex()
+
+
+def is_valid_path(value: bytes, index: int, path: list[Digest], root: Digest) -> bool:
+    return follow_path(hash_leaf(value).hex(), index, path) == root

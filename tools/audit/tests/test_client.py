@@ -16,8 +16,16 @@ from nacl.signing import SigningKey, VerifyKey
 from ..client import formats
 from ..client.chain import Chain, Submission, VerificationError
 from ..client.compact import CompactTree
-from ..client.operations import AdoptCompactScheme
+from ..client.events import REJECTION_CODES, Event
+from ..client.operations import (
+    AdoptCompactScheme,
+    AuthorityAction,
+    MarketOperation,
+    ProviderAction,
+    tag_variant,
+)
 from ..client.receipts import CertifiedReceipt, CoverageTerms, compute_response_terms
+from ..client.records import LogProof, verify_log
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/test-vectors.json").read_text())
 CHAIN = Chain(msgspec.convert(VECTORS["genesis"]["json"], formats.Genesis))
@@ -278,3 +286,52 @@ def test_receipts_of_version_5_cover_their_identity():
 def test_status_with_a_heartbeat():
     status = msgspec.convert(VERSION_5["status"]["json"], formats.ProviderStatus)
     assert status.encode().hex() == VERSION_5["status"]["binary"]
+
+
+def test_event_encodings_and_proof():
+    vectors = VECTORS["records"]
+    events = [msgspec.convert(event["json"], Event) for event in vectors["events"]]
+    assert [event.encode().hex() for event in events] == [
+        event["binary"] for event in vectors["events"]
+    ]
+    chain = Chain(msgspec.convert(vectors["genesis"], formats.Genesis))
+    proof = msgspec.convert(vectors["event_proof"]["json"], LogProof[Event])
+    assert verify_log(chain, proof) == events
+    proof.earlier_digest = None
+    with pytest.raises(VerificationError, match="does not prove the segments"):
+        verify_log(chain, proof)
+
+
+def test_verdict_proves_its_slot_state():
+    vectors = VECTORS["records"]
+    chain = Chain(msgspec.convert(vectors["genesis"], formats.Genesis))
+    obligation, proof = decode_verdict({"proof": vectors["verdict_proof"]})
+    assert chain.verify_verdict(obligation, proof) == "proved"
+    proof.details.slot_state.state = replace(proof.details.slot_state.state, customer=0)
+    with pytest.raises(VerificationError, match="does not prove the details"):
+        chain.verify_verdict(obligation, proof)
+
+
+def test_lifecycle_encodings():
+    vectors = VECTORS["lifecycle"]
+    status = msgspec.convert(vectors["status"]["json"], formats.ProviderStatus)
+    assert status.encode().hex() == vectors["status"]["binary"]
+    submissions = [(vectors["rotation"], "market", MarketOperation, 9)]
+    submissions += [
+        (vector["submission"], "authority", AuthorityAction, 13)
+        for vector in vectors["authority_operations"]
+    ]
+    submissions += [
+        (vector, "provider", ProviderAction, 17)
+        for vector in vectors["ordered_provider_operations"]
+    ]
+    for vector, signer, union, offset in submissions:
+        variant = vector["json"]["body"][signer]["operation"]
+        encoded = msgspec.convert(tag_variant(variant), union).encode()
+        assert bytes.fromhex(vector["binary"])[offset:].startswith(encoded)
+
+
+def test_rejection_codes_are_those_of_the_schema():
+    document = json.loads((Path(__file__).parents[3] / "docs/openapi.json").read_text())
+    names = document["components"]["schemas"]["Rejection"]["enum"]
+    assert REJECTION_CODES == {name: names.index(name) for name in REJECTION_CODES}
