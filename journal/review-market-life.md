@@ -27,6 +27,9 @@ The test doctors nine proofs, nine histories, and every cell and the row count o
 The simulator's seed 6178 reported that an operation with the answer `sequence_used` had taken effect. The ledger keeps the results of a signer's latest 16 operations, as documented, and the checker lacked that limit.
 It now has it, for that one rejection, and the seed passes.
 
+The audit's `local` run had stopped seeing any false answer from its censor: 0 instead of about 400. The first guess, a change to the censor's certified receipts, was wrong. The false answers were `receipted` for dropped
+challenges, and a new rule for validators that cannot sign a receipt had turned those into `not_ready` too. The rule now applies only if a receipt is needed, and the test is unchanged.
+
 ## Errors in the docs
 
 - The list of an event's rejections lacked `invalid_proposal` and `no_pending_proposal`, so a decoder would have failed at the first rejected proposal.

@@ -118,8 +118,9 @@ impl Admission {
             }
         }
         drop(ledger);
-        let receipt = (!obligations.is_empty()).then(|| self.sign_receipt(obligations)).flatten();
-        if receipt.is_none() {
+        let needs_receipt = !obligations.is_empty();
+        let receipt = needs_receipt.then(|| self.sign_receipt(obligations)).flatten();
+        if needs_receipt && receipt.is_none() {
             let unsigned = results.iter_mut().filter(|result| **result == ItemResult::Receipted);
             unsigned
                 .for_each(|result| *result = ItemResult::Rejected { reason: Rejection::NotReady });
