@@ -39,6 +39,13 @@ If an attester skipped evidence that its ledger cannot evaluate yet, one that la
 
 ## Gain
 
+`measure_execution --verify-signatures` on an idle machine, in three alternating runs. Client signatures are simulated, so the differences are those of key proofs:
+
+| Cores for evaluation | Before | Attested | Not attested |
+| --- | --- | --- | --- |
+| The peak, with 400,000 slots | 0.231, 0.244, 0.230 | 0.094, 0.088, 0.091 | 0.207, 0.195, 0.195 |
+| Ten times the peak, one sample | 2.11, 2.14, 2.01, on four threads | 0.53, 0.49, 0.50, on one | not measured |
+
 The scale model with 10 validators and 10% of the peak, on a busy machine, in three alternating runs:
 
 | | Before | After |

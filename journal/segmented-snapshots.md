@@ -40,3 +40,53 @@ newer snapshots lack.
 
 `market.added_slot_fraction` adds slots by real offers and acceptances, in periods before the load. The ledger takes about 100 slots per round that way, so 18 million would take five hours, and
 `possession-tenfold.toml` does not set it. `measure_execution --added-slots` grows a ledger without a network instead.
+
+## Gain
+
+On an idle 32-core machine, in three alternating runs, with an executor of four threads. The market has 400,000 providers and adds 3.5 million slots in each period of 1,000 commits, which is 35 times the rate of a live network:
+
+```sh
+measure_execution --token --providers 400000 --slots 20000000 --added-slots 18000000 --rounds 1000 --threads 4 \
+    --challenges-per-commit 5000 --challenges-per-submission 4 --challenge-exponent 0.6
+```
+
+| While growing from 5.5 to 9 million slots | Whole snapshots | Segments |
+| --- | --- | --- |
+| What a snapshot adds to its checkpoint, median, ms | 987, 886, 917 | 92, 102, 115 |
+| The longest commit with a snapshot, ms | 2,300, 1,400, 1,400 | 422, 386, 482 |
+| The longest commit with another checkpoint, ms | 450, 458, 420 | 489, 461, 523 |
+| Most new bytes in a snapshot, MB | 587 | 49 |
+| Peak memory with the generator's 0.32 GiB, GiB | 3.39 in each | 2.54, 2.51, 2.52 |
+| The commit that closes the period, s | 10.8, 9.1, 9.3 | 11.1, 11.0, 9.7 |
+
+Offers were first encoded by provider, which read 400,000 small trees and took 0.5 to 1.1 s on a busy machine. They are now encoded by slot, from one index that repeats two fields.
+
+The last row is a cost that nothing had measured: about 3 µs for each slot that changes its owner. A profile of that period is led by searches in B-trees. It is not fixed.
+
+Those runs were stopped there. One run to the end had three threads, on a busy machine. The goals were 100 ms for a snapshot and 3 GiB for a validator. In its last period, with 18 million added slots and 300,000 items a second:
+
+| Measure | Result |
+| --- | --- |
+| New bytes in a snapshot | 40 of 920 MB |
+| What a snapshot adds to its checkpoint, median | 68 ms |
+| The longest commit with a snapshot; with another checkpoint | 174 ms; 284 ms |
+| Memory without the generator's 0.32 GiB, at the end; at most while growing | 2.62 GiB; 2.91 GiB |
+| Installing the snapshot | 7.7 s |
+
+So a snapshot's own cost meets the goal, but the whole commit does not. The memory is the ledger's alone, and a node's buffers come on top of it.
+
+## Evaluation at ten times the peak
+
+With `--providers 400000 --slots 4700000 --rounds 700 --proof-sample-count 1 --verify-signatures --attested` and the same challenges, one thread evaluates 70 s of load, 167,000 items a second.
+It took 36.5, 34.5 and 35.0 s, or 0.5 core. The roofline's estimate was 0.66. A checkpoint takes about 80 ms on that thread, and a snapshot 160 to 230 ms more, because 31 of its 72 MB are new.
+
+A profile on a busy machine had 21% in hash maps that nothing prefetched. Prefetching them gave 36.8, 34.0 and 35.0 s, so it was dropped.
+
+## Three whole periods
+
+`workloads/three-periods.toml` passed in one run, with all 6,797 expected slashes. Its four validators shared three cores with the generator, which lagged by 38 s at p99, so its latencies mean nothing.
+
+| Per validator, sampled every 20 s | First period | Second | Third |
+| --- | --- | --- | --- |
+| Resident memory, mean and maximum, MiB | 305, 331 | 323, 342 | 332, 344 |
+| Log, mean, with a limit of 512 MiB | 436 | 449 | 451 |
