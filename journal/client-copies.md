@@ -37,14 +37,31 @@ Each author measures that on its own fragments, including the oldest that still 
 
 ## Measurements
 
-On the scale model, in the dev profile, with both builds side by side on six cores of a busy machine. One run each, before the validators' own flow control changed.
+On the scale model, in the dev profile, before the validators' own flow control changed. The two builds ran side by side on six cores of a machine with a load average of 130 to 780, and differ in a few unrelated commits.
+The generator lagged by up to 667 ms, so most runs would not count for a target. Each cell lists every run, and all had exact verdicts.
 
-| Scenario | Receipt p99, ms | Worst 5 s | Refused challenges | Sends each |
-| --- | --- | --- | --- | --- |
-| `pause`: before; after | 584; 474 | 1,438; 701 | 30; 0 | 1.04; 1.03 |
-| `starved-double` | 3,670; 2,671 | 5,763; 4,911 | 32,443; 25,188 | 1.26; 1.13 |
+| Scenario | Build | Receipt p99, ms | The 5 s of the fault's start | Refused challenges | Sends each |
+| --- | --- | --- | --- | --- | --- |
+| `pause` | Before | 584; 419; 841; 369 | 1,438; 1,268; 2,535; 1,182 | 30; 0; 2,692; 0 | 1.03 to 1.07 |
+| | After | 474; 2,623; 631; 372 | 701; 675; 1,057; 662 | 0; 1,738; 49; 0 | 1.02 to 1.10 |
+| `starved-pause` | Before | 3,387; 3,224; 3,471 | 4,714; 6,836; 6,820 | 6,053; 8,783; 9,276 | 1.20 to 1.24 |
+| | After | 2,505; 1,800; 1,786 | 2,290; 1,619; 1,999 | 8,800; 5,610; 9,226 | 1.13 to 1.19 |
+| `starved-double` | Before | 3,670; 3,060; 4,219; 4,563 | | 32,443; 33,106; 29,550; 35,700 | 1.23 to 1.26 |
+| | After | 2,671; 2,994; 4,084; 1,458 | | 25,188; 13,233; 17,116; 9,787 | 1.11 to 1.14 |
 
-With 1,000 providers that each have their own client, `pause` gave a p99 of 562 ms, a worst 5 s of 750 and 1.03 sends, on later validators. 4,000 such clients need more than six cores in the generator, and that run measured only the generator.
+The run with 2,623 ms had 4,379 in the seconds after the validators resumed. I did not find out why.
+
+With 1,000 providers that each have their own client and a heartbeat sample of 16, on later validators, one run each:
+
+| Scenario | Receipt p99, ms | Worst 5 s | Sends each |
+| --- | --- | --- | --- |
+| `kill` | 334 | 608 | 1.02 |
+| `pause` | 562 | 750 | 1.03 |
+| `slow-disk` | 356 | 1,132 | 1.03 |
+| `slow` | 675 | 1,634 | 1.06 |
+| `byzantine`, to the covering receipt | 314 | 877 | 1.05 |
+
+`slow` misses both targets, 600 and 1,200 ms, and I did not trace it. 4,000 separate clients need more than six cores in the generator, and those runs measured only the generator.
 
 ## A p99 of 3.5 s that no provider had
 
