@@ -66,3 +66,17 @@ Each has its own entry, with its gain.
 1. [The congestion window sees only queues](congestion-signal.md). That removes the allowance and the delayed pongs.
 2. [There is one tick](one-tick.md), which opens as many fragments as the windows hold. That removes the slow and the starved tick.
 3. [A message waits only as long as its receipt allows](deadline-ticks.md). That saves the CPU time for which those two existed, and removes the listing delay.
+
+## Controllers of a validator that returns
+
+No rule of the table of blocks was removed. [This entry](returning-validators.md) has the measurements.
+
+| Controller | Before | Now |
+| --- | --- | --- |
+| Suspension | One round per 256 forwarded bytes, up to 1,024 | 1,024 rounds per forwarded window |
+| Stalled ordering | Until 64 rounds after the fragment's round | Until no commit can order its last list |
+| Own fragments while behind | Sent, promised and forwarded | Not sent |
+| A fragment that arrives overdue | Promised and forwarded | Not promised |
+| Fetch window of the requester | Fills its downlink | The same |
+| Bulk answers of the server | Only the peer budget | New: they yield to the uplink's queue and to a lack of CPU time, with a floor |
+| Readiness | An own block is committed | Also after a stall or a catch-up, and the earlier submissions are ordered |

@@ -60,3 +60,15 @@ Those runs let the rate grow by e in 2 s. A model of the link with the signal's 
 With 32% paused for 20 s, every returning validator installed a snapshot of 7.9 MB within 3.3 s, and was then only 13 commits behind. Yet they needed 6 to 21 s, and the p99 stayed above 1 s for 10 s.
 Starved survivors had slowed the rounds to 2.2 a second, so those commits held about 150 MB, and 12 of them counted as recent and were not paced. A commit is now recent for at most 2 s, and a validator that lacks CPU time lowers its rate as for a queue.
 Neither change has been measured on those machines.
+
+## A promise that is overdue on arrival
+
+A later change of the ticks made the partition of 3 s give 58 uncertified answers. Fragments that had waited in the sockets arrived 25 rounds late, which was just early enough for a promise. Each such promise was overdue at once and past
+two stages of forwarding, so nearly all witnesses forwarded it and suspended its author. A witness no longer makes a promise that is already overdue, and that count is 0 again.
+
+Validators on the same side of a partition still promise each other's fragments, and suspend each other for up to 50 rounds when they return. The others are a quorum without them, so that is not fixed.
+
+## Slow rounds after a stall
+
+The rule predates the pause of deadlines, and looked outdated. Without it, six of 300 tests failed, among them the catch-up behind a delay of 12 to 24 s and two bounds on revealed histories; five were run again with it, and passed.
+The causes were not analysed, and it may only shift their timing. It delays no receipt, costs 1.2 s once per stall of the whole network, and stays. The other rules that slow rounds were not tried.

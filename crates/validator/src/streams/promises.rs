@@ -123,6 +123,8 @@ impl Promises {
         let max_due_round = commit_limit.min(fragment.round + config.max_promise_rounds);
         (min_due_round..=max_due_round).contains(&fragment.due_round)
             && fragment.round <= highest_round + MAX_ROUNDS_AHEAD
+            // It would be forwarded at once, so a delay would create load.
+            && self.leader_round < fragment.round + OVERDUE_ROUNDS
             && !author.has_overdue_promise
             && self.leader_round >= author.suspended_until_round
     }
