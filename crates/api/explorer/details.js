@@ -22,6 +22,7 @@ import {
   createVerdictLink,
 } from "./components.js";
 import {
+  findSigningEpoch,
   formatDateTime,
   formatDuration,
   formatNumber,
@@ -186,8 +187,8 @@ export async function renderProvider(network, provider) {
  * @param {Network} network
  * @param {Slash} slash
  */
-async function hasCausedEviction({ genesis }, { slot, period, provider }) {
-  const missCount = genesis.parameters.eviction_miss_count;
+async function hasCausedEviction({ epoch }, { slot, period, provider }) {
+  const missCount = epoch.parameters.eviction_miss_count;
   if (!missCount || (await fetchJson(`slots/${slot}`)).provider === provider) return false;
   /** @type {Page_SlotHistoryEntry} */
   const { items } = await fetchJson(
@@ -349,10 +350,12 @@ export async function renderCheckpoint(network, index) {
  * @param {Network} network
  * @param {string} path
  */
-async function renderCertificate({ genesis }, path) {
+async function renderCertificate({ epochs }, path) {
   /** @type {CertifiedCheckpoint} */
   const { checkpoint, certificate } = await fetchJson(path);
-  const signers = genesis.validators.filter((_, index) => hasSigned(certificate, index));
+  const signers = findSigningEpoch(epochs, certificate).validators.filter((_, index) =>
+    hasSigned(certificate, index),
+  );
   const closed = checkpoint.closed_period;
   const closedChallengeCount = checkpoint.closed_challenge_end - checkpoint.closed_challenge_start;
   const { identity, restart } = checkpoint.extension ?? {};
@@ -374,8 +377,8 @@ async function renderCertificate({ genesis }, path) {
     "Missing root": createCode(checkpoint.missing_root),
     "Signed checkpoint": createLink("checkpoint", certificate.index),
     "Signed digest": createCode(certificate.digest),
-    "Signed stake": formatSignedStake(genesis, certificate),
-    "Signers (first quorum)": signers.map((signer) => signer.name).join(", "),
+    "Signed stake": formatSignedStake(epochs, certificate),
+    "Signers (first quorum)": signers.map((signer) => signer.entry.name).join(", "),
     "Aggregate signature": createCode(certificate.signature),
   });
   return createPanel(
@@ -476,9 +479,9 @@ function renderProofState({ provider, is_proved, slash }) {
  * @param {Network} network
  * @param {ProviderAccount} account
  */
-function renderCollateralWarning({ genesis }, { collateral, debt, owed_count }) {
+function renderCollateralWarning({ epoch }, { collateral, debt, owed_count }) {
   const coveredCount =
-    (BigInt(collateral) - BigInt(debt ?? 0)) / BigInt(genesis.parameters.slash_amount);
+    (BigInt(collateral) - BigInt(debt ?? 0)) / BigInt(epoch.parameters.slash_amount);
   if (coveredCount <= 0n) return createBadge("bad", "less than one slash");
   const text = `covers ${formatNumber(Number(coveredCount))} of ${formatNumber(owed_count)} slots`;
   return coveredCount < owed_count ? createBadge("bad", text) : "";
@@ -530,14 +533,14 @@ function renderSlashMessage({ slash }) {
  * @param {Network} network
  * @param {SlotInfo} info
  */
-function renderOwnershipMessage({ genesis }, info) {
+function renderOwnershipMessage({ epoch }, info) {
   const { provider, next_provider, period, offer } = info;
   if (offer) return renderOfferMessage(info, offer);
   if (next_provider != null) return "";
   if (provider != null) {
     return createBlock("message warning", `This slot is released when period ${period} closes.`);
   }
-  const missCount = genesis.parameters.eviction_miss_count;
+  const missCount = epoch.parameters.eviction_miss_count;
   const misses = missCount === 1 ? "a missing proof" : `${missCount} consecutive missing proofs`;
   const eviction = missCount === 0 ? "" : `evicted after ${misses}, or `;
   return createBlock(

@@ -1,6 +1,7 @@
 // Turns values into text.
 
-/** @import { Certificate, Genesis } from "openapi-schema" */
+/** @import { Certificate } from "openapi-schema" */
+/** @import { Epoch } from "./main.js" */
 
 export const formatNumber = new Intl.NumberFormat("en").format;
 export const formatCompactNumber = new Intl.NumberFormat("en", {
@@ -34,14 +35,23 @@ export function formatName(name) {
 }
 
 /**
- * @param {Genesis} genesis
- * @param {(validator: number) => boolean} isIncluded
+ * @param {Epoch} epoch
+ * @param {(id: number, index: number) => boolean} isIncluded
  */
-export function sumStake(genesis, isIncluded = () => true) {
-  return genesis.validators.reduce(
-    (sum, { stake }, index) => sum + (isIncluded(index) ? stake : 0),
+export function sumStake(epoch, isIncluded = () => true) {
+  return epoch.validators.reduce(
+    (sum, { id, entry }, index) => sum + (isIncluded(id, index) ? entry.stake : 0),
     0,
   );
+}
+
+/**
+ * Returns the epoch whose committee has signed `certificate`.
+ * @param {Epoch[]} epochs
+ * @param {Certificate} certificate
+ */
+export function findSigningEpoch(epochs, { index }) {
+  return epochs.findLast((epoch) => epoch.first_checkpoint <= index) ?? epochs[0];
 }
 
 /**
@@ -54,12 +64,13 @@ export function hasSigned({ signers }, validator) {
 }
 
 /**
- * @param {Genesis} genesis
+ * @param {Epoch[]} epochs
  * @param {Certificate} certificate
  */
-export function formatSignedStake(genesis, certificate) {
+export function formatSignedStake(epochs, certificate) {
+  const epoch = findSigningEpoch(epochs, certificate);
   return formatPercentage(
-    sumStake(genesis, (validator) => hasSigned(certificate, validator)),
-    sumStake(genesis),
+    sumStake(epoch, (_, index) => hasSigned(certificate, index)),
+    sumStake(epoch),
   );
 }

@@ -32,11 +32,14 @@ const HEALTH_TONES = /** @type {const} */ ({
 export function rankValidators(network) {
   const severities = Object.keys(HEALTH_TONES);
   const isStalled = network.status.consensus.phase === "isolated" && isQuorumConnected(network);
-  const validators = network.peers.map((peer) => {
+  const validators = network.epoch.validators.flatMap(({ id, entry }) => {
+    // At a handover, `peers` can be those of the other committee.
+    const peer = findPeer(network.peers, id);
+    if (!peer) return [];
     const health = classifyPeer(peer, network, isStalled);
     return {
       ...peer,
-      ...network.genesis.validators[peer.validator],
+      ...entry,
       health,
       tone: HEALTH_TONES[health],
     };
@@ -48,13 +51,21 @@ export function rankValidators(network) {
   );
 }
 
+/**
+ * @param {PeerStatus[]} peers
+ * @param {number} id
+ */
+function findPeer(peers, id) {
+  return peers.find((peer) => peer.validator === id);
+}
+
 /** @param {Network} network */
-function isQuorumConnected({ genesis, status, peers }) {
+function isQuorumConnected({ epoch, status, peers }) {
   const connectedStake = sumStake(
-    genesis,
-    (index) => index === status.validator || peers[index].is_connected,
+    epoch,
+    (id) => id === status.validator || findPeer(peers, id)?.is_connected === true,
   );
-  return 3 * connectedStake > 2 * sumStake(genesis);
+  return 3 * connectedStake > 2 * sumStake(epoch);
 }
 
 /**
@@ -74,13 +85,14 @@ function classifyPeer(peer, { status: { validator, consensus } }, isStalled) {
 }
 
 /** @param {Network} network */
-export function renderIdentity({ genesis, status: { validator, consensus, protocol } }) {
+export function renderIdentity({ genesis, epoch, status: { validator, consensus, protocol } }) {
+  const name = epoch.validators.find(({ id }) => id === validator)?.entry.name ?? "not a member";
   const backfillCount = consensus.backfill_checkpoint_count;
   /** @type {Partial<Record<NodePhase, Tone>>} */
   const phaseTones = { ready: "good", isolated: "bad" };
   return createBlock(
     "identity",
-    `${genesis.name} · ${genesis.validators[validator].name} · protocol ${protocol?.version}`,
+    `${genesis.name} · ${name} · protocol ${protocol?.version}`,
     createBadge(phaseTones[consensus.phase] ?? "warning", formatName(consensus.phase)),
     backfillCount > 0
       ? createBadge("warning", `backfilling ${formatNumber(backfillCount)} checkpoints`)
@@ -117,7 +129,7 @@ function describeLostQuorum(network) {
   if (absent.length > names.length) names.push(`${absent.length - names.length} more`);
   const absentStake = formatPercentage(
     absent.reduce((sum, { stake }) => sum + stake, 0),
-    sumStake(network.genesis),
+    sumStake(network.epoch),
   );
   const cause =
     absent.length === 0
@@ -155,11 +167,11 @@ export function renderQueueDelay(queueDelay) {
  * Explains why deadlines move, while they are paused or more than 1/3 of stake is saturated.
  * @param {Network} network
  */
-export function renderSaturation({ genesis, peers, status }) {
-  const totalStake = sumStake(genesis);
+export function renderSaturation({ epoch, peers, status }) {
+  const totalStake = sumStake(epoch);
   const stake = sumStake(
-    genesis,
-    (index) => (peers[index].queue_delay ?? 0) >= SATURATED_QUEUE_DELAY,
+    epoch,
+    (id) => (findPeer(peers, id)?.queue_delay ?? 0) >= SATURATED_QUEUE_DELAY,
   );
   if (3 * stake <= totalStake) {
     if (!status.ledger.is_paused) return "";

@@ -1,8 +1,12 @@
 // Renders the view that the URL fragment names, at each navigation and each second.
 
-/** @import { Genesis, StatusDocument, PeerStatus } from "openapi-schema" */
+/** @import { Genesis, Page_Handover, StatusDocument, PeerStatus } from "openapi-schema" */
 /** @import { Content } from "./components.js" */
-/** @typedef {{ genesis: Genesis, status: StatusDocument, peers: PeerStatus[] }} Network */
+/** @typedef {Pick<import("openapi-schema").EpochDescriptor, "first_checkpoint" | "parameters" | "validators">} Epoch */
+/**
+ * `epoch` is the last of `epochs`.
+ * @typedef {{ genesis: Genesis, epochs: Epoch[], epoch: Epoch, status: StatusDocument, peers: PeerStatus[] }} Network
+ */
 
 import { ApiError, fetchJson } from "./api.js";
 import { createBadge, createBlock, createElement, createErrorMessage } from "./components.js";
@@ -42,11 +46,32 @@ let isNavigating = false;
 let lastUpdateTimeMs = 0;
 let pollTimer = 0;
 
+/**
+ * @param {Genesis} genesis
+ * @param {StatusDocument} status
+ * @returns {Promise<Epoch[]>} those up to the one of `status`
+ */
+async function fetchEpochs(genesis, status) {
+  const handoverCount = status.protocol?.epoch ?? 0;
+  if (lastNetwork?.epochs.length === handoverCount + 1) return lastNetwork.epochs;
+  const validators = genesis.validators.map((entry, id) => ({ id, entry }));
+  const epochs = [{ first_checkpoint: 0, parameters: genesis.parameters, validators }];
+  while (epochs.length <= handoverCount) {
+    /** @type {Page_Handover} */
+    const { items } = await fetchJson(`handovers?cursor=${epochs.length - 1}`);
+    if (items.length === 0) break;
+    epochs.push(...items.map((handover) => handover.next_epoch));
+  }
+  return epochs.slice(0, handoverCount + 1);
+}
+
 async function fetchNetwork() {
   /** @type {[StatusDocument, PeerStatus[]]} */
   const [status, peers] = await Promise.all([fetchJson("status"), fetchJson("validators")]);
   if (lastNetwork && lastNetwork.status.chain_id !== status.chain_id) location.reload();
-  lastNetwork = { genesis: lastNetwork?.genesis ?? (await fetchJson("genesis")), status, peers };
+  const genesis = lastNetwork?.genesis ?? (await fetchJson("genesis"));
+  const epochs = await fetchEpochs(genesis, status);
+  lastNetwork = { genesis, epochs, epoch: epochs[epochs.length - 1], status, peers };
   return lastNetwork;
 }
 

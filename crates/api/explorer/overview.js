@@ -144,7 +144,7 @@ async function renderChart({ status }) {
 /** @param {Network} network */
 function renderValidators(network) {
   const validators = rankValidators(network);
-  const totalStake = sumStake(network.genesis);
+  const totalStake = sumStake(network.epoch);
   const expectedHealth = network.status.consensus.phase === "isolated" ? "waiting" : "healthy";
   const availableStake = validators.reduce(
     (sum, { health, stake }) => sum + (health === expectedHealth ? stake : 0),
@@ -156,7 +156,7 @@ function renderValidators(network) {
     `${formatPercentage(availableStake, totalStake)} of stake is ${expectedHealth}; a quorum is more than 2/3`,
   );
   const table = createTable(validators, {
-    Index: (peer) => String(peer.validator),
+    ID: (peer) => String(peer.validator),
     Name: (peer) => peer.name,
     Stake: (peer) => `${formatNumber(peer.stake)} (${formatPercentage(peer.stake, totalStake)})`,
     Round: (peer) => formatNumber(peer.round),
@@ -180,7 +180,7 @@ async function fetchClosing(period) {
 }
 
 /** @param {Network} network */
-async function renderPeriods({ genesis, status: { ledger } }) {
+async function renderPeriods({ epochs, status: { ledger } }) {
   const requests = Array.from({ length: Math.min(ledger.period, RECENT_PERIOD_COUNT) }, (_, age) =>
     fetchClosing(ledger.period - 1 - age),
   );
@@ -192,7 +192,7 @@ async function renderPeriods({ genesis, status: { ledger } }) {
       Closed: ({ checkpoint }) => formatTime(checkpoint.commit_time_ms),
       "Owed proofs": ({ summary: { owed_count } }) =>
         owed_count == null ? "–" : formatNumber(owed_count),
-      "Signed stake": ({ certificate }) => formatSignedStake(genesis, certificate),
+      "Signed stake": ({ certificate }) => formatSignedStake(epochs, certificate),
       "Missing proofs": ({ checkpoint }) =>
         checkpoint.closed_period?.is_void
           ? createBadge("neutral", "void")
@@ -202,7 +202,7 @@ async function renderPeriods({ genesis, status: { ledger } }) {
 }
 
 /** @param {Network} network */
-async function renderCertificates({ genesis, status }) {
+async function renderCertificates({ epochs, status }) {
   const cursor = Math.max(0, status.certified_checkpoint_index + 1 - RECENT_ROW_COUNT);
   /** @type {Page_CheckpointInfo} */
   const page = await fetchJson(`checkpoints?cursor=${cursor}&limit=${RECENT_ROW_COUNT}`);
@@ -213,7 +213,7 @@ async function renderCertificates({ genesis, status }) {
     Lag: ({ checkpoint, timing }) =>
       timing ? `${timing.certified_round - checkpoint.round} rounds` : "–",
     "Signed stake": ({ certificate }) =>
-      certificate ? formatSignedStake(genesis, certificate) : "via successor",
+      certificate ? formatSignedStake(epochs, certificate) : "via successor",
     Misses: ({ checkpoint }) =>
       renderMissCount(checkpoint.missing_proof_count + checkpoint.missed_challenge_count),
   });

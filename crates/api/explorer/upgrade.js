@@ -9,7 +9,7 @@ import { formatPercentage } from "./format.js";
  * Returns a panel if the next version is scheduled or has any support.
  * @param {Network} network
  */
-export function renderUpgrade({ genesis, status: { protocol } }) {
+export function renderUpgrade({ epoch, status: { protocol } }) {
   if (!protocol || !(protocol.scheduled_upgrade || protocol.supporting_stake > 0)) return [];
   const { scheduled_upgrade, supporting_validators, supporting_stake, total_stake } = protocol;
   const schedule = scheduled_upgrade
@@ -20,10 +20,10 @@ export function renderUpgrade({ genesis, status: { protocol } }) {
     createProgressBar(supporting_stake, total_stake),
     `${schedule}. ${formatPercentage(supporting_stake, total_stake)} of stake supports it; it needs more than 2/3`,
   );
-  const others = genesis.validators.filter((_, index) => !supporting_validators.includes(index));
+  const others = epoch.validators.filter(({ id }) => !supporting_validators.includes(id));
   const table = createTable(others, {
-    "Validator without support": ({ name }) => name,
-    Stake: ({ stake }) => formatPercentage(stake, total_stake),
+    "Validator without support": ({ entry }) => entry.name,
+    Stake: ({ entry }) => formatPercentage(entry.stake, total_stake),
   });
   table.classList.add("limited");
   const title = `Upgrade to protocol version ${protocol.version + 1}`;

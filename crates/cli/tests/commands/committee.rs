@@ -128,6 +128,38 @@ fn empty_directory_needs_only_the_original_genesis_after_a_replacement() {
 }
 
 #[test]
+fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
+    let mut network = Network::start_with_candidate();
+    let _agent = network.start_agent(0, "");
+    network.devnet.get_validator(CANDIDATE).start().unwrap();
+    let keys =
+        String::from_iter((1..4).map(|id| format!(" --cosign-key validator-{id}/validator.key")));
+    network.directory.run_command(&format!(
+        "market propose-committee --add validator-4/validator.public.json --remove 0{keys}"
+    ));
+    network.wait_for_log(ValidatorId(0), "stop it and destroy its key");
+    network.wait_until_ready(CANDIDATE);
+    let period = network.get_period();
+    wait_until(|| network.get_period() > period);
+
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    for id in 1..4 {
+        network.devnet.get_validator(ValidatorId(id)).wipe_data().unwrap();
+    }
+    let configs = String::from_iter((1..=4).map(|id| format!(" validator-{id}/node.toml")));
+    let command = format!("recover --config{configs}");
+    let report = network.directory.try_command(&command).unwrap_err();
+    let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+    network.directory.run_command(&format!("{command} --checkpoint {index}"));
+    for id in 2..=4 {
+        network.devnet.get_validator(ValidatorId(id)).start().unwrap();
+    }
+    network.wait_until_ready(ValidatorId(2));
+    network.directory.run_command("market end-grace");
+    network.assert_only_provider_1_is_slashed(network.get_period() + 1);
+}
+
+#[test]
 fn daemon_follows_a_move_of_all_validators() {
     let mut network = Network::start_with_candidate();
     let mut agent = network.start_agent(0, "");
