@@ -157,6 +157,9 @@ struct ConfirmationOptions {
     /// Give up this signed checkpoint, and each earlier one, although the bundle lacks it
     #[arg(long, value_name = "INDEX")]
     abandon_checkpoint: Option<CheckpointIndex>,
+    /// Give up the committee changes that the bundle lacks. Every client that knows one must be reset
+    #[arg(long)]
+    abandon_committee: bool,
     #[command(flatten)]
     certificates: CertificateOptions,
 }
@@ -166,6 +169,7 @@ struct ConfirmationOptions {
 struct Statement {
     checkpoint: Option<CheckpointIndex>,
     abandoned_checkpoint: Option<CheckpointIndex>,
+    abandons_committee: bool,
     held: HeldCertificates,
 }
 
@@ -192,6 +196,7 @@ impl StepOptions for ConfirmationOptions {
         Ok(Statement {
             checkpoint: self.checkpoint,
             abandoned_checkpoint: self.abandon_checkpoint,
+            abandons_committee: self.abandon_committee,
             ..self.certificates.read_statement()?
         })
     }

@@ -103,6 +103,12 @@ pub enum RestartError {
     )]
     AbandonedCheckpoint { index: CheckpointIndex, base: CheckpointIndex },
     #[error(
+        "epoch {epoch} has another committee than checkpoint {base}, where the bundle ends. Clients that \
+         know that epoch will refuse the restart, and their providers will be slashed. Prepare from a \
+         newer directory, or follow docs/committee.md and pass --abandon-committee"
+    )]
+    AbandonedCommittee { epoch: EpochIndex, base: CheckpointIndex },
+    #[error(
         "the bundle states that period {} of generation {} never closed, but period {} of generation \
          {} has been signed; prepare it again with a current export of this validator and the same \
          --certificate files, or with --lost-periods",

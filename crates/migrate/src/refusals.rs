@@ -6,7 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use proofledger_types::{Certificate, CheckpointIndex, Handover, OrderedSubmission, RestartKind};
+use proofledger_types::{
+    Certificate, CheckpointIndex, EpochIdentity, Handover, OrderedSubmission, RestartKind,
+};
 
 use crate::error::Result;
 use crate::unordered::{describe_submission, get_sequence, hash_operation};
@@ -25,6 +27,10 @@ pub struct Confirmation {
     pub known_generation: u32,
     /// The last period of those checkpoints.
     pub known_period: PeriodPosition,
+    /// The latest epoch in the operator's genesis file.
+    pub known_epoch: Option<EpochIdentity>,
+    /// The operator gives up the committee changes after the base.
+    pub abandons_committee: bool,
 }
 
 impl Confirmation {
@@ -110,6 +116,18 @@ impl Base {
 
     fn check_recovery(&self, log: &ReplayedLog, confirmation: &Confirmation) -> Result<()> {
         let base = self.get_checkpoint_index();
+        // Clients that know a later committee accept no manifest of the base's.
+        let own = self.epoch().epoch_identity();
+        let is_later_committee = |known: &EpochIdentity| {
+            (known.generation, known.epoch) > (own.generation, own.epoch)
+                && known.committee_digest != own.committee_digest
+        };
+        let known = [confirmation.known_epoch, Some(log.chain.latest_epoch().epoch_identity())];
+        if let Some(known) = known.into_iter().flatten().find(is_later_committee)
+            && !confirmation.abandons_committee
+        {
+            return Err(RestartError::AbandonedCommittee { epoch: known.epoch, base });
+        }
         let first_index = self.replayer.checkpoints.keys().next().copied().unwrap_or_default();
         let absent = confirmation.certificates.iter().filter(|certificate| {
             certificate.index >= first_index && self.replayer.find_checkpoint(certificate).is_none()

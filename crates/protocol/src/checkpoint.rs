@@ -394,7 +394,11 @@ pub enum VerificationError {
     OtherGenesis { expected: Digest, actual: Digest },
     #[error("FORK: two incarnations have generation {0}")]
     Fork(u32),
-    #[error("the restart of generation {0} is not signed by the latest known committee")]
+    #[error(
+        "the restart of generation {0} is not signed by the latest known committee. If the market \
+         confirms that a recovery has abandoned that committee, stop this program, use a genesis file \
+         without its handover, and delete committee-v1.json from a daemon's state directory"
+    )]
     RetiredCommittee(u32),
     #[error("checkpoint {0} combines the fields of different formats")]
     MalformedCheckpoint(CheckpointIndex),

@@ -72,14 +72,17 @@ impl Choices {
 }
 
 impl Statement {
-    fn to_confirmation(&self, network: &Network) -> Confirmation {
-        Confirmation {
+    fn to_confirmation(&self, config: &NodeConfig, network: &Network) -> Result<Confirmation> {
+        let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
+        Ok(Confirmation {
             checkpoint: self.checkpoint,
             abandoned_checkpoint: self.abandoned_checkpoint,
             certificates: self.held.certificates.clone(),
             known_generation: self.held.find_generation(&network.chain),
             known_period: self.held.find_period(&network.chain),
-        }
+            known_epoch: Some(chain.latest_epoch().epoch_identity()),
+            abandons_committee: self.abandons_committee,
+        })
     }
 }
 
@@ -130,6 +133,9 @@ pub(super) fn run_prepare(
     let mut command = format!("{} apply {}", get_command_name(kind), output_file.display());
     if kind == RestartKind::Recovery {
         command += &format!(" --checkpoint {}", prepared.base.status.checkpoint_index);
+        print_diagnostic!(
+            "If the committee has changed after the base, running daemons will refuse this restart: see docs/committee.md."
+        );
     }
     print_diagnostic!("Next: send the bundle to every operator, who runs `proofledger {command}`.");
     Ok(())
@@ -146,7 +152,11 @@ pub(super) fn run_apply(
     let validator = load_validator(&config, &network)?;
     let bundle = OpenBundle::new(&network, &validator, kind, bundle_file)?;
     print_base(&bundle.summarize_base(), bundle.manifest_digest())?;
-    print_installation(kind, &validator, &bundle.apply(&statement.to_confirmation(&network))?)?;
+    print_installation(
+        kind,
+        &validator,
+        &bundle.apply(&statement.to_confirmation(&config, &network)?)?,
+    )?;
     print_diagnostic!("Next: proofledger node --config {}", config_file.display());
     Ok(())
 }
@@ -177,7 +187,7 @@ pub(super) fn run_all(
     );
 
     let scratch_directory = tempfile::tempdir()?;
-    let confirmation = &statement.to_confirmation(&network);
+    let confirmation = &statement.to_confirmation(&configs[0], &network)?;
     let mut known_generation = confirmation.known_generation;
     let (mut export_files, mut exported) = (Vec::new(), Vec::new());
     for (index, validator) in validators.iter().enumerate() {

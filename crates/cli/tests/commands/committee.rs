@@ -131,6 +131,14 @@ fn empty_directory_needs_only_the_original_genesis_after_a_replacement() {
 fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
     let mut network = Network::start_with_candidate();
     let _agent = network.start_agent(0, "");
+    wait_until(|| network.directory.try_command("certificate --validator 1").is_ok());
+    let founder = network.devnet.get_validator(ValidatorId(1));
+    founder.kill().unwrap();
+    for entry in founder.get_data_directory().read_dir().unwrap().map(Result::unwrap) {
+        let path = format!("outdated/{}", entry.file_name().display());
+        network.directory.write_file(&path, std::fs::read(entry.path()).unwrap());
+    }
+    founder.start().unwrap();
     network.devnet.get_validator(CANDIDATE).start().unwrap();
     let keys =
         String::from_iter((1..4).map(|id| format!(" --cosign-key validator-{id}/validator.key")));
@@ -143,6 +151,12 @@ fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
     wait_until(|| network.get_period() > period);
 
     network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    let option = "--config validator-2/node.toml";
+    let directory = &network.directory;
+    directory.run_command(&format!("recover prepare {option} --from outdated --output bundle"));
+    let apply = format!("recover apply bundle {option}");
+    directory.assert_error(&apply, "epoch 1 has another committee");
+    directory.assert_error(&format!("{apply} --abandon-committee"), "--abandon-checkpoint");
     for id in 1..4 {
         network.devnet.get_validator(ValidatorId(id)).wipe_data().unwrap();
     }
