@@ -33,7 +33,6 @@ fn random_schedules_keep_every_promise() {
         InstalledSnapshots,
         LaterEpochSnapshots,
         Handovers,
-        OutdatedStops,
         Migrations,
         Recoveries,
         FailedBundles,
@@ -58,6 +57,17 @@ fn random_schedules_keep_every_promise() {
     }
     let has_small_backlog = |each: &Schedule| each.limits.backlog_bytes < 100;
     assert!(schedules.iter().any(has_small_backlog), "no schedule had `backlog_bytes` below 100");
+}
+
+/// An upgrade waits for most old binaries, so a fixed sample of schedules can lack such a stop.
+#[test]
+fn random_schedules_stop_an_outdated_binary() {
+    let has_old_binary = |schedule: &Schedule| {
+        schedule.faults.iter().any(|fault| matches!(fault.kind, FaultKind::OldBinary(_)))
+    };
+    let schedules = Vec::from_iter((0..3000).map(generate_schedule).filter(has_old_binary));
+    let has_stop = |chunk| sum_counter(&run_in_parallel(chunk), Counter::OutdatedStops) > 0;
+    assert!(schedules.chunks(8).any(has_stop), "no schedule had any OutdatedStops");
 }
 
 /// Returns whether a strategy has authors that fork, poison, reorder, withhold and forge.
