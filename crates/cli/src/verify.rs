@@ -157,7 +157,7 @@ impl VerifyArguments {
         }
         let (mut verifier, mut errors) = verify_files(&chain, &self.files);
         let Verifier { findings, segments, .. } = &verifier;
-        let conclusions = match find_fork(segments) {
+        let conclusions = match find_fork(&[&segments[..], &verifier.handover_segments].concat()) {
             // A receipt may hold in one history and not in the other, so it accuses nobody.
             Some(conflict) => {
                 errors.push(match conflict {
@@ -205,6 +205,7 @@ impl VerifyArguments {
 /// handovers in the files to `chain`, so that their order does not matter.
 fn verify_files<'a>(chain: &'a Chain, paths: &[PathBuf]) -> (Verifier<'a>, Vec<String>) {
     let documents: Vec<_> = paths.par_iter().map(|path| Document::read_file(path)).collect();
+    let trusted = Vec::from_iter(chain.iter_handovers().cloned());
     let mut handovers =
         Vec::from_iter(documents.iter().flatten().flat_map(Document::list_handovers));
     handovers.sort_by_key(|handover| (handover.next_epoch.incarnation, handover.next_epoch.index));
@@ -212,11 +213,15 @@ fn verify_files<'a>(chain: &'a Chain, paths: &[PathBuf]) -> (Verifier<'a>, Vec<S
         // One that lacks its predecessors adds no committee. Its file is still verified below.
         _ = chain.add_handover(&handover);
     }
+    let (mut merged, mut errors) = (Verifier::new(chain), Vec::new());
+    merged.record_handovers("the genesis file", &trusted);
+    for document in documents.iter().flatten() {
+        merged.record_handovers(&document.file, &document.list_handovers());
+    }
     let results: Vec<_> = documents
         .into_par_iter()
         .map(|document| Verifier::new(chain).verify_document(&document?))
         .collect();
-    let (mut merged, mut errors) = (Verifier::new(chain), Vec::new());
     for result in results {
         match result {
             Ok(verifier) => {

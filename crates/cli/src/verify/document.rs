@@ -50,7 +50,7 @@ struct HandoverPage {
 
 /// A JSON file of any kind.
 pub struct Document {
-    file: String,
+    pub file: String,
     path: PathBuf,
     /// Of a report, only the first line.
     text: String,
@@ -98,11 +98,29 @@ pub struct Verifier<'a> {
     file: String,
     pub findings: Vec<Finding>,
     pub segments: Vec<CertifiedSegment>,
+    /// Further closing checkpoints, which only the search for a fork uses.
+    pub handover_segments: Vec<CertifiedSegment>,
 }
 
 impl<'a> Verifier<'a> {
     pub fn new(chain: &'a Chain) -> Self {
-        Self { chain, file: String::new(), findings: Vec::new(), segments: Vec::new() }
+        Self {
+            chain,
+            file: String::new(),
+            findings: Vec::new(),
+            segments: Vec::new(),
+            handover_segments: Vec::new(),
+        }
+    }
+
+    /// Records the authentic closing checkpoints of `handovers`, even if the rest of `file` is not
+    /// proved. Of two conflicting handovers, the chain follows only one.
+    pub fn record_handovers(&mut self, file: &str, handovers: &[Handover]) {
+        let mut verifier = Self { file: file.into(), ..Self::new(self.chain) };
+        for handover in handovers {
+            _ = verifier.authenticate_checkpoints(&handover.certified);
+        }
+        self.handover_segments.append(&mut verifier.segments);
     }
 
     pub fn verify_document(

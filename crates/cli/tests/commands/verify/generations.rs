@@ -232,6 +232,25 @@ fn new_committee_needs_its_handover_and_the_old_one_is_reported_as_replaced() {
 }
 
 #[test]
+fn handover_of_the_genesis_file_proves_a_fork() {
+    let chain = build_chain(5);
+    let first = chain.genesis_epoch();
+    let (handover, _) = close_epoch(first, 20, None, replace_committee);
+    let mut genesis = json!(chain.genesis());
+    genesis["handovers"] = json!([handover]);
+    let directory = create_directory(
+        &chain,
+        &[
+            ("genesis.json", genesis),
+            ("old", json!(certify_index(first, 7))),
+            ("conflicting", json!(certify_index(first, 20))),
+        ],
+    );
+    assert_verification(&directory, "old", 0, "REPLACED COMMITTEE");
+    assert_verification(&directory, "conflicting", 1, "and the genesis file certify conflicting");
+}
+
+#[test]
 fn strict_verification_needs_hash_links_where_no_incarnation_is_stated() {
     let chain = build_chain(4);
     let (manifest, restarted) = restart_epoch(chain.genesis_epoch(), 10, 1);
