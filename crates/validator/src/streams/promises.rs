@@ -180,12 +180,12 @@ impl Promises {
         if self.is_checking {
             return None;
         }
-        let max_batch_count =
-            (get_window_bytes(&self.epoch) / PENDING_BATCH_BYTES).max(MIN_PENDING_BATCH_COUNT);
         let mut overdue = Vec::from_iter(self.open.values_mut().filter(|promise| {
             let author = &self.authors[promise.fragment.author.to_usize()];
+            let get_window_count =
+                || get_window_bytes(&self.epoch, promise.fragment.author) / PENDING_BATCH_BYTES;
             matches!(promise.state, PromiseState::Overdue)
-                && author.pending_batch_count < max_batch_count
+                && author.pending_batch_count < get_window_count().max(MIN_PENDING_BATCH_COUNT)
         }));
         overdue.sort_by_key(|promise| promise.fragment.due_round);
         let mut byte_counts = Vec::from_iter(self.authors.iter().map(|entry| entry.checked_bytes));
@@ -252,7 +252,7 @@ impl Promises {
                     author.suspend_for_forwarding(
                         self.leader_round,
                         batches.iter().map(Batch::count_bytes).sum(),
-                        get_window_bytes(&self.epoch),
+                        get_window_bytes(&self.epoch, fragment.author),
                     );
                     forwarded.extend_from_slice(batches);
                 }

@@ -11,7 +11,7 @@ use proofledger_types::{
 
 use super::batching::MAX_DELAY;
 use super::promises::Promises;
-use super::receive_window::{ReceiveWindow, get_reopening_rate};
+use super::receive_window::ReceiveWindow;
 use super::timeline::trace_step;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::log_backlog::LogBacklog;
@@ -50,7 +50,6 @@ struct Connection {
     granted_offset: u64,
 }
 
-#[derive(Clone)]
 struct Author {
     window: ReceiveWindow,
     held_count: usize,
@@ -86,10 +85,14 @@ pub(crate) struct Witness {
 
 impl Witness {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, signing_key: SigningKey) -> Self {
-        let author = Author { window: ReceiveWindow::new(&epoch), held_count: 0, connection: None };
+        let build_author = |index| Author {
+            window: ReceiveWindow::new(&epoch, index),
+            held_count: 0,
+            connection: None,
+        };
         let start_round = epoch.descriptor().first_round - 1;
         let mut witness = Self {
-            authors: vec![author; epoch.committee().size()],
+            authors: epoch.committee().iter_validators().map(build_author).collect(),
             held: HashMap::new(),
             expiry_index: BTreeMap::new(),
             ordered: Default::default(),
@@ -279,8 +282,7 @@ impl Witness {
     /// the capacity just when crashes slow the rounds, while clients send as much as before.
     pub fn reopen_windows(&mut self, now: Duration) {
         let elapsed = now - self.reopened_at.replace(now).unwrap_or(now);
-        let byte_count = (elapsed.as_secs_f64() * get_reopening_rate(&self.epoch)) as usize;
-        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(byte_count));
+        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(&self.epoch, elapsed));
     }
 
     pub fn get_fragment(&self, digest: &Digest) -> Option<&Arc<Fragment>> {

@@ -21,10 +21,19 @@ fn start_cluster() -> Cluster {
     start_cluster_with_period(DEADLINE.0)
 }
 
+/// Both authors have enough stake for an equal share of the receive windows.
+fn start_cluster_with_equal_windows() -> Cluster {
+    start_custom_cluster(DEADLINE.0, &[1000, 1000, 1000, 1000, 200, 200].map(Stake))
+}
+
 fn start_cluster_with_period(period_rounds: u64) -> Cluster {
+    start_custom_cluster(period_rounds, &STAKES)
+}
+
+fn start_custom_cluster(period_rounds: u64, stakes: &[Stake]) -> Cluster {
     let signatures = SignatureMode::Simulated;
     let parameters = Parameters { signatures, period_rounds, ..Parameters::default() };
-    let mut cluster = Cluster::start(parameters, &STAKES, WITNESSES.end);
+    let mut cluster = Cluster::start(parameters, stakes, WITNESSES.end);
     WITNESSES.for_each(|witness| cluster.connect_authors(witness));
     cluster.run_until_round(ROUND - 1);
     cluster
@@ -317,16 +326,14 @@ fn author_of_forged_submissions_is_suspended_in_proportion_to_their_size() {
 
 /// Every validator stores the copies and verifies their signatures, up to the author's receive window.
 #[test]
-fn known_issue_small_key_can_fill_a_whole_receive_window_with_signed_duplicates() {
+fn small_key_gets_a_small_receive_window() {
     let mut cluster = start_cluster();
     let body = build_body(vec![cluster.encode_proof(); 100]);
     let answer = cluster.send_fragment(0, &body);
     assert_eq!(answer.promises.len(), 1, "the duplicates are not held");
     let (granted_bytes, limits) = (answer.limit_offset - answer.synced_offset, Limits::default());
-    proofledger_expected_failure::expect_failure("0.025% of stake", || {
-        let max_bytes = limits.receive_window_bytes as u64 / 100;
-        assert!(granted_bytes <= max_bytes, "0.025% of stake may send {granted_bytes} bytes");
-    });
+    let max_bytes = limits.receive_window_bytes as u64 / 100;
+    assert!(granted_bytes <= max_bytes, "0.025% of stake may send {granted_bytes} bytes");
 }
 
 #[test]
@@ -353,7 +360,7 @@ fn list_gets_votes_only_within_the_lifetime_of_its_fragments() {
 
 #[test]
 fn window_bounds_what_an_author_sends_and_reopens_after_the_expiry() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster_with_equal_windows();
     let payload = Bytes::from(vec![0; MAX_SUBMIT_BYTES]);
     let send_large_fragment = |cluster: &mut Cluster, index: u32| {
         let round = cluster.get_consensus(0).own_round();
@@ -445,7 +452,7 @@ fn rounds_slow_down_while_nothing_settles() {
 /// The author's fragments are overdue first, and each takes a whole check.
 #[test]
 fn overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster_with_equal_windows();
     let proof = cluster.encode_proof();
     let forged = forge_signature(&proof);
     let max_count = Limits::default().submit_bytes / (forged.len() + 4);
@@ -479,7 +486,7 @@ fn overdue_fragments_are_checked_one_portion_at_a_time_and_in_turns_by_author() 
 /// A pending submission takes about ten times its size in memory.
 #[test]
 fn copies_of_one_proof_are_checked_and_forwarded_only_up_to_a_limit() {
-    let mut cluster = start_cluster();
+    let mut cluster = start_cluster_with_equal_windows();
     let proof = cluster.encode_proof();
     let max_count = Limits::default().submit_bytes / (proof.len() + 4);
     for index in 0..30 {
