@@ -80,3 +80,15 @@ No rule of the table of blocks was removed. [This entry](returning-validators.md
 | Fetch window of the requester | Fills its downlink | The same |
 | Bulk answers of the server | Only the peer budget | New: they yield to the uplink's queue and to a lack of CPU time, with a floor |
 | Readiness | An own block is committed | Also after a stall or a catch-up, and the earlier submissions are ordered |
+
+## What remains
+
+| Area | Removed | Remaining, with its signal |
+| --- | --- | --- |
+| Fragments | The slow tick, the starved tick, one fragment per tick, the allowance, the delayed pongs, the listing delay | Deadlines for writes (least round trips); the congestion window (a standing queue); the receive and the evaluation window; unlisted fragments; stalled ordering; the lead of a retry; suspension; the input interval; the peer budget |
+| [Returning validators](returning-validators.md) | None | Added: no fragment while behind, and bulk answers that yield to the uplink's queue |
+| Admission | The refusal of all challenges in a pause, and the reserve | One token bucket at the mean rate (saturation), and each customer's allowance |
+| [Clients](client-copies.md) | The copy window, the timeout from the lowest latency, the four cases of the load table, the rule for silence under saturation, the urgent checks | Three windows (reported queue, time to a receipt); one rule for copies, with a budget; the deadline fallback; the backoff after a refusal |
+| Blocks | None | All seven above |
+
+Of the sixteen controllers of fragments, six are gone and the tick became the deadlines. The rules for blocks were not touched, because none of them acted in the collapses.

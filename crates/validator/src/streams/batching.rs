@@ -1,6 +1,6 @@
 //! Decides how long a fragment or a promise may wait for a write that happens anyway.
 //!
-//! Writes are most of a large committee's CPU time, and every validator writes its block to every
+//! Writes are a large part of a large committee's CPU time, and every validator writes its block to every
 //! peer in each round. So a message waits for that write, unless a receipt would miss its target.
 //! The plan follows the least round trips and no measured delay, so a delay causes no further writes.
 

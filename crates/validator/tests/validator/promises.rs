@@ -403,21 +403,28 @@ fn promise_waits_for_the_sync_of_its_fragment() {
         PeerMessage::Stream(StreamMessage::Fragment { offset: 0, promise_within_ms: 0, fragment });
     let mut now = cluster.now;
     let sequencer = &mut cluster.get_validator(0).sequencer;
-    let has_promise = |sequencer: &mut Sequencer<()>| {
-        std::iter::from_fn(|| sequencer.poll_effect()).any(|effect| {
-            let Effect::Send { envelope, .. } = effect else { return false };
-            matches!(envelope.message, PeerMessage::Stream(StreamMessage::Acknowledgement(answer))
-                if !answer.promises.is_empty())
-        })
+    // Returns the number of promises in each acknowledgement for the author.
+    let take_promise_counts = |sequencer: &mut Sequencer<()>| {
+        let effects = std::iter::from_fn(|| sequencer.poll_effect());
+        Vec::from_iter(effects.filter_map(|effect| {
+            let Effect::Send { to, envelope } = effect else { return None };
+            let PeerMessage::Stream(StreamMessage::Acknowledgement(answer)) = envelope.message
+            else {
+                return None;
+            };
+            (to == to_validator(AUTHOR)).then_some(answer.promises.len())
+        }))
     };
+    // A new connection is granted its window during the sync, and that write carries all that is ready.
+    sequencer.handle_connected(now, to_validator(AUTHOR));
     sequencer.handle_message(now, to_validator(AUTHOR), message.into_envelope(EpochTag::default()));
     for _ in 0..3 {
         now += std::time::Duration::from_millis(20);
         sequencer.advance(now, 0);
-        assert!(!has_promise(sequencer));
     }
+    assert_eq!(take_promise_counts(sequencer), [0]);
     sequencer.handle_log_synced(now);
-    assert!(has_promise(sequencer));
+    assert_eq!(take_promise_counts(sequencer), [1]);
 }
 
 #[test]
