@@ -33,13 +33,15 @@ The cost is that a provider with over a quarter can pause deadlines by falling s
 | One provider stalls TLS handshakes with fresh credentials, from 1 address and from 2,000 | No refusal of a provider, and no pause |
 | 3,000 stalled anonymous handshakes a second at each validator, from one address | No pause |
 | 4 of 13 validators hold submissions, are silent, or fall silent at the first submission. They are the first choices of daemons that start 40 rounds before the deadline | No miss, as in release 0.4.0 |
+| The same censors or silent validators, and 80 challenges that are due 60 rounds after the daemons start | No miss. At 40 and 25 rounds, which the guarantees exclude, the five cases missed 0, 4, 6, 0 and 8, against 0, 20, 1, 5 and 9 in release 0.4.0 |
+| The earlier inputs against the SDK and for overload | 14 of 15 pass, all but the bursts below. On full uplinks nobody is slashed, but only because deadlines stay paused: no challenge closed |
 | A disk that slows during the wait, censors with cached answers, restarts of daemons, and unsampled daemons after an outage | No slash |
 
-The limit on openings held by reading too. Its count is never below the unanswered openings, so no clock raises a backlog. A wrong commit time at most doubles the answered ones, and refuses nothing that a right one would file beyond the limit of version 4.
+The limit on openings held by reading too. Its count is never below the unanswered openings, so no clock raises a backlog. A wrong commit time at most doubles the answered ones, and the scaling applies only above the limit of version 4.
 
 ## What remains
 
-- **Bursts keep deadlines paused.** A provider saturates the validators every 8 s, and each burst starts a hold of 9.6 s. Release 0.4.0 refused its response after three windows, and this one accepts it. It is a known issue with an expected failure.
+- **Bursts keep deadlines paused.** A provider saturates the validators every 8 s, and each burst starts a hold of 9.6 s. That paused 634 of 668 rounds, against 149 of 666 in release 0.4.0, which refused its response after three windows. This one accepts it. Both refused about 80% of another customer's challenges. It is a known issue with an expected failure.
   A hold in proportion to the request would end that. But a short request also follows an outage that took 50 rounds to detect, and a backlog that waits at its clients, so it could slash honest providers. We did not build it.
 - **A flood from 2,000 addresses fails the probes.** With 2,000 handshakes a second at each validator and one sampled provider that never ran, 413 rounds were paused although the running daemon was served. Forged credentials counted as no provider's refusal.
   The cheater was slashed after the flood. The guarantees state this cost.
