@@ -44,3 +44,44 @@ Ticks by deadline apply only above 13 validators, so the scale model does not sh
 1. Do they lower the CPU time at the peak without raising the p99, against ad9a83b and the bare streams on the same machines?
 2. With them, the token bucket for challenges and balanced uploads, what is left of the pause's 1.9 s?
 3. Does catch-up after a partition complete for 100 validators at the peak? That has never been verified.
+
+## Second answer
+
+Commit f55d9b1b and ad9a83b on one new set of machines, one run each, for 144 core-hours. The hosts took a median of 0.53 core, 1.6 at 90% and 2.4 at worst. The timeline's logging was on, except for ad9a83b.
+
+| | The peak, ad9a83b | The peak | 32% paused for 20 s | `possession-partition.toml` |
+| --- | --- | --- | --- | --- |
+| Receipt p50 / p99, ms | 212 / 435 | 241 / **412** | 281 / **908** | 328 / 10,846 |
+| Worst 5 s, p99, ms | 493 | 495 | 1,235 | 13,255 |
+| Challenges refused; paused rounds | 0 | 0; 0 | 0; 0 | 17%; 219 |
+| Sends per submission | 1.09 | 1.17 | 1.20 | 1.40 |
+| Validator: cores, MiB | 0.87, 470 | 0.74, 535 | 0.69, 747 | 0.61, 823 |
+| Slowest catch-up, s | | | 20 | 39 |
+| Verdicts | exact | exact | exact | exact |
+
+The bare streams then had a p50 / p99 of 178 / 534 ms over 25 s, and 173 / 447 in the 4 s before. That is above the validators' p99, probably because the model loads every author equally, while the SDK avoids slow ones:
+the four slowest validators uploaded 3 to 8 MB/s against a median of 31. So on such machines the bare streams are no lower bound, and 271 ms remains the limit to compare with.
+
+**One request**, as in [the first table](time-breakdown.md). Cells are typical / slowest 1%, in ms.
+
+| Part | The peak | 32% paused |
+| --- | --- | --- |
+| In the author's mempool | 36 / 1 | 12 / 17 |
+| Opened, but not sent to that witness | 2 / 10 | 3 / 45 |
+| The link's least round trip | 112 / 246 | 221 / 188 |
+| Above that round trip | 22 / **142** | 16 / **396** |
+| At the witness, before its sync | 46 / 5 | 16 / 157 |
+| The witness's write and sync | 7 / 7 | 4 / 154 |
+| Verifying the promises | 1 / 3 | 1 / 1 |
+| Total | 225 / 414 | 274 / 958 |
+
+1. **The peak is 1.5 times the limit, and not measurably faster than ad9a83b.** 23 ms between single runs is within their noise. The median is 29 ms higher, because fragments and promises wait for blocks.
+   **Wrong guess:** ticks by deadline were computed to halve the CPU time. The sequencer still runs for 0.39 core, against 0.38 to 0.44 before, so the 0.13 core that was saved is probably that of the attested key proofs.
+   Its writes fell only to 3,400 a second, not 1,725. In a profile of one validator, the sequencer had 47% of the samples: 28 in its own code, 15 in the kernel and 4 in libc. BLAKE3 took 6.6 and Ed25519 about 5, and nothing else over 1.3.
+2. **The pause costs 2.7 times its limit of 335 ms, instead of 54 times.** The runs before and after differ in several changes and in their machines, so the step from 1,892 to 908 ms cannot be attributed to one.
+   700 of the slowest requests' 958 ms pass in the sockets, the sequencer and the disk of a witness that has lost half of its machine.
+   Only 51 rounds passed in the 20 s. The likely cause is that the quorum has 1.4% of stake to spare, so each round waits for the slowest survivors. The logs have no times per block to prove that.
+3. **Catch-up completes.** All 100 validators were ready and had the same history after both partitions. The p99 of that run is the 10 s without a quorum. While 32% were cut off, the p99 of each 5 s was 908 to 2,378 ms, which is worse than the pause.
+
+**What stands in the way** is in both cases the time that a machine with stolen cores takes to read a message, and so the number of wake-ups per validator. The next experiments are one run with `receipt_target_ms = 1`,
+which shows whether the ticks by deadline are worth their higher median, and a count of the writes by the rule that caused each.

@@ -88,4 +88,4 @@ They had no more work than the others: their sequencers ran for 0.39 to 0.47 cor
 - **Wrong guess:** I expected the slow machines' syncs to dominate those tails, since their p99 reaches 260 to 350 ms. They are under 1% of them. Their delay only feeds the windows.
 - The pause rule kept every verdict exact in all three runs, and paused nothing in the healthy one.
 
-No speed work has followed from this table yet. Repeat it after each large change.
+Repeat this table after each large change. [The next runs](hundred-machines.md) have it for the new flow control.
