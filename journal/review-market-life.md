@@ -30,6 +30,9 @@ It now has it, for that one rejection, and the seed passes.
 The audit's `local` run had stopped seeing any false answer from its censor: 0 instead of about 400. The first guess, a change to the censor's certified receipts, was wrong. The false answers were `receipted` for dropped
 challenges, and a new rule for validators that cannot sign a receipt had turned those into `not_ready` too. The rule now applies only if a receipt is needed, and the test is unchanged.
 
+The doctored record `postpone_without_cause` once had no violation. The audit dates a period's announcement by the slashes of the period before, and one run had only 2 of those, because challenges had slashed the other slots already.
+With none, the deadline has no upper bound. The test now doctors the first period after the restart that has such a slash, by the same amount.
+
 ## Errors in the docs
 
 - The list of an event's rejections lacked `invalid_proposal` and `no_pending_proposal`, so a decoder would have failed at the first rejected proposal.

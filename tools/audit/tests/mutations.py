@@ -243,8 +243,16 @@ def withdraw_postponement(record):
 
 @register_mutation("postponement", "local-epochs")
 def postpone_without_cause(record):
-    timing = find_closing(record, 4).extension.timing
-    timing.saturated_rounds = find_closing(record, 3).extension.timing.saturated_rounds
+    # Only a slash of the previous period dates an announcement, and so bounds the deadline. The
+    # challenges of the long period with the restart can leave no missing proof to slash.
+    slashed_indexes = {slash.checkpoint for slash in record.histories[0].slashes}
+    opening = next(
+        checkpoint
+        for checkpoint in (find_closing(record, period) for period in (3, 4, 5))
+        if checkpoint.index in slashed_indexes
+    )
+    timing = find_closing(record, opening.period).extension.timing
+    timing.saturated_rounds = opening.extension.timing.saturated_rounds
     timing.closed_period_deadline += 96 + 120 + 60
 
 
