@@ -126,3 +126,14 @@ async fn receipt_covers_only_the_certified_key_from_after_its_activation() {
         assert_eq!(receipts, [], "{activated_round:?}, key {signing_index} as {stated_index}");
     }
 }
+
+/// The status predates the rotation, and a Byzantine author states index 0 for the signature of key 1.
+#[test]
+fn known_issue_session_with_only_the_new_key_accepts_a_receipt_under_index_0() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let answer = |request: &Request| encode_response(&certify_submissions(request, 0));
+    let (_, receipts) = runtime.block_on(run_session(&[1], None, answer, ReceiptLog::has_receipt));
+    proofledger_expected_failure::expect_failure("is accepted under key_index 0", || {
+        assert!(receipts.is_empty(), "a signature of key 1 is accepted under key_index 0");
+    });
+}
