@@ -29,3 +29,16 @@ Receipt p50 / p99 in ms in the simulator, for three seeds, on top of the [new co
 
 **What remains is the stops and syncs themselves.** With initial windows of 64 MiB, the first row had a p99 of 639, 769 and 636, and the last of 591, 605 and 635.
 I had guessed limits of 500 and 650 ms for the second and the last row before I knew that. They are inside the spread between seeds, so the tests now limit the p50, which is stable, and allow a p99 of 650 and 750.
+
+## With real processes
+
+These are the scenarios `starved-pause` and `starved-double` of `tools/scale-model`, on seven cores of a busy machine. Cells have the receipt p99 in ms and the refused challenges, one per run.
+16dce53f is a release build, and the others have the dev profile. Only the two pauses of the last row alternated with two of the first.
+
+| Build | 30% paused, 17% starved | Twice the load, 36% starved |
+| --- | --- | --- |
+| 16dce53f, before this work | 2,787, 9,241; 2,478, 8,579; 2,443, 9,080 | 709, 763 |
+| 197a12f5, with the new signal and one tick | 1,037, 3,071; 952, 2,751 | 586, 861; 586, 980 |
+| About f282a28c, also with the changes to copies, shedding and returning validators | 698, 0; 655, 0 | 622, 0 |
+
+All had exact verdicts. After the stampede, the last build had a p99 of 320 to 410 ms per 5 s in the pause scenario, where the other two had 310 to 370. The cause was not looked for.
