@@ -52,8 +52,7 @@ impl Checker<'_> {
         for ((body, index), &result) in items.zip(results) {
             if let ItemResult::Rejected { reason } = result
                 && !reason.is_retryable()
-                // The same item can count with other signatures, or at a validator that knows its key.
-                && ![UnauthorizedKey, InvalidSignature, MissingApproval, UnknownSigner].contains(&reason)
+                && !self.depends_on_signatures(reason)
                 && self.schedule.is_honest(validator)
                 && let Some(key) = self.find_retained_key(body, index)
             {
@@ -61,6 +60,14 @@ impl Checker<'_> {
                 self.rejected_items.entry(key).or_insert((reason, last_index));
             }
         }
+    }
+
+    /// Returns whether an item that is rejected for `reason` can count with other signatures, or at a
+    /// validator that knows its key. Only lifecycle operations rotate keys.
+    fn depends_on_signatures(&self, reason: Rejection) -> bool {
+        reason == MissingApproval
+            || self.schedule.load.has_lifecycle_operations
+                && [UnauthorizedKey, InvalidSignature, UnknownSigner].contains(&reason)
     }
 
     /// Returns `None` for evidence, and for an item whose earlier result the ledger may have forgotten.
