@@ -16,6 +16,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(300);
 const MAX_OVERDUE_TIME: Duration = Duration::from_secs(60);
 /// This many largest answers may be in flight before any has arrived.
 const INITIAL_WINDOW_ANSWERS: usize = 2;
+/// While any request is overdue, a peer with this many gets no more. On a slow link, the whole window
+/// would otherwise move from peer to peer, time out at each, and fill the link with duplicates.
+const MAX_QUEUED_REQUESTS: usize = 8;
 const ANSWER_SAMPLE_COUNT: usize = 8;
 /// The encoding of a request without fragments, rounded up.
 const REQUEST_HEADER_BYTES: usize = 32;
@@ -51,6 +54,8 @@ pub(super) struct Sources {
     own_index: ValidatorIndex,
     peers: Vec<Peer>,
     next_id: u64,
+    /// The earliest `due_at` of an open request, as of the current planning.
+    first_due_at: Duration,
     /// When each recent answer arrived, and its size.
     deliveries: VecDeque<(Duration, usize)>,
     /// How long the latest answers took.
@@ -65,6 +70,7 @@ impl Sources {
             own_index,
             peers,
             next_id: 0,
+            first_due_at: Duration::MAX,
             deliveries: VecDeque::new(),
             answer_times: VecDeque::new(),
         }
@@ -104,6 +110,8 @@ impl Sources {
             let timely = requests.iter().filter(|request| now < request.due_at);
             flight_bytes += timely.map(|request| request.byte_count).sum::<usize>();
         }
+        let requests = self.peers.iter().flat_map(|peer| &peer.requests);
+        self.first_due_at = requests.map(|request| request.due_at).min().unwrap_or(Duration::MAX);
         (initial_bytes + delivered_bytes).saturating_sub(flight_bytes)
     }
 
@@ -159,7 +167,9 @@ impl Sources {
 
     fn is_timely(&self, now: Duration, index: ValidatorIndex) -> bool {
         let Peer { requests, avoided_until, .. } = &self.peers[index.to_usize()];
-        *avoided_until <= now && requests.iter().all(|request| now < request.due_at)
+        *avoided_until <= now
+            && requests.iter().all(|request| now < request.due_at)
+            && (requests.len() < MAX_QUEUED_REQUESTS || now < self.first_due_at)
     }
 
     /// Draws a candidate that can take a request, by stake, so that many small keys gain nothing.
