@@ -30,7 +30,7 @@ with separate queues for point queries and lists.
 
 ## Endpoint timing
 
-docs/api.md has the table. A first run at a load average of 250 gave p99s of 15 to 1,200 ms, 94 ms even
+docs/reference/api.md has the table. A first run at a load average of 250 gave p99s of 15 to 1,200 ms, 94 ms even
 for `/health/ready`, and was discarded.
 
 - JSON pages cost about ten times the binary ones, and hexadecimal encoding was the suspect. `const-hex`

@@ -2,7 +2,7 @@
 
 `proofledger bench` shares its types, cryptography and assumptions with the product, so one mistake can
 pass in both. `tools/audit` was written from the brief, the user docs and `--help`, without the Rust source
-or the rest of this journal. [docs/audit.md](../docs/audit.md) is its manual.
+or the rest of this journal. [docs/reference/audit.md](../docs/reference/audit.md) is its manual.
 
 ## The promises
 

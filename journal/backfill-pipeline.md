@@ -1,7 +1,7 @@
 # Backfilling a year of history
 
 **Problem.** An empty disk fetched 32 checkpoints, then their records, and only then the next 32: 154 a second at a round trip of 100 ms, or 57 hours for a year. Since a replaced disk
-[signs only after its backfill](bug-disks-deleted-before-backfill.md), that time is also spent outside the quorum.
+[signs only after its backfill](bugs/storage/disks-deleted-before-backfill.md), that time is also spent outside the quorum.
 
 ## Roofline for 10,000 a second
 

@@ -41,6 +41,6 @@ the validators that are not nearby again. That was not confirmed on those machin
 | --- | --- |
 | Validators report each author's rate, and clients move before a queue forms | It trades a certain round trip to another region for a possible queue, and needs the capacity of the links. Not built |
 | Clients in proportion to stake | The largest of 100 validators would need 9.5 shares |
-| Use the answers of the [walk](bug-challenge-hidden-by-chance.md) as pings | Its order is by stake |
+| Use the answers of the [walk](bugs/sdk/challenge-hidden-by-chance.md) as pings | Its order is by stake |
 
 The new draws changed which batch a session sends while all validators refuse, and a test counted 63 sends against its limit of 60. Queued batches take turns, so their own backoffs had never bounded that rate. A least backoff of 6 rounds now does.

@@ -28,7 +28,7 @@ follows the number of accounts. Samples walk through one random order by stake, 
 
 At first that turned one guarantee from certain into probable. A synchronization used to include an honest validator. Now faulty validators keep a client on
 an old certificate for as long as all its draws are faulty. A response window holds at least 12 draws, which gives 3^-12, or 3 × 10^-7 for 33 of 100
-equal stakes. The walk ends that state for certain once it has covered more than 1/3 of stake. That was too weak, and [a later change](bug-sample-confirms-late-certificate.md) made it certain again in all but two cases.
+equal stakes. The walk ends that state for certain once it has covered more than 1/3 of stake. That was too weak, and [a later change](bugs/sdk/sample-confirms-late-certificate.md) made it certain again in all but two cases.
 
 ## Options
 

@@ -33,7 +33,7 @@ Each author measures that on its own fragments, including the oldest that still 
 - An answer to evidence cleared the mark of an open request for a table, so the table of the validator that had just won was ignored.
 - With 4,000 separate clients on too few cores, one validator served 18,000 probes and 5,000 new streams to 400 clients. Every API was slow, so each client's own validator looked silent beside whichever answered first. Silence is now relative to the other table's delay, and an open request for a table is repeated only after 1 s.
 - An urgent copy first needed only an idle target. In a simulated overload that left three of ten validators idle, each got the whole backlog, for 4.3 sends per proof. Its table must now show an idle majority too, as under the old rule.
-- With 4,000 seeds, 9 of 383,000 modeled obligations missed. I suspected the new rules, but the model's client had a `session_count` of 0, and so never [walked](bug-challenge-hidden-by-chance.md). With 1, none missed.
+- With 4,000 seeds, 9 of 383,000 modeled obligations missed. I suspected the new rules, but the model's client had a `session_count` of 0, and so never [walked](bugs/sdk/challenge-hidden-by-chance.md). With 1, none missed.
 
 ## Measurements
 

@@ -9,7 +9,7 @@ Each guess was an input that a minority of stake could steer ([slow-censor.md](s
 - A censor that served old certificates late moved the session's estimate of the deadline, so the session never resent.
 - After `recover` from a survivor that was behind, a running session ignored the lower checkpoints.
 
-[docs/sdk.md](../docs/sdk.md) has the rules that replaced them.
+[docs/guides/sdk.md](../docs/guides/sdk.md) has the rules that replaced them.
 
 ## Size
 

@@ -3,7 +3,7 @@
 ## Problem
 
 After the earlier `recover`, nothing that was signed told the abandoned history from the new one. The client watched for five signs of a recovery, compared its history with
-more than 1/3 of stake, and distrusted validators that brought an old head back ([bug-undone-epoch-in-clients.md](bug-undone-epoch-in-clients.md)). Every new epoch made every daemon
+more than 1/3 of stake, and distrusted validators that brought an old head back ([bug-undone-epoch-in-clients.md](bugs/recovery/undone-epoch-in-clients.md)). Every new epoch made every daemon
 connect to a third of the committee.
 
 ## Decision

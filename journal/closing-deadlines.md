@@ -2,7 +2,7 @@
 
 **Problem.** Once payloads travel outside blocks, a leader can reach the deadline round while receipted evidence is still unordered. And under
 overload, version 2 slashed honest providers whose proofs were only queued. Version 3 closes a deadline only when a quorum has cleared it, and
-moves it under overload ([docs/protocol.md](../docs/protocol.md#closing)). This entry records what building those rules added to their design.
+moves it under overload ([docs/reference/protocol.md](../docs/reference/protocol.md#closing)). This entry records what building those rules added to their design.
 
 ## Where the design was incomplete
 

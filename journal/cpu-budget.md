@@ -24,7 +24,7 @@ against 20 µs in a saturated loop.
 
 Single runs of a 17 s stampede at the full rate. Other work took 1 to 8 cores of the machine, as listed, so
 latencies compare only roughly. CPU figures are more reliable. The quiet measurements are in
-[performance.md](../docs/performance.md).
+[performance.md](../docs/reference/performance.md).
 
 | Change | Other work | Receipt p99 | Its own effect |
 | --- | --- | --- | --- |

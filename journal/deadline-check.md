@@ -10,7 +10,7 @@ alarm. On a starved machine, `crashes.toml` failed in two of five runs with a la
 | Bound the deadline by the generator's slow answers alone | A proof can count up to 104 rounds after its receipt, so this allows 200 rounds after any slow one. At 16,700 submissions a second, some answer is slow in every round |
 | **Also bound it by the rounds in which proofs counted** | Chosen. The monitor polled `proved_count` anyway, and a missed poll only widens the bound |
 
-The generator now records the longest wait of the evidence that started in each round. [docs/benchmarking.md](../docs/benchmarking.md#causes-of-late-deadlines) has the resulting rules.
+The generator now records the longest wait of the evidence that started in each round. [docs/reference/benchmarking.md](../docs/reference/benchmarking.md#causes-of-late-deadlines) has the resulting rules.
 `check/deadline_tests.rs` shows for each one the largest postponement that passes, and that the next checkpoint fails.
 
 | Run, with periods of 600 rounds | Postponement allowed before | Now |

@@ -3,7 +3,7 @@
 **Problem.** Each of 100 validators wrote to every peer at every tick: 5,900 writes a second with the blocks, which the design took for most of its 0.87 core. One exchange between two peers costs about 100 µs,
 of which signatures are a fifth, so the gain lies in fewer messages, not cheaper ones. Only Tokyo's clients need the tick: every other region has over 100 ms to spare before the p99.
 
-**Decision.** A message waits for the write of the next block, unless its receipt would miss `receipt_target_ms`. [docs/streams.md](../docs/streams.md#when-messages-are-written) has the rules.
+**Decision.** A message waits for the write of the next block, unless its receipt would miss `receipt_target_ms`. [docs/design/streams.md](../docs/design/streams.md#when-messages-are-written) has the rules.
 
 ## Options
 

@@ -1,7 +1,7 @@
 # The identity of a deposit
 
 **Problem.** A model that wrote none of the product appended a row to a deposit file and ran the command again. Every earlier row was paid a second time, with exit code 0: 2,000,005 for payments of 1,000,005.
-Reordering a named file without the journal did the same. Three earlier fixes ([the journal](bug-resume-deposits-twice.md), [references](bug-deposit-repeated-without-journal.md) and their own queue) had each identified
+Reordering a named file without the journal did the same. Three earlier fixes ([the journal](bugs/commands/resume-deposits-twice.md), [references](bugs/commands/deposit-repeated-without-journal.md) and their own queue) had each identified
 the *file*: by digest, by path, by its rows, and by the position of a row. No such rule can work, because `0,100` twice is either one payment repeated or two payments.
 
 **Decision.** The user states the identity, and the ledger alone remembers it.

@@ -47,7 +47,7 @@ them, and those in the other regions at 5 to 12%.
 
 An acknowledgement has to survive the author being cut off for good, so it is a promise to forward: "my block of
 round r + 16 contains these bytes unless they are committed". The rest of the argument is that of a secured block
-([guarantees](../docs/guarantees.md)). Five details were needed, and the first draft lacked the first two:
+([guarantees](../docs/reference/guarantees.md)). Five details were needed, and the first draft lacked the first two:
 
 1. An author that loses power before its block is synced reuses the label for other bytes, and a witness's
    cumulative offset could match by chance. The acknowledgement therefore carries a digest of the bytes.

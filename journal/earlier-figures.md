@@ -1,6 +1,6 @@
 # Figures of earlier releases
 
-These stood in the manual until later runs replaced them. The [method](../docs/performance.md#method) is the same.
+These stood in the manual until later runs replaced them. The [method](../docs/reference/performance.md#method) is the same.
 
 ## The stampede in protocol version 3
 
@@ -38,7 +38,7 @@ Each machine has one vCPU without IFMA, and packets have 1,500 bytes. There is n
 | 52d8e0b (0.3.0) | 134 to 135 | 283 to 286 | 777 to 954 | 283 to 286 | 0.22 to 0.25 | 123 to 125 |
 | 216de4c | 133 to 138 | 283 to 288 | 776 to 978 | 4,159 to 4,219 | 0.20 to 0.37 | 129 to 134 |
 
-A response is now [confirmed](../docs/sdk.md#confirmation) only under certified terms, where 0.3.0 trusted one validator's. 216de4c runs version 4 with [keyed commitments](../docs/formats.md#keyed-commitments),
+A response is now [confirmed](../docs/guides/sdk.md#confirmation) only under certified terms, where 0.3.0 trusted one validator's. 216de4c runs version 4 with [keyed commitments](../docs/reference/formats.md#keyed-commitments),
 and sends its peers 5% more bytes. Its median CPU time is 17% higher, which three runs do not establish: it has both the lowest and the highest figure.
 
 ## A partition on slow links
@@ -63,6 +63,6 @@ Each is one run. The last is of commit ef60cc2, and the others are older. The se
 | 117,000 | 1,600 to 2,300, by load generator |
 | 167,000 | 3,095, with no wrong verdict, but the load is not carried. The generators offered 135,000 a second, 104,000 a second got a receipt, and 1.1 million challenges were refused ([profile](tenfold.md)) |
 
-[Attestations](../docs/streams.md#attestations) and smaller snapshots are not in those commits. Five local validators carry 167,000 a second
+[Attestations](../docs/design/streams.md#attestations) and smaller snapshots are not in those commits. Five local validators carry 167,000 a second
 with exact verdicts when their clocks are slowed to give them enough CPU time. None of their threads needs more than 0.7 core, apart from the API
 ([profile and roofline](submission-cost.md)). With 20 million slots, a validator has 1.6 GiB before any load.

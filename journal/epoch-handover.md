@@ -1,7 +1,7 @@
 # The handover between epochs
 
 **Problem.** Only the evaluator knows which commit closes an epoch, and it lags consensus. The validators learn of the close at
-different times, and the closing checkpoint still needs a quorum of votes. [docs/epochs.md](../docs/epochs.md) has the result.
+different times, and the closing checkpoint still needs a quorum of votes. [docs/design/epochs.md](../docs/design/epochs.md) has the result.
 The rejected options below were judged on paper; only the chosen ones were built.
 
 ## The old DAG after the close

@@ -1,7 +1,7 @@
 # Key proofs verified by a subset
 
 **Decision:** in protocol version 5, evidence that is valid but for the signature of its key proof is *forged*, and voids its fragment like an invalid client signature. So the
-[attestations](signature-attestations.md) cover key proofs too. [protocol.md](../docs/protocol.md#invalid-blocks) has the rule.
+[attestations](signature-attestations.md) cover key proofs too. [protocol.md](../docs/reference/protocol.md#invalid-blocks) has the rule.
 
 ## Problem
 

@@ -1,6 +1,6 @@
 # The mempool of protocol version 3
 
-[docs/mempool.md](../docs/mempool.md) has the rules. This file says why they are these, and where building them changed the design.
+[docs/design/mempool.md](../docs/design/mempool.md) has the rules. This file says why they are these, and where building them changed the design.
 
 ## The problem
 

@@ -95,7 +95,7 @@ These two ran `possession-local.toml` and were stopped at 170 s, so they were no
 | 76bdb12 | 1,159 / 8,081; 1,073 / 7,356; 915 / 6,283 | 555,000 to 615,000 |
 
 Ticks became slow only when evaluation was late. With attestations it keeps up while the sequencers wait for a core, so ticks of 20 ms filled the CPU.
-A sequencer now measures how late its timer is, and [ticks only with its blocks](../docs/streams.md#cpu-starvation) while it is starved.
+A sequencer now measures how late its timer is, and [ticks only with its blocks](../docs/design/streams.md#cpu-starvation) while it is starved.
 
 These runs shorten the stampede to 20 s with 134,700 slots, and stop at 50 s without a verdict. Requests in flight then make the p99 infinite, so the table has that of the worst complete 5 s.
 The two comparisons had different machines, and their rows cannot be compared with each other.

@@ -9,7 +9,7 @@ sessions' sends by call site.
 
 | Cause | How it showed | Change |
 | --- | --- | --- |
-| Each author admits as much as one evaluator takes, and the receive windows bound the sum only in bytes | 6.5 MB, or 65 s of work, waited for evaluation while every mempool was empty | An [evaluation window](../docs/streams.md#flow-control) per author (5eb1c77) |
+| Each author admits as much as one evaluator takes, and the receive windows bound the sum only in bytes | 6.5 MB, or 65 s of work, waited for evaluation while every mempool was empty | An [evaluation window](../docs/design/streams.md#flow-control) per author (5eb1c77) |
 | The fallback's age of 40 rounds was a time. The overload stalled the very commit that would move the deadline | Every proof went to all ten validators | The age counts the rounds that a validator reports (a67058a) |
 | A load table's other entries come from blocks, which the overload delays. So a busy validator reported an idle network | Four copies of each proof within a second | Evidence is urgent only by a table whose source is idle (a67058a) |
 | A chunk that takes longer than its timeout on the own downlink timed out at every peer in turn | Peers sent 340 KB/s into a link of 100, and the backfill never finished | The timeout doubles across peers, which are then drawn by stake (d1dd573, b992fcd) |

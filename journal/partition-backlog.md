@@ -26,7 +26,7 @@ Temporary counters gave the bytes of each route, the repeated submissions in fra
 | --- | --- | --- | --- |
 | | | Before | 15.4; 14.2 |
 | Each change of subscribers reopened all of a client's challenge streams, and a stream starts with every open challenge | Up to 1.8 MB/s of events while almost no challenge was filed | New subscribers get a stream of their own, which is merged only with streams of a similar size (59cdf8d) | 12.9 |
-| Isolated validators keep evidence, so each proof that was sent in the partition was queued at several of them. The ledger shows a copy seconds after it was sent | For three seconds, up to 92% of the fragments' bytes were copies | A saturated validator [holds back](../docs/mempool.md#copies-and-padding) what another author has sent (71eb0f3). The worst second fell to about 70% | 10.9; 13.7; 13.2; 12.2; 12.6 |
+| Isolated validators keep evidence, so each proof that was sent in the partition was queued at several of them. The ledger shows a copy seconds after it was sent | For three seconds, up to 92% of the fragments' bytes were copies | A saturated validator [holds back](../docs/design/mempool.md#copies-and-padding) what another author has sent (71eb0f3). The worst second fell to about 70% | 10.9; 13.7; 13.2; 12.2; 12.6 |
 
 The last four runs also have the limit on status requests of the next section. Runs of one binary differ by 2 s, so the second change's gain in
 recovery is not established, only that in bytes. Commits resumed 0.1 to 0.7 s after the partition.

@@ -5,7 +5,7 @@ an outage credit. Each part had been added for one bug, and five known issues we
 against a limit of 65,536. Providers that could not connect gave no sample, so a livelock of TLS handshakes slashed 858 slots and moved no deadline.
 
 **Decision.** Deadlines pause while more than 1/3 of stake requests it, and for 96 rounds afterwards. A validator requests it for a saturated mempool, or for missing heartbeats of 128 sampled slots' owners.
-The [argument](../docs/guarantees.md#7-overload-and-other-clients-cost-time-not-a-slash) is one paragraph, and the cost does not grow with the market. One condition overrode the design throughout: no scenario that passed
+The [argument](../docs/reference/guarantees.md#7-overload-and-other-clients-cost-time-not-a-slash) is one paragraph, and the cost does not grow with the market. One condition overrode the design throughout: no scenario that passed
 before may begin to slash an honest provider.
 
 ## Rejected designs

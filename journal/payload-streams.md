@@ -1,6 +1,6 @@
 # Payload streams
 
-Protocol version 3 moves submissions out of blocks ([docs/streams.md](../docs/streams.md)). This entry has the designs that lost, and
+Protocol version 3 moves submissions out of blocks ([docs/design/streams.md](../docs/design/streams.md)). This entry has the designs that lost, and
 each place where building the chosen one showed its specification to be wrong.
 
 ## The problem

@@ -1,7 +1,7 @@
 # Postponed deadlines instead of void periods
 
 With two of seven validators sending bad votes and one down for 9 s, commits continued without certificates. The next period was announced
-with less than a quarter of its rounds left, so it was void and its cheaters escaped. [docs/protocol.md](../docs/protocol.md#announcement-and-postponement) has the new rule.
+with less than a quarter of its rounds left, so it was void and its cheaters escaped. [docs/reference/protocol.md](../docs/reference/protocol.md#announcement-and-postponement) has the new rule.
 
 ## Representation
 

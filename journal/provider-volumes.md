@@ -32,7 +32,7 @@ A proof used to read its tree with the slot's worker, so a dead state disk took 
 It also had one class for all retries. There a hung file with a timeout of 100 s would delay a healthy file's second attempt, so each count of timeouts has its own lane. Promotion is replaced by a credit: each successful retry adds two workers.
 
 **What failed.** With only those rules, the retries of hung files made 43 forks a second, and their first attempts up to 640. The old scheduler kept both below 25 while another directory had a backlog,
-for [a measured reason](bug-hung-files-drain-the-workers.md). Two conditions restore that bound.
+for [a measured reason](bugs/provider/hung-files-drain-the-workers.md). Two conditions restore that bound.
 
 | Workers for the proofs of an intact volume beside a dead one, simulated | 30 tasks | 80 | 160 |
 | --- | --- | --- | --- |

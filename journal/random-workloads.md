@@ -21,7 +21,7 @@ top of `bad_votes` had left no correct quorum.
 | --- | --- | --- | --- |
 | Three random ones; rounds of 5 and 10 ms; censors at 17,000/s | Honest providers slashed | Generator lag p99 of 0.3 to 8.8 s | No fix. Each passed when repeated with a lag of 4 to 200 ms. |
 | 17,000/s; the busiest 30% cut off, paused or 600 ms slow before the deadline | 73 to 6,559 honest misses | The hedge budget, made worse by generator lag | Fixed |
-| A restart behind a permanent delay of 12 s | `never_caught_up` | It followed the certificates but never became ready, probably because each request takes longer than the 128 waiting blocks cover | [Fixed](bug-few-fragment-requests-in-flight.md), with another cause |
+| A restart behind a permanent delay of 12 s | `never_caught_up` | It followed the certificates but never became ready, probably because each request takes longer than the 128 waiting blocks cover | [Fixed](bugs/consensus/few-fragment-requests-in-flight.md), with another cause |
 
 **The hedge budget.** The first guess was CPU starvation again. But run side by side with 3 ms of generator
 lag, the partition still cost 62 honest misses before the change and none after it, at 1.17 sends per

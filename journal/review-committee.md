@@ -1,6 +1,6 @@
 # An independent test of committee changes
 
-A model that wrote none of the code followed docs/committee.md as a new operator, and then looked for wrong answers.
+A model that wrote none of the code followed docs/guides/committee.md as a new operator, and then looked for wrong answers.
 
 ## Method
 
@@ -23,7 +23,7 @@ The lesson of the first find is general: a remedy that says "replace the file" m
 
 ## Where the docs left an operator stuck
 
-All of these are now in docs/committee.md.
+All of these are now in docs/guides/committee.md.
 
 - `membership` is `consensus.membership`, and `observer` was missing from its values.
 - `update-genesis` asks only the APIs in the file, even in the directory of a running validator. Once the founders had left, it failed for the validators that had joined with the original file.

@@ -1,6 +1,6 @@
 # Review: a market's life
 
-A model that wrote none of the code taught the [audit](../docs/audit.md#a-markets-accounts) the records and the lifecycle from the docs alone, and then tried as a user to make money move twice or escape.
+A model that wrote none of the code taught the [audit](../docs/reference/audit.md#a-markets-accounts) the records and the lifecycle from the docs alone, and then tried as a user to make money move twice or escape.
 It read Rust only afterwards, to fix what it had found. All runs had four validators and periods of 6 to 15 s on one loaded machine.
 
 ## The checker

@@ -3,7 +3,7 @@
 The review is by a model that wrote none of the code.
 
 **Method.** It read replication, the mempool, admission, the sequencer, secured blocks, the payload rules, the block log,
-recovery and `recover`. For each step of the arguments in `docs/guarantees.md` and `docs/recovery.md` it looked for the
+recovery and `recover`. For each step of the arguments in `docs/reference/guarantees.md` and `docs/guides/recovery.md` it looked for the
 enforcing line, then for a crash, disk loss or peer message that bypasses it. Each finding had a failing test before its fix.
 
 ## Findings

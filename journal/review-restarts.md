@@ -1,13 +1,13 @@
 # An independent test of `migrate`, `recover` and `verify`
 
-A model that wrote none of the three followed [upgrading.md](../docs/upgrading.md) and [recovery.md](../docs/recovery.md) on four real validator processes, with `merkle` slots and rounds of 50 ms.
+A model that wrote none of the three followed [upgrading.md](../docs/guides/upgrading.md) and [recovery.md](../docs/guides/recovery.md) on four real validator processes, with `merkle` slots and rounds of 50 ms.
 One provider ran a daemon and one was offline. After each run, every validator had to list exactly the offline provider's slots as missing in each period, with one slash each. Deposits were compared with what the market had sent.
 
 ## Finds
 
 | Find | Effect | Outcome |
 | --- | --- | --- |
-| A recovery from a base before a `release` reopens a period that owes the slot. The provider has deleted the file, and the repeated `release` acts only from the next period | An honest provider is slashed | Such slots are now [waived](../docs/restarts.md#waived-slots), if the market repeats the release in time. A cheater whose slot is released or moved in that period then escapes too, even if the recovery lost nothing. A run confirmed that for a release, and [the voted periods](bug-waived-cheater.md) now prevent it |
+| A recovery from a base before a `release` reopens a period that owes the slot. The provider has deleted the file, and the repeated `release` acts only from the next period | An honest provider is slashed | Such slots are now [waived](../docs/design/restarts.md#waived-slots), if the market repeats the release in time. A cheater whose slot is released or moved in that period then escapes too, even if the recovery lost nothing. A run confirmed that for a release, and [the voted periods](bugs/recovery/waived-cheater.md) now prevent it |
 | A backup from before an earlier restart yields that restart's generation again, even beside a `--certificate` that states it | `verify` reports a fork, and running daemons refuse every validator | Fixed. If no directory, record or certificate shows the generation, only the operators can raise it |
 | "Have everybody install this release" before the stop: a daemon that restarts then proves nothing | An honest provider is slashed | The step now says to keep the old daemon running |
 | A node moves a restored backup to `abandoned-N/`. `recover` then ignores it, and offers to continue from genesis | The only history is not used | Fixed: `prepare` names it |
@@ -70,4 +70,4 @@ Not tested: power loss, a kill during `export`, `prepare` or the move to `abando
 The audit's `local-epochs` scenario recovers from intact disks while the market releases slots. In one of three full runs, two of those slots were unproved in the reopened period, and the audit
 reported their escape. It is right to: this recovery lost nothing. The audit's checks stay as they are. Its test allows only violations about a leaving slot in the reopened period, as the known issue's failure.
 A second model reviewed that filter, narrowed it, and added the challenges of earlier periods. It still excuses slots whose move was accepted after the base, because the record does not say when that was.
-[The fix](bug-waived-cheater.md) has since deleted that filter.
+[The fix](bugs/recovery/waived-cheater.md) has since deleted that filter.

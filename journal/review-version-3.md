@@ -1,7 +1,7 @@
 # Independent review of protocol version 3
 
 **Method.** A model that wrote none of the code read the streams, the mempool, admission, recovery, the block log, the ledger, the `compact`
-verifier and the SDK's confirmation at ff76d5b. It followed each step of the [receipt's argument](../docs/guarantees.md) through
+verifier and the SDK's confirmation at ff76d5b. It followed each step of the [receipt's argument](../docs/reference/guarantees.md) through
 the code. Then it asked, for each condition that ends a promise or a wait, whether that promise or wait can itself prevent the condition.
 It did not read the transport, the API's isolation or the SDK's sending policy, and it ran no random schedules and no real processes.
 

@@ -78,7 +78,7 @@ All six gaps above are closed. The bound on `customer_times` is now 1,056 entrie
 | f4f1da9 | Expected failure for a split agreement: the reports are delayed instead of dropped | Equal | The fix waits for those reports, so the old test could not end. Two validators with a plan have an expected failure |
 | f4f1da9 | A clock that was ahead: three plans no longer wait for it | Equal | The wait is still required with two plans |
 | ddba97a | Expected failure for a full scan during proofs: now an assertion | Equal | The old input passes. The test now requires that scan one period later, as documented |
-| ddba97a | `prove_without_state` waits for the stored state before it removes the directory | Looser | A loss of the directory directly after the first proof of a restart was no longer tested. [Restored](bug-lost-tree-needs-full-hash.md#read-only-slot-directories) |
+| ddba97a | `prove_without_state` waits for the stored state before it removes the directory | Looser | A loss of the directory directly after the first proof of a restart was no longer tested. [Restored](bugs/provider/lost-tree-needs-full-hash.md#read-only-slot-directories) |
 | e10adf4 | The reason of a stale status is matched in part | Looser | Harmless. The message changed, and the part has the period and the cause |
 | 1ac4986 | Simulated SDK: 3 `compact` proofs per submission instead of 5 in version 4 | Equal | Key proofs are larger, and a submission must fit the lowest limit |
 

@@ -1,7 +1,7 @@
 # Seeds that a leader cannot choose
 
 A seed was a commit digest. A leader changes that digest with any byte of its block, so a provider that had lost half of a file
-passed 8 samples after about 256 variants. [docs/protocol.md](../docs/protocol.md#seeds) has the rule that replaced it.
+passed 8 samples after about 256 variants. [docs/reference/protocol.md](../docs/reference/protocol.md#seeds) has the rule that replaced it.
 
 ## Whose reveal counts
 

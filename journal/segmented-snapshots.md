@@ -1,7 +1,7 @@
 # Snapshots in segments
 
 **Decision:** from protocol version 5, `state_digest` is a Merkle root over the segments of the state's encoding. A validator encodes, hashes, writes and downloads only the segments that it does not have yet.
-[formats.md](../docs/formats.md#snapshots) has the cuts, and [catch-up.md](../docs/catch-up.md#snapshots) the download.
+[formats.md](../docs/reference/formats.md#snapshots) has the cuts, and [catch-up.md](../docs/design/catch-up.md#snapshots) the download.
 
 ## Problem
 

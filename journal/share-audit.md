@@ -1,7 +1,7 @@
 # An audit of client shares
 
 A model that wrote none of the product read the API, admission and the mempool, and then tried to exceed a
-[share](../docs/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
+[share](../docs/reference/api.md#shares) with every kind of request. [client-shares.md](client-shares.md) has the fixes.
 
 **No round has come out clean.** The [fourth round](#a-fourth-round-on-release-builds) has the latest results and the
 [open faults](#faults-that-are-still-open). The sections before it are the record of earlier commits. The first round found nine faults, of which six
@@ -138,7 +138,7 @@ them until the run ended. The honest clients used the same validator, and all th
 | Copies of one request of `compact` proofs, without a credential, with 8 API threads | 25 | 0.5 | 104 | 5 to 7 |
 
 The other challenges of the first two rows were `undecided` at the timeout, and no round counted as saturated. The probable cause is
-the mempool's [order](../docs/mempool.md#order): evidence goes before challenges, and the reserve applies only while challenges are
+the mempool's [order](../docs/design/mempool.md#order): evidence goes before challenges, and the reserve applies only while challenges are
 shed. It was [fixed later](share-limits.md#evidence-starved-challenges). Whether those challenges counted later was not checked.
 
 Valid evidence also exceeds the memory limit of 96 MiB. With new proofs and acceptances, ordering them explains much of the growth,

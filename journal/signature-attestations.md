@@ -1,7 +1,7 @@
 # Client signatures verified by a subset
 
 **Decision:** the largest validators verify each listed fragment's signatures and attest that in their blocks. The others skip a signature once more than
-1/3 of stake has attested it (5ab09e6). [streams.md](../docs/streams.md#attestations) has the rules.
+1/3 of stake has attested it (5ab09e6). [streams.md](../docs/design/streams.md#attestations) has the rules.
 
 ## Problem
 

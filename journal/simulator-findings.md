@@ -73,7 +73,7 @@ The review found no other hidden fault, but not every check is as strict as befo
 | Stall timeout: fetch estimate (62d1d43) | Equal: it added 0 | **It hid a product fault**, which 371af70 addressed when it removed the estimate ([catch-up-starvation.md](catch-up-starvation.md)). |
 | Catch-up timeout: backfill requests | Equal | The added time is 0 under default limits. |
 | Catch-up timeout: recovery | **Looser**, by at most 20 rounds | The product now waits for these rounds, for safety. The stall timeout still applies meanwhile. |
-| A wiped validator that the quorum needs | **Looser**: the stopped validator now returns | Resuming without it could sign a round twice. `docs/recovery.md` states this wait, and the wait for a backfill between wipes. |
+| A wiped validator that the quorum needs | **Looser**: the stopped validator now returns | Resuming without it could sign a round twice. `docs/guides/recovery.md` states this wait, and the wait for a backfill between wipes. |
 | Heap limit | Equal without a coalition | A member with payload adds 800 KiB, which could hide a smaller leak. A throttled member's messages are dropped where a node delays them, so their late delivery is not simulated. |
 | SDK confirmation against an uncongested control | New; the earlier assertions are unchanged | It catches `congestion_always_defers_confirmation`. It asserts neither an absolute send count nor the absence of misses; other tests do, with other proof margins. |
 | Fetch rate limit, replaced by the peer budget | **Looser** for one peer: about 200 MB/s, from 32 MiB/s | The new tests cover more message types, many flooders and unsent bytes. They read the rate from the product's own cost estimate, and count real bytes only per step. |

@@ -2,7 +2,7 @@
 
 On 100 machines, `possession-tenfold` was not carried, and the commit p99 at the headline load was 900 to 1,030 ms
 ([receipt-latency.md](receipt-latency.md)). Everything below was measured on five cores of one machine whose other cores were busy.
-[performance.md](../docs/performance.md) has the figures from separate machines.
+[performance.md](../docs/reference/performance.md) has the figures from separate machines.
 
 ## The receive window
 

@@ -11,7 +11,7 @@ was displaced before its first request.
 
 | Option | Result |
 | --- | --- |
-| Stop accepting while many handshakes are open | Not built. The listen backlog is first come, first served, so strangers keep out providers, and [its wait was measured at up to 4 s](bug-connection-flood-exceeds-its-share.md) |
+| Stop accepting while many handshakes are open | Not built. The listen backlog is first come, first served, so strangers keep out providers, and [its wait was measured at up to 4 s](bugs/api/connection-flood-exceeds-its-share.md) |
 | A limited queue that drops its oldest | Not built. It loses no key exchange, but every arrival reaches the server's thread. Refusing the newcomer keeps the excess on the acceptor's |
 | A semaphore of a few key exchanges before the fair queue | Not built. On paper, begun handshakes still fall behind by the semaphore's size in each pass of the virtual clock |
 | A pool of its own for begun handshakes | Not built. With a cheap signature, finishing costs more than beginning, so equal shares let the begun ones pile up |

@@ -24,7 +24,7 @@ did not end (seeds 2003342 and 2097863). It ignored evictions. And it took `rele
 **The rule needs a premise**: 3e8063d evaluates no commit that holds a block of an honest validator with this release. Then it has evaluated no commit from the first one in which more than
 1/3 of stake announces version 3. That is the argument by which 3e8063d itself [changed version 1](protocol-upgrades.md).
 
-The first attempt, fefc2e7, took that premise from docs/upgrading.md, and a review found it false. The two releases did connect, and a validator could return to 3e8063d. A version 1 network with
+The first attempt, fefc2e7, took that premise from docs/guides/upgrading.md, and a review found it false. The two releases did connect, and a validator could return to 3e8063d. A version 1 network with
 both binaries would have signed two checkpoints. Now a validator that starts in version 1 offers no ALPN name of 3e8063d, and raises the format version of its directory. The price is that such a network
 restarts all validators together, as it did for 3e8063d. One in version 2 still upgrades one validator at a time.
 
@@ -52,4 +52,4 @@ and the live ones are no quorum. The released rules already treat that as a with
 Withdrawing does not oscillate. It removes the validators' own entries, which keeps both conditions true until the stale entry expires or its validator returns.
 By then it no longer counts, or it is live.
 
-A supporter that stopped in about the last 14 rounds was missed, which is [now three](bug-supporter-stops-before-upgrade.md).
+A supporter that stopped in about the last 14 rounds was missed, which is [now three](bugs/recovery/supporter-stops-before-upgrade.md).

@@ -1,9 +1,9 @@
 # Figures of protocol version 1, with `token` proofs
 
 These were the published figures before [payload streams](payload-streams.md). They have unlimited links, clients beside their validators, and
-receipts that need trust in one validator, so they cannot be compared with the [current ones](../docs/performance.md).
+receipts that need trust in one validator, so they cannot be compared with the [current ones](../docs/reference/performance.md).
 
-Figures come from [`proofledger bench`](../docs/benchmarking.md) with `token` proofs, real signatures unless stated, one
+Figures come from [`proofledger bench`](../docs/reference/benchmarking.md) with `token` proofs, real signatures unless stated, one
 proof per signature, synced writes, TLS between validators and the SDK's confirming sessions. The load is open loop.
 No run on this page had a wrong verdict. A range covers three runs; any other figure is one run. Latencies are in ms.
 The figures are of commit a7f8470, except for the Byzantine, 2-million-slot and 40,000-connection rows (3b315f6),
@@ -109,4 +109,4 @@ No emulated delay, 8 s of load, and up to 6 cores taken by other work.
 | `workloads/overload.toml` with `periods = 10` | Receipt p99 1,665, while 7.5 million challenges are refused. Memory is 187 to 228 MiB after the first minute. |
 | Production defaults for an hour: 5 validators, 2 million slots, 5,000 challenges/s | A validator that missed the hour is ready 2 s after its start, at 336 MiB. |
 
-Catch-up and disk figures are in [storage.md](../docs/storage.md), and query latencies in [api.md](../docs/api.md#latency).
+Catch-up and disk figures are in [storage.md](../docs/design/storage.md), and query latencies in [api.md](../docs/reference/api.md#latency).

@@ -1,4 +1,4 @@
-"""The audit's command line; see docs/audit.md."""
+"""The audit's command line; see docs/reference/audit.md."""
 
 import argparse
 import asyncio

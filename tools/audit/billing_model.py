@@ -1,4 +1,4 @@
-"""Replays the event log by the rules of docs/lifecycle.md, and reports where the ledger departs from them."""
+"""Replays the event log by the rules of docs/reference/lifecycle.md, and reports where the ledger departs from them."""
 
 from collections import defaultdict
 from dataclasses import dataclass, field

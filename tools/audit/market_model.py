@@ -1,4 +1,4 @@
-"""The collateral and ownership rules of docs/protocol.md, applied to one shard's record.
+"""The collateral and ownership rules of docs/reference/protocol.md, applied to one shard's record.
 
 A client knows only bounds on the period of a market operation, and an acceptance can lack a
 result. Within those bounds, and only there, the model follows the certified outcome.

@@ -1,4 +1,4 @@
-"""Founds a scenario's network with the commands of docs/market.md."""
+"""Founds a scenario's network with the commands of docs/guides/market.md."""
 
 import json
 import subprocess

@@ -54,7 +54,7 @@ class Fault(msgspec.Struct, forbid_unknown_fields=True):
 
 
 class Scenario(msgspec.Struct, forbid_unknown_fields=True):
-    """The fields are described in docs/audit.md."""
+    """The fields are described in docs/reference/audit.md."""
 
     seed: int
     stakes: list[int]

@@ -20,7 +20,7 @@ use crate::scenario::Scenario;
 /// The most examples that are kept for one counter.
 const MAX_EXAMPLES_PER_COUNTER: u64 = 5;
 
-/// The number of violations of each kind. docs/benchmarking.md defines them.
+/// The number of violations of each kind. docs/reference/benchmarking.md defines them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Violations {
     pub receipted_but_slashed: u64,

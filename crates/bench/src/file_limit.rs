@@ -12,7 +12,7 @@ const CONNECTIONS_PER_CLIENT: usize = 12;
 const HEARTBEAT_CLIENT_COUNT: usize = 256;
 /// A connection through a delay proxy has three sockets in the generator.
 const SOCKETS_PER_DELAYED_CONNECTION: usize = 3;
-/// The files that a validator keeps from its clients (docs/api.md).
+/// The files that a validator keeps from its clients (docs/reference/api.md).
 const VALIDATOR_RESERVED_FILES: usize = 640;
 const MAX_PROCESS_COUNT: usize = 256;
 

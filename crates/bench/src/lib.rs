@@ -2,7 +2,7 @@
 //! SDK, injects faults, records the history and checks it against every promise.
 //!
 //! `run` drives the phases. `load`, `faults`, `monitor` and `collect` fill a `history`, of which
-//! `check` and `report` are pure functions. docs/benchmarking.md is the user's manual.
+//! `check` and `report` are pure functions. docs/reference/benchmarking.md is the user's manual.
 
 mod arguments;
 mod check;

@@ -1,4 +1,4 @@
-//! The report of a run. docs/benchmarking.md defines every field.
+//! The report of a run. docs/reference/benchmarking.md defines every field.
 
 mod resources;
 mod summary;

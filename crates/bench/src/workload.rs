@@ -31,7 +31,7 @@ const ADDED_SLOTS_PER_ROUND: f64 = 100.0;
 /// The largest value of any key in seconds or milliseconds.
 const MAX_TIME_VALUE: f64 = 1e6;
 
-/// A validated workload file. docs/benchmarking.md describes every key.
+/// A validated workload file. docs/reference/benchmarking.md describes every key.
 #[derive(Clone, Debug, Deserialize, Serialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Workload {

@@ -1,4 +1,4 @@
-//! The stable codes of errors, which `--json` prints. docs/cli.md lists them.
+//! The stable codes of errors, which `--json` prints. docs/reference/cli.md lists them.
 
 use std::io;
 

@@ -239,7 +239,7 @@ impl RecoverArguments {
   proofledger recover prepare --output bundle *.export        (the survivor with the newest checkpoint)
   proofledger recover apply bundle --checkpoint INDEX         (every operator, also the survivors)
   proofledger node
-docs/recovery.md describes each step"
+docs/guides/recovery.md describes each step"
             ),
             None => {
                 let statement = self.confirmation.read_statement()?;

@@ -165,7 +165,7 @@ fn flooded_node_commits_in_bounded_memory_and_reports_the_peer() {
 }
 
 #[test]
-#[ignore = "a measurement for docs/peers.md"]
+#[ignore = "a measurement for docs/design/peers.md"]
 fn measure_floods() {
     const SECONDS: u32 = 5;
     let binary = std::env::var("PROOFLEDGER_BINARY");

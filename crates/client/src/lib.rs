@@ -6,7 +6,7 @@
 //! The `policy` module decides what to send where and when. It is synchronous and takes time as an
 //! argument. The other modules do the I/O.
 
-#![cfg_attr(doctest, doc = include_str!("../../../docs/sdk.md"))]
+#![cfg_attr(doctest, doc = include_str!("../../../docs/guides/sdk.md"))]
 
 mod archive_queries;
 mod batch_queue;

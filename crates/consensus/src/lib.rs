@@ -1,4 +1,4 @@
-//! Mysticeti-style DAG consensus over opaque payloads. `docs/consensus.md` states the rules.
+//! Mysticeti-style DAG consensus over opaque payloads. `docs/design/consensus.md` states the rules.
 //!
 //! [`Consensus`] is synchronous and does no I/O. Its host repeats these steps:
 //!

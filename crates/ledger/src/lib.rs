@@ -2,7 +2,7 @@
 //!
 //! The [`Executor`] applies commits to the [`Ledger`], whose state is a pure function of genesis
 //! and those commits. The [`Certifier`] aggregates votes on the resulting checkpoints; it is local
-//! to one validator. `docs/protocol.md` states the rules.
+//! to one validator. `docs/reference/protocol.md` states the rules.
 
 mod acceptance;
 mod accounts;

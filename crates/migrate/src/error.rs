@@ -105,7 +105,7 @@ pub enum RestartError {
     #[error(
         "epoch {epoch} has another committee than checkpoint {base}, where the bundle ends. Clients that \
          know that epoch will refuse the restart, and their providers will be slashed. Prepare from a \
-         newer directory, or follow docs/committee.md and pass --abandon-committee"
+         newer directory, or follow docs/guides/committee.md and pass --abandon-committee"
     )]
     AbandonedCommittee { epoch: EpochIndex, base: CheckpointIndex },
     #[error(

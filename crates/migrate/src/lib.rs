@@ -1,6 +1,6 @@
 //! Restarts a stopped network from a manifest that every validator derives offline. `migrate` does so
 //! to reach the latest protocol version, and `recover` after the loss of too many disks.
-//! `docs/restarts.md` has the rules and their argument.
+//! `docs/design/restarts.md` has the rules and their argument.
 //!
 //! The derivation has no I/O, clock or randomness:
 //!

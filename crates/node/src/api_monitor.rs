@@ -1,4 +1,4 @@
-//! Tells the sequencer whether new clients get into the validators' APIs (docs/mempool.md#outages).
+//! Tells the sequencer whether new clients get into the validators' APIs (docs/design/mempool.md#outages).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -2,7 +2,7 @@
 //!
 //! The salt, the level and the index enter every hash, so a search for a second preimage attacks
 //! one node of one file at a time. Each hash is one BLAKE3 block, and up to 16 share one SIMD
-//! compression. docs/formats.md specifies the tree.
+//! compression. docs/reference/formats.md specifies the tree.
 
 mod index;
 mod keyed;

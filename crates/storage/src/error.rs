@@ -77,7 +77,7 @@ pub enum StorageError {
     UnsupportedVersion { path: PathBuf, expected: u32, actual: u32 },
     #[error(
         "{} was written by an earlier release, and is unchanged. Stop every validator, and run \
-         `proofledger migrate` as docs/upgrading.md describes. If the others have migrated without \
+         `proofledger migrate` as docs/guides/upgrading.md describes. If the others have migrated without \
          this one, keep the directory under another name, and start the node on an empty one",
         .0.display()
     )]

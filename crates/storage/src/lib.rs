@@ -2,7 +2,7 @@
 //!
 //! [`Storage::open`] returns a shared reader and the one [`LogWriter`]. Give the writer a thread of
 //! its own, since each own block waits for its sync, and call [`Storage::archive`] from another.
-//! `docs/storage.md` describes the formats and recovery.
+//! `docs/design/storage.md` describes the formats and recovery.
 
 mod abandoned;
 mod cutoffs;

@@ -1,4 +1,4 @@
-//! Wrappers for the tests of the README's known issues.
+//! Wrappers for the tests of docs/known-issues.md.
 //!
 //! Such a test asserts the right behavior, and its wrapper accepts only the panic of that assertion.
 //! An asynchronous test calls `Runtime::block_on` inside the wrapper.

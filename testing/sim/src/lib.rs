@@ -1,5 +1,5 @@
 //! A seeded deterministic simulator. It runs the validator's protocol code on virtual time, a
-//! virtual network and in-memory disks, and checks every promise. See `docs/testing.md`.
+//! virtual network and in-memory disks, and checks every promise. See `docs/reference/testing.md`.
 //!
 //! A [`Schedule`] describes one run completely, and [`run_schedule`] executes it.
 

@@ -1,4 +1,4 @@
-"""The JSON types of the API, with the Borsh encodings and hashes of docs/formats.md."""
+"""The JSON types of the API, with the Borsh encodings and hashes of docs/reference/formats.md."""
 
 from collections.abc import Iterable
 from struct import pack

@@ -134,7 +134,7 @@ pub(super) fn run_prepare(
     if kind == RestartKind::Recovery {
         command += &format!(" --checkpoint {}", prepared.base.status.checkpoint_index);
         print_diagnostic!(
-            "If the committee has changed after the base, running daemons will refuse this restart: see docs/committee.md."
+            "If the committee has changed after the base, running daemons will refuse this restart: see docs/guides/committee.md."
         );
     }
     print_diagnostic!("Next: send the bundle to every operator, who runs `proofledger {command}`.");

@@ -148,7 +148,7 @@ fn published_samples_prove_no_keyed_commitment() {
     assert!(!is_proved_from_published_evidence(content));
 }
 
-/// The bound that docs/guarantees.md assumes: an unkeyed commitment shows possession of the masked
+/// The bound that docs/reference/guarantees.md assumes: an unkeyed commitment shows possession of the masked
 /// leaves, though not of their key.
 #[test]
 fn unkeyed_commitment_needs_the_masked_leaves_but_not_their_key() {

@@ -1,4 +1,4 @@
-//! A naive implementation of docs/protocol.md, in the latest protocol version.
+//! A naive implementation of docs/reference/protocol.md, in the latest protocol version.
 //! It keeps all history and has no index.
 
 mod challenges;

@@ -1,4 +1,4 @@
-//! The `compact` scheme, against a plain implementation of docs/formats.md.
+//! The `compact` scheme, against a plain implementation of docs/reference/formats.md.
 
 use std::io::{self, Cursor};
 

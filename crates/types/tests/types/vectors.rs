@@ -389,6 +389,9 @@ fn formats_match_the_published_vectors() {
     }
     let published: Value = files::read_json(&path).unwrap();
     for (name, vector) in vectors.as_object().unwrap() {
-        assert_eq!(*vector, published[name], "{name} changed; also update docs/formats.md");
+        assert_eq!(
+            *vector, published[name],
+            "{name} changed; also update docs/reference/formats.md"
+        );
     }
 }

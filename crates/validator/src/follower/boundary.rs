@@ -1,5 +1,5 @@
 //! The end of an epoch: the closing vote, the exchange of handovers, and the start of the next core.
-//! `docs/epochs.md` has the argument.
+//! `docs/design/epochs.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

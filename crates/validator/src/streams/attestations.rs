@@ -1,6 +1,6 @@
 //! The largest validators verify the client signatures and key proofs of listed fragments, and attest that in their
 //! blocks. Once more than 1/3 of stake has attested a list, one honest validator has verified it, so
-//! evaluation need not. `docs/streams.md` has the rules.
+//! evaluation need not. `docs/design/streams.md` has the rules.
 //!
 //! Nothing here changes a result: a fragment without enough attestations is verified as usual.
 

@@ -1,5 +1,5 @@
 //! A witness's promises not to clear a fragment's `due_round` until its valid evidence has counted.
-//! `docs/guarantees.md` argues why a quorum of them rules out a slash.
+//! `docs/reference/guarantees.md` argues why a quorum of them rules out a slash.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

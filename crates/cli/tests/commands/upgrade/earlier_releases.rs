@@ -33,7 +33,7 @@ impl StoredNetwork {
         paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
     }
 
-    /// Runs the steps of docs/upgrading.md. The validators must be stopped.
+    /// Runs the steps of docs/guides/upgrading.md. The validators must be stopped.
     fn migrate(&self) {
         let (directory, files) = (&self.directory, self.read_data_files());
         for index in 0..4 {
@@ -83,7 +83,7 @@ impl StoredNetwork {
         wait_until(|| directory.query_json("slot 10")["provider"] == 0);
     }
 
-    /// Replaces slot 1 with a `compact` slot of the same file, as docs/market.md describes.
+    /// Replaces slot 1 with a `compact` slot of the same file, as docs/guides/market.md describes.
     fn move_slot_to_compact(&self) {
         let directory = &self.directory;
         wait_until(|| directory.run_command("status").contains("new slots are compact"));

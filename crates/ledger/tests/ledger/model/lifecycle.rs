@@ -1,4 +1,4 @@
-//! The model's rules from docs/lifecycle.md.
+//! The model's rules from docs/reference/lifecycle.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Checks the links and anchors of every Markdown file, and that the indexes list every page.
+
+`--write` regenerates journal/bugs/README.md from the titles of the bug entries.
+"""
+
+import argparse
+import re
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+CODE = re.compile(r"^ *```.*?^ *```|`[^`\n]*`", re.MULTILINE | re.DOTALL)
+FENCED_CODE = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
+BUG_INDEX_HEADER = """# Bugs
+
+Each entry records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
+`tools/check-docs.py --write` generates this index.
+"""
+
+
+def list_pages(root: Path) -> list[Path]:
+    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard", "*.md"]
+    return [
+        root / name
+        for name in subprocess.check_output(command, cwd=root, text=True).splitlines()
+    ]
+
+
+def list_anchors(page: Path) -> set[str]:
+    """Returns the anchors that GitHub derives from the headings of `page`."""
+    headings = re.findall(
+        r"^#+ (.*)", FENCED_CODE.sub("", page.read_text()), re.MULTILINE
+    )
+    return {
+        re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-")
+        for heading in headings
+    }
+
+
+def list_links(page: Path) -> Iterator[tuple[Path, str]]:
+    """Yields the file and the anchor of each relative link in `page`."""
+    for target in re.findall(r"\]\(([^)\s]+)\)", CODE.sub("", page.read_text())):
+        if "://" not in target:
+            path, _, anchor = target.partition("#")
+            yield ((page.parent / path).resolve() if path else page), anchor
+
+
+def format_bug_index(directory: Path) -> str:
+    sections = [BUG_INDEX_HEADER]
+    for area in sorted(path for path in directory.iterdir() if path.is_dir()):
+        titles = {
+            entry.name: entry.read_text().partition("\n")[0].lstrip("# ")
+            for entry in area.glob("*.md")
+        }
+        rows = "".join(
+            f"- [{title}]({area.name}/{name})\n"
+            for name, title in sorted(titles.items())
+        )
+        sections.append(f"## {area.name}\n\n{rows}")
+    return "\n".join(sections)
+
+
+def find_problems(root: Path) -> Iterator[str]:
+    for page in list_pages(root):
+        for target, anchor in list_links(page):
+            if not target.exists():
+                yield f"{page}: {target} does not exist"
+            elif (
+                anchor and target.suffix == ".md" and anchor not in list_anchors(target)
+            ):
+                yield f"{page}: {target} has no heading #{anchor}"
+    for index, pattern in [
+        ("README.md", "docs/**/*.md"),
+        ("journal/README.md", "journal/*.md"),
+    ]:
+        listed = {target for target, _ in list_links(root / index)} | {root / index}
+        for page in sorted(set(root.glob(pattern)) - listed):
+            yield f"{index} does not link to {page}"
+    if (root / "journal/bugs/README.md").read_text() != format_bug_index(
+        root / "journal/bugs"
+    ):
+        yield "journal/bugs/README.md is outdated: run tools/check-docs.py --write"
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--write", action="store_true")
+    root = Path(__file__).resolve().parent.parent
+    if parser.parse_args().write:
+        (root / "journal/bugs/README.md").write_text(
+            format_bug_index(root / "journal/bugs")
+        )
+    problems = list(find_problems(root))
+    for problem in problems:
+        print(problem, file=sys.stderr)
+    return 1 if problems else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
