@@ -25,6 +25,25 @@ A model that wrote none of the code read the tests and checkers that changed bet
 | `second_load_table_exposes_a_false_overload` | Deleted with the rule for copies | `copies.rs` has no table that falsely reports everybody as overloaded. The censors of both simulations still send one, so misses are checked, but the time until a copy is not |
 | The walk's dials, samples and first contacts | 30 to 50, 4 to 8, 3 to 5 samples, one to two samples | Looser limits on cost, with the rule. The case of a second sweep after a newer checkpoint is gone, and the tests of hidden challenges are stricter |
 
+### Restored by a third reader
+
+Another model, which wrote none of these changes, restored the tests.
+
+| Test | Now |
+| --- | --- |
+| The close behind unlisted evidence | Each run has its expected failure at 10 rounds again, as the known issue `late-close`. The bounds are 43 to 61 rounds for lags of 26 to 33, and 161 and 184 for 90 and 131 |
+| Filled windows | The expected failure at 10 rounds is back, on the same 16 runs as the bound |
+| A long download from a full volume | It has its 33 pinning peers and its limit of 96 saves again, with the real `SnapshotFetch`. It takes 48 saves if the same 11% of the segments change, and 65 if another 1% does each time. **If all change it takes 313**, so the deletion hid a case that is still open: `evicted-snapshot`, with an expected failure |
+| A false overload in a load table | `second_check_exposes_a_false_overload_of_the_whole_network` has the old limit of 200 ms, for a silent and for an answering censor. It expects one copy instead of three, as the rule now sends |
+| Faulty anchors; the late signer | Unchanged. Both assert a lower bound above 10 rounds, so they fail on a fix as an expected failure does |
+| The backup that lacks a promise, the equivocation budget, the suspension, the walk | Not restored. Their rules changed on purpose, and the old assertions cannot hold |
+
+It also read the two later commits.
+
+- **36e9154d** is stricter than what it replaced. Only `clients/lifecycle.rs` rotates keys or registers providers, and only under `has_lifecycle_operations`, so the exemption covers no other schedule.
+- **baa5eea5** changes no test, and no safety rule: a request that is not sent delays only evaluation. A commit that blocks evaluation still goes to any peer. It does weaken one bound, as its entry says: a silent peer limits
+  each other peer to 8 open requests for 60 s. Ten rounds a second then need a round trip below 0.8 s per honest peer, which is 1.6 s in a committee of four, for all commits but the oldest. That has no test.
+
 ## Changed to pass, and as strict
 
 Both simulator scenarios changed in c67910a1, whose message and journal entry do not mention it. We ran their earlier forms on the current code.

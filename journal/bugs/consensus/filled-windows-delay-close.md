@@ -34,8 +34,8 @@ and 532 KiB of counted ones has one signature. So a close can need 33 × 67 wind
 
 That also rules out two designs, which were therefore not built: listing a foreign fragment without a second copy, and handing the evidence to peers that broadcast it.
 
-`evidence_that_all_witnesses_hold_delays_the_close_by_at_most_one_upload` bounds what remains. Its first form also measured the 20 rounds after the start in which nothing is cleared, so no fix could have passed it.
-Its four runs are 42, 34, 32 and 19 rounds late. The two of `evidence_of_a_sole_witness_delays_the_close_by_at_most_its_upload_to_the_honest_peers` are 142 and 63 rounds late. Each run has its own assertion, so that a maximum hides none.
+`evidence_that_all_witnesses_hold_delays_the_close_by_at_most_half_an_upload` bounds what remains. Its first form also measured the 20 rounds after the start in which nothing is cleared, so no fix could have passed it.
+Its four runs are 42, 34, 32 and 19 rounds late. The two of `evidence_of_a_sole_witness_delays_the_close_by_at_most_one_and_a_half_uploads` are 142 and 63 rounds late. Each run has its own assertion, so that a maximum hides none.
 
 ## A moved deadline
 

@@ -26,7 +26,7 @@ and `snapshots_whose_pins_are_released_at_once_are_removed_over_several_saves` t
 
 **Cost.** Faulty peers can occupy a third of the free space, with at most one snapshot per key. A quota that the volume does not report is ignored.
 
-**What remains.** A volume without that room (`known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte_from_a_full_volume`).
+**What remains.** A volume without that room, if most segments change between two snapshots (`known_issue_faulty_peers_restart_a_long_download_of_a_gibibyte_whose_segments_all_change`).
 
 ## A slow peer in a backfill (open)
 

@@ -249,46 +249,5 @@ fn snapshot_checkpoint_needs_the_certificate_of_a_quorum() {
     }
 }
 
-/// Faulty peers evict each snapshot after 30 of its 1,000 segments, and 10 segments change with each.
-#[test]
-fn download_that_every_snapshot_restarts_still_ends() {
-    use proofledger_types::testnet::TestnetSeed;
-    use proofledger_types::*;
-
-    let genesis =
-        TestnetSeed(0).build_genesis(Parameters::default(), &[Stake(1)], &Registry::default());
-    let chain = Chain::new(genesis).unwrap();
-    let share = Vote::announce_version(0).share;
-    let build_segment =
-        |index: u64, position: u32| encode(&(position, u64::from(position < 10) * index));
-    let (mut fetch, mut request_count) = (SnapshotFetch::default(), 0);
-    fetch.set_own_snapshot(SnapshotBytes(
-        (0..500).map(|each| Segment::new(build_segment(0, each))).collect(),
-    ));
-    for index in (1..=26).map(CheckpointIndex) {
-        let checkpoint =
-            Checkpoint { index, commit_index: CommitIndex(1), ..Checkpoint::default() };
-        let (digest, signers) = (Digest::default(), Bitmap::default());
-        let certificate = Certificate { index, digest, signers, signature: share };
-        let listed = (0..1000).map(|each| Segment::new(build_segment(index.0, each)).reference());
-        fetch.start_download(
-            CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate },
-            listed.collect(),
-        );
-        for _ in 0..30 {
-            let (BlobId::Segment(_, position), _) = fetch.plan_blobs(CommitIndex(0), true)[0]
-            else {
-                break;
-            };
-            assert_eq!(fetch.handle_segment(&chain, (index, position), vec![0; 12 + 1]), None);
-            fetch.handle_segment(&chain, (index, position), build_segment(index.0, position));
-            request_count += 1;
-        }
-        assert_eq!(fetch.missing.is_empty(), index.0 >= 25, "snapshot {index}");
-        if fetch.missing.is_empty() {
-            return assert_eq!(request_count, 500 + 25 * 10);
-        }
-        fetch.forget_checkpoint();
-        assert_eq!(fetch.plan_blobs(CommitIndex(0), true)[0].0, BlobId::SnapshotCheckpoint);
-    }
-}
+#[cfg(test)]
+mod tests;

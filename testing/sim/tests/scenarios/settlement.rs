@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use std::ops::Range;
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_sim::*;
 use proofledger_types::{Parameters, Round, Stake};
 
@@ -99,6 +100,10 @@ fn deadline_passes_although_overdue_promises_fill_the_windows() {
         assert!(moved_rounds <= 96, "the deadline moved by {moved_rounds} rounds");
         assert_deadline_passed_within(report, moved_rounds + 10);
     }
+    // The known issue `late-close`: the rules allow that move, but a coalition causes it.
+    expect_failure("rounds late", || {
+        reports.iter().for_each(|report| assert_deadline_passed_within(report, 10));
+    });
 }
 
 /// Returns the most rounds by which a deadline would have passed late. Nothing is cleared in the
@@ -139,8 +144,8 @@ const FORWARDED_BYTES: u64 = 430_000;
 
 /// The Byzantine validator has valid proofs promised by `audience`, never lists them, and clears
 /// nothing. So the close needs every witness, and they must first forward those proofs over their
-/// limited links. That may take as long as one witness needs to upload `copy_count` copies.
-fn assert_forwarding_lags(seeds: Range<u64>, audience: Audience, copy_count: u64) {
+/// limited links. That may take as long as one witness needs to upload `max_bytes`.
+fn assert_forwarding_lags(seeds: Range<u64>, audience: Audience, max_bytes: u64) {
     let reports = run_variants(seeds.end - seeds.start, |schedule| {
         schedule.seed += seeds.start;
         use_long_deadlines(schedule, 45, 45);
@@ -159,20 +164,21 @@ fn assert_forwarding_lags(seeds: Range<u64>, audience: Audience, copy_count: u64
     });
     for (seed, report) in seeds.zip(reports.chunks(1)) {
         let bytes_per_round = FORWARDING_LINK_RATES[seed as usize % 4] / 10;
-        let (lag, max_lag) =
-            (find_max_closing_lag(report), copy_count * FORWARDED_BYTES / bytes_per_round);
+        let (lag, max_lag) = (find_max_closing_lag(report), max_bytes / bytes_per_round);
         assert!(lag <= max_lag, "a deadline is {lag} rounds late, expected at most {max_lag}");
+        // The known issue `late-close`.
+        expect_failure("rounds late", || assert!(lag <= 10, "a deadline is {lag} rounds late"));
     }
 }
 
 #[test]
-fn evidence_that_all_witnesses_hold_delays_the_close_by_at_most_one_upload() {
-    assert_forwarding_lags(0..4, Audience::Everyone, 1);
+fn evidence_that_all_witnesses_hold_delays_the_close_by_at_most_half_an_upload() {
+    assert_forwarding_lags(0..4, Audience::Everyone, FORWARDED_BYTES / 2);
 }
 
 #[test]
-fn evidence_of_a_sole_witness_delays_the_close_by_at_most_its_upload_to_the_honest_peers() {
-    assert_forwarding_lags(4..6, Audience::Minority, 2);
+fn evidence_of_a_sole_witness_delays_the_close_by_at_most_one_and_a_half_uploads() {
+    assert_forwarding_lags(4..6, Audience::Minority, FORWARDED_BYTES * 3 / 2);
 }
 
 /// The first submission takes 11 s on the author's link. The second takes over 25 s, so its fragments

@@ -93,6 +93,30 @@ fn session_replaces_a_validator_that_answers_after_the_timeout_but_before_the_co
     }
 }
 
+/// The session's validator censors, and every source of the first check reports the same overload.
+#[test]
+fn second_check_exposes_a_false_overload_of_the_whole_network() {
+    for (salt, is_censor_silent) in (0..20).zip([false, true].into_iter().cycle()) {
+        let mut script = Script::new(salt, 1);
+        let censor = script.request_proofs(0..1)[0].validator;
+        while script.load_sources.iter().all(|&source| source == censor) {
+            script.load_sources.retain(|_| !is_censor_silent);
+            script.serve_load_tables(|_| 500);
+            script.advance_time(Duration::from_millis(10));
+        }
+        script.load_sources.retain(|&source| source != censor || !is_censor_silent);
+        let liars = script.load_sources.clone();
+        script.serve_load_tables(|_| 500);
+        assert!(script.attempts.is_empty());
+        for _ in 0..20 {
+            script.advance_time(Duration::from_millis(10));
+            script.load_sources.retain(|&source| source != censor);
+            script.serve_load_tables(|source| if liars.contains(&source) { 500 } else { 0 });
+        }
+        assert_eq!(script.attempts.len(), 1, "salt={salt}, liars={liars:?}");
+    }
+}
+
 #[test]
 fn copies_exceed_the_budget_only_once_one_has_won() {
     for (is_censored, expected_count) in [(true, 38), (false, 0)] {
