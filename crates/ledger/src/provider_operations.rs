@@ -8,7 +8,7 @@ use proofledger_types::api::Rejection;
 use proofledger_types::{
     Account, KeyOwner, MAX_PROVIDER_OPERATIONS_PER_PERIOD, MAX_RELEASED_SLOTS, Maintenance, Period,
     ProviderAction, ProviderId, ProviderLifecycle, ProviderOperation, Round, SignedOperation,
-    SlotId,
+    SlotId, is_valid_provider_url,
 };
 
 use crate::checks::require;
@@ -25,6 +25,7 @@ struct ProviderEntry {
     /// The period of the last operation, and the number of operations in it.
     usage: (Period, u32),
     maintenance: Option<Maintenance>,
+    url: Option<String>,
 }
 
 impl ProviderEntry {
@@ -44,6 +45,10 @@ impl ProviderOperations {
 
     fn get_maintenance(&self, provider: ProviderId) -> Option<Maintenance> {
         self.0.get(&provider)?.maintenance
+    }
+
+    pub fn get_url(&self, provider: ProviderId) -> Option<&String> {
+        self.0.get(&provider)?.url.as_ref()
     }
 
     fn record_result(
@@ -160,6 +165,9 @@ impl Ledger {
         if let Some(slots) = operation.operation.get_slots() {
             require((1..=MAX_RELEASED_SLOTS).contains(&slots.len()), Rejection::InvalidProofCount)?;
         }
+        if let ProviderAction::SetUrl { url: Some(url) } = &operation.operation {
+            require(is_valid_provider_url(url), Rejection::InvalidUrl)?;
+        }
         let (version5, period) = (&self.state.version5, self.state.open_period.period);
         version5.provider_operations.read_entry(operation.provider, |entry| {
             entry.log.check_terms(get_terms(operation), version5.min_sequence, period)?;
@@ -205,6 +213,10 @@ impl Ledger {
                 let start_round = self.get_maintenance_start();
                 let maintenance = Maintenance { start_round, end_round: start_round + round_count };
                 self.state.version5.provider_operations.set_maintenance(provider, maintenance);
+            }
+            ProviderAction::SetUrl { ref url } => {
+                let entries = &mut self.state.version5.provider_operations.0;
+                entries.entry(provider).or_default().url.clone_from(url);
             }
         }
     }

@@ -57,6 +57,7 @@ impl Ledger {
             lifecycle: self.get_lifecycle(provider),
             next_sequence,
             remaining_operation_count,
+            url: self.state.version5.provider_operations.get_url(provider).cloned(),
         })
     }
 

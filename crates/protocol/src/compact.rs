@@ -4,8 +4,10 @@
 //! one node of one file at a time. Each hash is one BLAKE3 block, and up to 16 share one SIMD
 //! compression. docs/reference/formats.md specifies the tree.
 
+mod extent;
 mod index;
 mod keyed;
+mod root_link;
 mod summary;
 mod verifier;
 
@@ -13,16 +15,18 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use blake3::Hasher;
 
+pub use extent::*;
 pub use index::{IndexHeader, index_file, write_index};
 use keyed::KeyProof;
 pub use keyed::KeySignature;
 pub use keyed::KeySigner;
+pub use root_link::{RootLink, verify_mask_key};
 pub use summary::IndexSummary;
 pub use verifier::OpenedClaims;
 pub(crate) use verifier::OpeningVerifier;
 
 use crate::merkle::hash_blocks;
-use crate::{Digest, ProtocolVersion};
+use crate::{Digest, ProtocolVersion, SlotContent};
 
 pub const LEAF_BYTES: usize = 32;
 pub const NODE_BYTES: usize = 16;
@@ -122,6 +126,12 @@ impl FileKeys {
         let salt = compute_salt(file_hasher.finalize().into(), size_bytes);
         let keys = Self { size_bytes, salt, mask_key: mask_hasher.finalize().into() };
         Ok((keys, file_hasher.finalize().into()))
+    }
+
+    /// Returns the keys of the file with `content` and `mask_key`, without reading it.
+    pub fn from_parts(content: SlotContent, mask_key: Digest) -> Self {
+        let salt = *content.commitment.0.first_chunk().expect("a commitment has 32 bytes");
+        Self { size_bytes: content.size_bytes, salt, mask_key: mask_key.0 }
     }
 
     pub fn size_bytes(&self) -> u64 {

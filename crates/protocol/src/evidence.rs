@@ -181,10 +181,7 @@ impl Statement {
         mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
         mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<Evidence> {
-        if header.get_content() != self.content && header.compute_keyed_content() != self.content {
-            let message = "the index has another commitment or size than the slot";
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
+        header.check_content(self.content)?;
         let mut openings = Vec::new();
         for leaf_index in self.iter_sample_leaves(parameters) {
             header.append_opening(leaf_index, &mut read_file, &mut read_index, &mut openings)?;

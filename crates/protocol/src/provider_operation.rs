@@ -1,8 +1,8 @@
-//! What a provider can request for itself: releases, withdrawals and maintenance.
+//! What a provider can request for itself: releases, withdrawals, maintenance and its URL.
 
 use macro_rules_attribute::apply;
 
-use crate::{Amount, Digest, ListedKey, Period, ProviderId, Round, SlotId};
+use crate::{Amount, Digest, ListedKey, MAX_ADDRESS_BYTES, Period, ProviderId, Round, SlotId};
 
 /// The most operations of one provider that use a sequence number in one period.
 pub const MAX_PROVIDER_OPERATIONS_PER_PERIOD: u32 = 16;
@@ -12,6 +12,7 @@ pub const MAX_RELEASED_SLOTS: usize = 4096;
 pub const MAINTENANCE_SPACING_PERIODS: u64 = 24;
 
 /// What a [`ProviderOperation`] does. Without `slots`, it applies to all that the provider owes.
+/// `set_url` publishes or removes the base URL at which the provider serves downloads.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum ProviderAction {
@@ -19,6 +20,15 @@ pub enum ProviderAction {
     CancelRelease { slots: Option<Vec<SlotId>> },
     RequestWithdrawal { amount: Amount },
     ScheduleMaintenance { round_count: u64 },
+    SetUrl { url: Option<String> },
+}
+
+/// Returns whether `set_url` accepts `url`: `http://` or `https://` and at least one more character,
+/// with at most [`MAX_ADDRESS_BYTES`] visible ASCII characters in all.
+pub fn is_valid_provider_url(url: &str) -> bool {
+    let rest = url.strip_prefix("http://").or(url.strip_prefix("https://"));
+    url.len() <= MAX_ADDRESS_BYTES
+        && rest.is_some_and(|rest| !rest.is_empty() && rest.bytes().all(|it| it.is_ascii_graphic()))
 }
 
 impl ProviderAction {

@@ -97,6 +97,10 @@ pub enum Rejection {
     InvalidProposal,
     #[error("no proposal of that kind is pending")]
     NoPendingProposal,
+    #[error(
+        "url must start with http:// or https://, and have at most 300 visible ASCII characters"
+    )]
+    InvalidUrl,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]

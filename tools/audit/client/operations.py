@@ -271,6 +271,14 @@ class ScheduleMaintenance(Struct, tag="schedule_maintenance"):
         return pack("<BQ", 3, self.round_count)
 
 
+class SetUrl(Struct, tag="set_url"):
+    url: str | None = None
+
+    def encode(self) -> bytes:
+        url = None if self.url is None else self.url.encode()
+        return bytes([4]) + encode_option(None if url is None else encode_bytes(url))
+
+
 # The market operations that the load driver sends.
 Operation = (
     AddCollateral
@@ -301,7 +309,7 @@ AuthorityAction = (
     | CancelProposal
 )
 ProviderAction = (
-    ScheduleRelease | CancelRelease | RequestWithdrawal | ScheduleMaintenance
+    ScheduleRelease | CancelRelease | RequestWithdrawal | ScheduleMaintenance | SetUrl
 )
 # The JSON of an enumeration: the name of a variant without fields, or the fields under the name.
 Variant = str | dict[str, dict[str, object]]

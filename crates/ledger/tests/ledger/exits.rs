@@ -380,3 +380,21 @@ fn events_record_each_operation_release_and_withdrawal() {
     let events = harness.records.iter().flat_map(|record| &record.events);
     assert_eq!(Vec::from_iter(events.map(|event| (event.period, event.body.clone()))), expected);
 }
+
+#[test]
+fn set_url_replaces_the_url_and_an_invalid_one_uses_no_sequence() {
+    let mut harness = Harness::new(build_parameters(), build_registry());
+    let longest = format!("https://{}", "a".repeat(292));
+    for url in [Some("http://192.0.2.1:8080/files"), None, Some(&longest)] {
+        let url = url.map(String::from);
+        harness.apply_actions([SetUrl { url: url.clone() }]);
+        assert_eq!(harness.get_account().url, url);
+    }
+    let too_long = format!("{longest}a");
+    for url in ["", "http://", "ftp://a", "a:80", "http://a b", "http://\u{1b}[2J", &too_long] {
+        let check = harness.commit_action(SetUrl { url: Some(url.into()) });
+        assert_eq!(check, ItemCheck::from_rejection(Rejection::InvalidUrl), "{url:?}");
+    }
+    let account = harness.get_account();
+    assert_eq!((account.url, account.next_sequence), (Some(longest), 3));
+}

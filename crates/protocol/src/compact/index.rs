@@ -54,6 +54,15 @@ impl IndexHeader {
         SlotContent { commitment, size_bytes: self.keys.size_bytes }
     }
 
+    /// Fails unless `content` has the size and one of the commitments of the indexed file.
+    pub fn check_content(&self, content: SlotContent) -> io::Result<()> {
+        if self.get_content() != content && self.compute_keyed_content() != content {
+            let message = "the index has another commitment or size than the slot";
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(())
+    }
+
     /// Returns the length of the whole index.
     pub fn compute_index_bytes(&self) -> u64 {
         self.compute_level_offset(compute_depth(self.keys.size_bytes))

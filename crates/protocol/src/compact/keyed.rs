@@ -8,6 +8,7 @@ use curve25519_dalek::Scalar;
 use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_dalek::{Sha512, VerifyingKey};
 
+use super::root_link::replace_root;
 use super::{FileKeys, NODE_BYTES, Node};
 use crate::ed25519::{prefix_namespace, verify_batch};
 use crate::{Digest, PublicKey, Signature, SignedMessage, SlotContent};
@@ -56,12 +57,7 @@ impl KeySignature {
     }
 }
 
-fn replace_root(mut commitment: Digest, root: &[u8]) -> Digest {
-    commitment.0[NODE_BYTES..].copy_from_slice(root);
-    commitment
-}
-
-fn compute_keyed_commitment(unkeyed: Digest, public_key: PublicKey) -> Digest {
+pub(super) fn compute_keyed_commitment(unkeyed: Digest, public_key: PublicKey) -> Digest {
     let digest = Digest::hash_value("proofledger/v4/keyed-commitment", &(unkeyed, public_key));
     replace_root(unkeyed, &digest.0[..NODE_BYTES])
 }
@@ -88,7 +84,7 @@ impl From<FileKeys> for KeySigner {
 impl FileKeys {
     /// Returns the content with a keyed commitment, for the file whose tree has `unkeyed`.
     pub fn compute_keyed_content(&self, unkeyed: SlotContent) -> SlotContent {
-        let public_key = PublicKey(KeySigner::from(*self).verifying_key.to_bytes());
+        let public_key = KeySigner::from(*self).get_public_key();
         SlotContent {
             commitment: compute_keyed_commitment(unkeyed.commitment, public_key),
             ..unkeyed
@@ -97,6 +93,10 @@ impl FileKeys {
 }
 
 impl KeySigner {
+    pub(super) fn get_public_key(&self) -> PublicKey {
+        PublicKey(self.verifying_key.to_bytes())
+    }
+
     /// Signs `token` for the file whose tree has the commitment `unkeyed`.
     pub(crate) fn build_key_proof(&self, unkeyed: Digest, token: Digest) -> KeyProof {
         let Self { scalar, hash_prefix, verifying_key } = *self;
@@ -104,7 +104,7 @@ impl KeySigner {
         let message = prefix_namespace(NAMESPACE, &token.0);
         KeyProof {
             root: *unkeyed.0.last_chunk().expect("a commitment has 32 bytes"),
-            public_key: PublicKey(verifying_key.to_bytes()),
+            public_key: self.get_public_key(),
             signature: Signature(raw_sign::<Sha512>(&secret, &message, &verifying_key).to_bytes()),
         }
     }

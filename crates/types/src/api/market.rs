@@ -16,7 +16,6 @@ pub const MAX_DEPOSITS_PER_REQUEST: usize = 64;
 
 /// `GET /v1/providers/{provider}`; `GET /v1/providers` gives a page of them.
 #[apply(wire_type)]
-#[derive(Copy)]
 pub struct ProviderAccount {
     pub provider: ProviderId,
     /// The current key.
@@ -51,6 +50,10 @@ pub struct ProviderAccount {
     #[borsh(skip)]
     #[serde(default)]
     pub remaining_operation_count: u32,
+    /// The base URL at which it serves downloads, from its last `set_url`. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
 }
 
 impl ProviderAccount {

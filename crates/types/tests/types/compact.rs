@@ -2,7 +2,7 @@
 
 use std::io::{self, Cursor};
 
-use proofledger_types::compact::{FileKeys, IndexHeader, write_index};
+use proofledger_types::compact::*;
 use proofledger_types::*;
 
 use crate::fixtures::*;
@@ -58,6 +58,15 @@ impl ReferenceTree {
         }
         Evidence::Compact(LeafOpenings(openings))
     }
+
+    /// Returns the proof of an extent for the unkeyed commitment.
+    fn build_extent_proof(&self, extent_index: usize) -> Vec<u8> {
+        let mut proof = self.leaves.chunks(2048).nth(extent_index).unwrap().concat();
+        for (nodes, height) in self.levels[..self.levels.len() - 1].iter().skip(11).zip(0..) {
+            proof.extend(nodes.get((extent_index >> height) ^ 1).unwrap_or(&vec![0; 16]));
+        }
+        proof
+    }
 }
 
 pub struct IndexedFile {
@@ -83,9 +92,6 @@ impl IndexedFile {
     }
 
     pub fn open(&self, statement: &Statement, parameters: &Parameters) -> io::Result<Evidence> {
-        let read_at = |source: &[u8], offset: u64, buffer: &mut [u8]| {
-            io::Read::read_exact(&mut &source[offset as usize..], buffer)
-        };
         statement.open_leaves(
             parameters,
             &IndexHeader::read(&self.index[..])?,
@@ -93,6 +99,23 @@ impl IndexedFile {
             |offset, buffer| read_at(&self.index, offset, buffer),
         )
     }
+
+    pub fn open_extent(&self, content: SlotContent, extent_index: u64) -> io::Result<ExtentProof> {
+        IndexHeader::read(&self.index[..])?.build_extent_proof(
+            content,
+            extent_index,
+            |offset, buffer| read_at(&self.file, offset, buffer),
+            |offset, buffer| read_at(&self.index, offset, buffer),
+        )
+    }
+
+    fn get_mask_key(&self) -> Digest {
+        IndexHeader::read(&self.index[..]).unwrap().keys().mask_key()
+    }
+}
+
+fn read_at(source: &[u8], offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+    io::Read::read_exact(&mut &source[offset as usize..], buffer)
 }
 
 pub fn build_compact_parameters(proof_sample_count: u32) -> Parameters {
@@ -224,4 +247,62 @@ fn sample_counts_exist_only_under_compact_and_are_encoded() {
     let genesis = SEED.build_genesis(parameters, &[Stake(1)], &build_registry());
     let error = Chain::new(Genesis { version: 2, ..genesis }).unwrap_err();
     assert_eq!(error, GenesisError::UnsupportedScheme(2));
+}
+
+#[test]
+fn extents_match_the_reference_and_unmask_to_the_file() {
+    for size_bytes in [0, 1, 33, 32_768, 65_535, 65_536, 65_537, 3_000_000, (8 << 20) + 1] {
+        let indexed = IndexedFile::new(build_file(size_bytes));
+        let (reference, mask_key) = (ReferenceTree::new(&indexed.file), indexed.get_mask_key());
+        let contents = [indexed.statement.content, indexed.build_keyed_statement().content];
+        for (content, is_keyed) in contents.into_iter().zip([false, true]) {
+            let (extent_count, mut file) = (count_extents(content.size_bytes), Vec::new());
+            for extent_index in 0..extent_count {
+                let proof = indexed.open_extent(content, extent_index).unwrap();
+                let expected = reference.build_extent_proof(extent_index as usize);
+                assert!(proof.0.starts_with(&expected), "extent {extent_index} of {size_bytes}");
+                assert_eq!(proof.0.len() - expected.len(), 32 * usize::from(is_keyed));
+                let extent = proof.verify(content, extent_index).unwrap();
+                assert_eq!(extent.get_range().start, file.len() as u64);
+                assert_eq!(extent.verify_mask_key(mask_key), is_keyed.then_some(true));
+                assert_eq!(extent.verify_mask_key(Digest([1; 32])), is_keyed.then_some(false));
+                file.extend(extent.unmask(mask_key));
+            }
+            assert!(file == indexed.file, "{size_bytes}");
+            assert!(indexed.open_extent(content, extent_count).is_err());
+        }
+    }
+}
+
+#[test]
+fn extent_proof_fails_after_any_change() {
+    let indexed = IndexedFile::new(build_file(4 * 65_536 + 100));
+    let contents = [indexed.statement.content, indexed.build_keyed_statement().content];
+    for (content_index, extent_index) in [(0, 1), (0, 4), (1, 2), (1, 4)] {
+        let content = contents[content_index];
+        let ExtentProof(bytes) = indexed.open_extent(content, extent_index).unwrap();
+        let is_valid = |bytes: &[u8], content, extent_index| {
+            ExtentProof(bytes.to_vec()).verify(content, extent_index).is_some()
+        };
+        assert!(is_valid(&bytes, content, extent_index));
+        assert!(!is_valid(&bytes, contents[1 - content_index], extent_index));
+        for other_index in (0..8).chain([1 << 53, u64::MAX]).filter(|&it| it != extent_index) {
+            assert!(!is_valid(&bytes, content, other_index), "extent {other_index}");
+        }
+        for offset in (0..bytes.len()).filter(|it| it % 4099 == 0 || it + 100 > bytes.len()) {
+            let mut changed = bytes.clone();
+            changed[offset] ^= 1;
+            assert!(!is_valid(&changed, content, extent_index), "byte {offset}");
+            assert!(!is_valid(&bytes[..offset], content, extent_index), "{offset} bytes");
+        }
+        for added_bytes in [1, 16, 32] {
+            assert!(!is_valid(
+                &[&bytes[..], &vec![0; added_bytes]].concat(),
+                content,
+                extent_index
+            ));
+        }
+        let largest = SlotContent { size_bytes: u64::MAX, ..content };
+        assert!(!is_valid(&bytes, largest, count_extents(u64::MAX) - 1));
+    }
 }

@@ -53,6 +53,20 @@ fn describe_compact_file(size_bytes: usize, is_keyed: bool) -> Value {
     })
 }
 
+/// Describes the last extent of a file, for both commitments.
+fn describe_last_extent(size_bytes: usize) -> [Value; 2] {
+    let indexed = IndexedFile::new(build_file(size_bytes));
+    [indexed.statement, indexed.build_keyed_statement()].map(|Statement { content, .. }| {
+        let extent_index = compact::count_extents(content.size_bytes) - 1;
+        json!({
+            "file": "byte i of the file is i % 251",
+            "content": content,
+            "extent_index": extent_index,
+            "proof": indexed.open_extent(content, extent_index).unwrap(),
+        })
+    })
+}
+
 /// Describes a version 3 chain with the `compact` scheme, and the submissions that it adds.
 fn describe_compact() -> Value {
     let mut genesis = Genesis { version: 3, ..build_genesis(SignatureMode::Real, &[Stake(1)]) };
@@ -293,6 +307,7 @@ fn describe_lifecycle(chain: &Chain) -> Value {
         ProviderAction::CancelRelease { slots: None },
         ProviderAction::RequestWithdrawal { amount: Amount(500) },
         ProviderAction::ScheduleMaintenance { round_count: 900 },
+        ProviderAction::SetUrl { url: Some("https://files.example.com".into()) },
     ]
     .map(|operation| {
         let signed = ProviderOperation { provider, sequence: 4, expiry_period: 3, operation };
@@ -354,6 +369,7 @@ fn build_vectors() -> Value {
         "evidence": ([0, 10, 2500].map(describe_evidence)),
         "compact": describe_compact(),
         "deposit": describe_deposit(&chain),
+        "extents": ([10, 4 * 65_536 + 100].map(describe_last_extent).concat()),
         "keyed_files": ([0, 2500].map(|size_bytes| describe_compact_file(size_bytes, true))),
         "submissions": submissions.collect::<Vec<_>>(),
         "receipt": describe_value(&receipt),

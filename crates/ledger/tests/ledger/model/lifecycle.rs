@@ -217,6 +217,7 @@ impl Model {
                 state.requests.insert(provider, PendingWithdrawal { amount, period });
                 state.requests.retain(|_, request| request.amount > 0);
             }
+            ProviderAction::SetUrl { .. } => {}
             ProviderAction::ScheduleMaintenance { round_count } => {
                 let start_round = self.round + parameters.challenge_lifetime_rounds + 1;
                 let is_early = |previous: &Maintenance| {

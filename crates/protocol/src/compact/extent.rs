@@ -1,0 +1,145 @@
+//! Extents: aligned subtrees of 64 KiB, which a provider publishes in masked form.
+
+use std::io;
+use std::ops::Range;
+
+use macro_rules_attribute::apply;
+
+use super::{
+    FileKeys, IndexHeader, LEAF_BYTES, NODE_BYTES, Node, NodeRange, RootLink, apply_mask,
+    compute_depth, count_nodes,
+};
+use crate::{Digest, SlotContent};
+
+/// The level of an extent's top node, in a file with more than one extent.
+pub const EXTENT_LEVEL: u32 = 11;
+const EXTENT_LEAVES: usize = 1 << EXTENT_LEVEL;
+/// The file bytes of every extent but the last.
+pub const EXTENT_BYTES: u64 = (EXTENT_LEAVES * LEAF_BYTES) as u64;
+
+/// Returns the number of extents in a file of `size_bytes`. An empty file has one.
+pub fn count_extents(size_bytes: u64) -> u64 {
+    count_nodes(size_bytes, EXTENT_LEVEL)
+}
+
+/// Returns the offsets of the file's bytes in extent `extent_index`, if the file has that extent.
+pub fn get_extent_range(size_bytes: u64, extent_index: u64) -> Option<Range<u64>> {
+    (extent_index < count_extents(size_bytes)).then(|| {
+        let start = extent_index * EXTENT_BYTES;
+        start..size_bytes.min(start.saturating_add(EXTENT_BYTES))
+    })
+}
+
+/// The masked leaves of one extent, the siblings of its top node's ancestors, and the [`RootLink`].
+#[apply(wire_type)]
+#[schema(value_type = String)]
+pub struct ExtentProof(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
+
+impl ExtentProof {
+    /// Builds the proof for `commitment` of the file with `keys` and the commitment `unkeyed`.
+    /// `open_leaf` returns the opening of a leaf, and `read_file` fills its buffer with the bytes at
+    /// an offset. The result is invalid if either is damaged.
+    pub fn build(
+        keys: FileKeys,
+        unkeyed: Digest,
+        commitment: Digest,
+        extent_index: u64,
+        open_leaf: impl FnOnce(u64) -> io::Result<Vec<u8>>,
+        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let extent_count = count_extents(keys.size_bytes);
+        if extent_index >= extent_count {
+            let message =
+                format!("extent_index is {extent_index}, but must be below {extent_count}");
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
+        }
+        let first_leaf = extent_index << EXTENT_LEVEL;
+        let opening = open_leaf(first_leaf)?;
+        let siblings = opening.get(LEAF_BYTES + NODE_BYTES * EXTENT_LEVEL as usize..);
+        let mut bytes = keys.read_leaves(first_leaf, EXTENT_LEAVES, read_file)?.into_flattened();
+        bytes.extend(siblings.unwrap_or_default());
+        bytes.extend(keys.build_root_link(unkeyed, commitment).0);
+        Ok(Self(bytes))
+    }
+
+    /// Returns the extent, if this is exactly the proof of extent `extent_index` of `content`.
+    #[must_use]
+    pub fn verify(&self, content: SlotContent, extent_index: u64) -> Option<VerifiedExtent<'_>> {
+        let range = get_extent_range(content.size_bytes, extent_index)?;
+        let depth = compute_depth(content.size_bytes);
+        let top_level = depth.min(EXTENT_LEVEL);
+        let leaf_count = count_nodes(range.end - range.start, 0) as usize;
+        let (leaves, rest) = self.0.split_at_checked(leaf_count * LEAF_BYTES)?;
+        let (siblings, link) = rest.split_at_checked((depth - top_level) as usize * NODE_BYTES)?;
+
+        // Hashing needs only the salt.
+        let keys = FileKeys::from_parts(content, Digest::default());
+        let lowest = keys.hash_leaves(extent_index << EXTENT_LEVEL, leaves.as_chunks().0);
+        let mut top = keys.hash_to_level(lowest, top_level, |_| {});
+        for &sibling in siblings.as_chunks().0 {
+            let mut nodes = vec![sibling; 2];
+            nodes[top.first_index as usize % 2] = top.nodes[0];
+            let pair = NodeRange { first_index: top.first_index & !1, nodes, ..top };
+            top = keys.hash_to_level(pair, top.level + 1, |_| {});
+        }
+        let root = top.nodes[0];
+        RootLink(link.to_vec()).verify(content.commitment, root).then_some(VerifiedExtent {
+            content,
+            root,
+            range,
+            leaves,
+        })
+    }
+}
+
+/// The masked leaves of an extent whose proof is valid.
+pub struct VerifiedExtent<'a> {
+    content: SlotContent,
+    root: Node,
+    range: Range<u64>,
+    leaves: &'a [u8],
+}
+
+impl VerifiedExtent<'_> {
+    /// Returns the offsets of its bytes in the file.
+    pub fn get_range(&self) -> Range<u64> {
+        self.range.clone()
+    }
+
+    /// Returns the root of the file's tree.
+    pub fn get_root(&self) -> Node {
+        self.root
+    }
+
+    /// Is [`super::verify_mask_key`] for this extent's file.
+    pub fn verify_mask_key(&self, mask_key: Digest) -> Option<bool> {
+        super::verify_mask_key(self.content, self.root, mask_key)
+    }
+
+    /// Returns the file's bytes, or arbitrary ones if `mask_key` is not the file's.
+    pub fn unmask(&self, mask_key: Digest) -> Vec<u8> {
+        let mut bytes = self.leaves[..(self.range.end - self.range.start) as usize].to_vec();
+        apply_mask(mask_key, self.range.start, &mut bytes);
+        bytes
+    }
+}
+
+impl IndexHeader {
+    /// Builds the proof of an extent of `content`, which must have one of the indexed file's
+    /// commitments. `read_file` and `read_index` fill their buffer with the bytes at an offset.
+    pub fn build_extent_proof(
+        &self,
+        content: SlotContent,
+        extent_index: u64,
+        read_file: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+        read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<ExtentProof> {
+        self.check_content(content)?;
+        let open_leaf = |leaf_index| {
+            let mut opening = Vec::new();
+            self.append_opening(leaf_index, &read_file, read_index, &mut opening).map(|()| opening)
+        };
+        let (unkeyed, commitment) = (self.get_content().commitment, content.commitment);
+        ExtentProof::build(self.keys, unkeyed, commitment, extent_index, open_leaf, &read_file)
+    }
+}
