@@ -57,3 +57,9 @@ Outages with restarts, a rotation of the sample, a dead proxy, 39% packet loss o
 **The lockout was not reproduced as a slash.** We restarted four validators under 4,000 separate TLS clients, with 6% and 15% of their CPU time. The previous rule slashed nobody, because the sampled daemons stayed out
 about as long as the others. With more clients or less margin, the generator itself ran out of CPU time on four cores. In one of those runs the new rule paused for as long as handshakes were refused, where the previous one
 had let the period close. So that witness rests on its argument and on unit tests. It lets 64 accounts that fill the queues of over 1/3 of stake pause deadlines, but those keep honest providers out too.
+
+## The outage that spares the probes and most providers
+
+It moves no deadline, and the providers that it cuts off can be slashed. Its twin is the crash of a minority, which must be slashed on time, and no validator has an input that tells them apart.
+The design accepted that for any fault below 70% of the slots, and release 0.4.0 needed 2/3 of the connected providers. So it is an assumption of the [guarantees](../docs/reference/guarantees.md#what-a-provider-must-do), not a known issue.
+`silence_beside_reachable_apis_is_an_outage_only_if_it_is_that_of_most_known_providers` pins the bound at 64 and 63 of 128.

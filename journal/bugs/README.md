@@ -74,6 +74,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 ## deadlines
 
 - [On a slow uplink a batch of acceptances never completed](deadlines/acceptances-fill-uplink.md)
+- [A burst every 8 s kept deadlines paused](deadlines/bursts-sustain-a-pause.md)
 - [Colluding customers could exclude every other customer](deadlines/colluding-customers-exclude-others.md)
 - [One customer got every slot of an honest provider slashed](deadlines/customer-slashes-honest-provider.md)
 - [Three delayed proofs a second sustained a saturation](deadlines/delayed-proofs-sustain-saturation.md)

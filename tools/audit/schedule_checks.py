@@ -109,18 +109,33 @@ def check_seeds(record: Record, chain: Chain) -> Iterator[str]:
                 yield f"checkpoint {checkpoint.index} has seed {seed}: expected {seeds[-1]}"
 
 
-def bound_overload_rounds(
-    chain: Chain, opening: Checkpoint, closing: Checkpoint
-) -> int:
-    """Returns how far pauses, a delayed proof and the drain can move a period's deadline."""
+def bound_unpaused_hold_rounds(checkpoints: list[Checkpoint]) -> int:
+    """Bounds the rounds between `checkpoints` that were in the hold of a request, but not paused."""
+    hold_end_round = round_count = 0
+    for previous, current in pairwise(checkpoints):
+        paused_count = (
+            current.get_timing().saturated_rounds
+            - previous.get_timing().saturated_rounds
+        )
+        if paused_count > 0:
+            hold_end_round = current.commit_round + HOLD_ROUNDS
+        held_count = min(current.commit_round, hold_end_round) - previous.commit_round
+        round_count += max(0, held_count - max(0, paused_count))
+    return round_count
+
+
+def bound_overload_rounds(chain: Chain, checkpoints: list[Checkpoint]) -> int:
+    """Returns how far overload can move the deadline of the period that `checkpoints` span."""
+    opening, closing = checkpoints[0], checkpoints[-1]
     timing = closing.get_extension().timing
     if timing is None or closing.closed_period is None:
         return 0
     paused_rounds = timing.saturated_rounds - opening.get_timing().saturated_rounds
-    # Delayed proofs can add another hold to each pause, which is at least that long.
+    held_rounds = paused_rounds + bound_unpaused_hold_rounds(checkpoints)
+    # Delayed proofs can add another 96 rounds to each hold.
     drain_rounds = min(chain.parameters.period_rounds, closing.closed_period.slot_count)
     return min(
-        2 * paused_rounds + HOLD_ROUNDS + drain_rounds,
+        2 * held_rounds + HOLD_ROUNDS + drain_rounds,
         chain.parameters.get_max_pause_rounds(),
     )
 
@@ -174,7 +189,9 @@ def check_postponement(record: Record, chain: Chain) -> Iterator[str]:
                     earliest = checkpoint.commit_round + 1
                     latest = checkpoints[checkpoint.index].commit_round
             limit = max(opening.round + period_rounds, latest + window)
-            limit += bound_overload_rounds(chain, opening, closing)
+            limit += bound_overload_rounds(
+                chain, checkpoints[opening.index - 1 : closing.index]
+            )
             deadline = get_closed_deadline(closing)
             if not earliest + window <= deadline <= limit:
                 yield f"period {opening.period} was announced in rounds {earliest} to {latest}, and had the deadline {deadline}"

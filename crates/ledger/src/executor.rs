@@ -47,6 +47,8 @@ pub struct OrderedCommit<'a> {
     pub settled_round: Round,
     /// The stake that requests a pause. In protocol versions 3 and 4 it reports a long queue.
     pub saturated_stake: Stake,
+    /// The part of `saturated_stake` that reports an outage, from protocol version 5 on.
+    pub outage_stake: Stake,
 }
 
 impl OrderedCommit<'_> {
@@ -70,6 +72,7 @@ impl Default for OrderedCommit<'_> {
             verified_fragments: &[],
             settled_round: Round::MAX,
             saturated_stake: Stake(0),
+            outage_stake: Stake(0),
         }
     }
 }

@@ -159,7 +159,7 @@ impl Ledger {
         self.state.commit = CommitSummary { index, digest, leader_round, time_ms };
         if self.epoch.config().uses_streams {
             self.state.closure.settled_round = commit.settled_round;
-            self.state.overload.start_commit(&self.epoch, commit, round_count);
+            self.start_overload_commit(commit, round_count);
         }
         if self.epoch.config().limits_openings_by_time {
             let State { challenges, version5, .. } = &mut self.state;

@@ -70,7 +70,7 @@ pub use heartbeat_samples::HeartbeatSamples;
 pub use key_proofs::forbids_forged_evidence;
 pub use ledger::{Ledger, SharedLedger};
 pub use payload::{decode_inline_submissions, is_well_formed};
-pub use payload_header::{PayloadHeader, split_payload};
+pub use payload_header::{PauseRequest, PayloadHeader, split_payload};
 pub use restart::{RestartTerms, Shortfall};
 pub use segments::{Segment, SegmentRef, SnapshotBytes, summarize_segments};
 pub use signatures::verify_fragment_signatures;

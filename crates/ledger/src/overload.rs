@@ -6,7 +6,7 @@ mod pause;
 mod response_backlog;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{ChallengeId, ChallengeRequest, CustomerId, Epoch, ProviderId, Round};
+use proofledger_types::{ChallengeId, ChallengeRequest, CustomerId, ProviderId, Round};
 
 use self::drain::Drain;
 pub use self::drain::{AddedRounds, DelayedCounts};
@@ -15,7 +15,8 @@ pub use self::response_backlog::ResponseBacklog;
 use crate::challenges::Target;
 use crate::{Ledger, OrderedCommit};
 
-/// A delayed proof moves a period's deadline if it counts in this many last rounds.
+/// A delayed proof moves a period's deadline if it counts in this many last rounds. Delayed evidence
+/// pays for at most as many paused rounds after its commit.
 const DELAY_MARGIN_ROUNDS: u64 = 10;
 /// The fraction of the limit on openings, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: u64 = 4;
@@ -48,32 +49,47 @@ pub struct CountedEvidence {
 }
 
 impl Overload {
+    fn is_saturated(&self) -> bool {
+        self.current_saturated_rounds > 0
+    }
+}
+
+impl Ledger {
     /// Starts `commit`, whose leader is `round_count` rounds above the previous one.
-    pub fn start_commit(&mut self, epoch: &Epoch, commit: &OrderedCommit, round_count: u64) {
-        let (config, committee) = (epoch.config(), epoch.committee());
-        let leader_round = commit.leader_round;
+    pub(crate) fn start_overload_commit(&mut self, commit: &OrderedCommit, round_count: u64) {
+        let (config, committee) = (self.epoch.config(), self.epoch.committee());
+        let (leader_round, overload) = (commit.leader_round, &mut self.state.overload);
         let is_reported = committee.exceeds_one_third(commit.saturated_stake);
         if config.weighs_saturation {
-            self.response_backlog.record_report(leader_round, commit.saturated_stake);
+            overload.response_backlog.record_report(leader_round, commit.saturated_stake);
         }
         if is_reported {
-            self.hold_end_round = leader_round + config.postponement_rounds;
+            overload.hold_end_round = leader_round + config.postponement_rounds;
         }
         let (is_saturated, saturated_count) = if config.pauses_deadlines {
-            let unpaused_count = leader_round.saturating_sub(self.hold_end_round);
+            let end_round = &mut self.state.version5.pause_end_round;
+            // An outage is detected late, and its clients must reconnect. A saturation is reported at
+            // once, and one provider's burst can cause it, so it earns a hold only of its own length.
+            if committee.exceeds_one_third(commit.outage_stake) {
+                *end_round = overload.hold_end_round;
+            } else if is_reported {
+                let earned_round = (*end_round).max(leader_round - round_count) + 2 * round_count;
+                *end_round = earned_round.min(overload.hold_end_round);
+            }
+            let unpaused_count = leader_round.saturating_sub(*end_round);
             (unpaused_count == 0, round_count.saturating_sub(unpaused_count))
         } else {
-            self.drain.start_commit(round_count);
-            let is_saturated =
-                is_reported || self.drain.is_draining(config, leader_round, self.hold_end_round);
+            overload.drain.start_commit(round_count);
+            let is_saturated = is_reported
+                || overload.drain.is_draining(config, leader_round, overload.hold_end_round);
             (is_saturated, if is_saturated { round_count } else { 0 })
         };
-        self.saturated_rounds += saturated_count;
+        overload.saturated_rounds += saturated_count;
         if is_saturated {
-            self.current_saturated_rounds += round_count;
+            overload.current_saturated_rounds += round_count;
         } else {
-            self.current_saturated_rounds = 0;
-            self.saturated_rounds += self.response_backlog.take_postponed_rounds(
+            overload.current_saturated_rounds = 0;
+            overload.saturated_rounds += overload.response_backlog.take_postponed_rounds(
                 leader_round - round_count + saturated_count,
                 leader_round,
                 committee.total_stake(),
@@ -81,12 +97,6 @@ impl Overload {
         }
     }
 
-    fn is_saturated(&self) -> bool {
-        self.current_saturated_rounds > 0
-    }
-}
-
-impl Ledger {
     /// Returns whether the last commit counts as saturated.
     pub fn is_saturated(&self) -> bool {
         self.state.overload.is_saturated()
@@ -157,6 +167,7 @@ impl Ledger {
             backlog.record_responses(commit.leader_round, evidence.urgent_response_count);
         }
         if self.epoch.config().pauses_deadlines {
+            self.extend_pause_for_backlog(evidence);
             self.apply_pause_to_period(commit.leader_round - round_count, evidence);
         } else {
             self.apply_drain_rules(commit, round_count, evidence);

@@ -21,10 +21,20 @@ pub struct PayloadHeader {
     pub supported_version: Option<ProtocolVersion>,
     /// The author can run `supported_version`, but does not count toward the quorum that starts it.
     pub is_support_withheld: bool,
-    /// The author asks that deadlines stop.
-    pub is_pause_requested: bool,
+    pub pause_request: PauseRequest,
     /// The candidates of the pending proposal that have recently shown the author that they are current.
     pub ready_candidates: Vec<ValidatorId>,
+}
+
+/// Whether a block's author asks that deadlines stop, and why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PauseRequest {
+    #[default]
+    None,
+    /// Evidence waits in the author's mempool.
+    Saturation,
+    /// Providers are cut off. The author's mempool may be saturated too.
+    Outage,
 }
 
 /// What a block states about the next protocol version.

@@ -131,6 +131,8 @@ pub struct Version5State {
     #[borsh(skip)]
     pub deposits: CreditedDeposits,
     pub period_extension: PeriodExtension,
+    /// The last round that is known to be paused.
+    pub pause_end_round: Round,
     pub heartbeat_samples: Arc<HeartbeatSamples>,
     /// Present from the checkpoint that closes an epoch for a restart until the next epoch starts.
     pub restart: Option<Restart>,

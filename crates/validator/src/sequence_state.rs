@@ -47,6 +47,7 @@ impl SequenceState {
             verified_fragments: &[],
             settled_round: self.payloads.settled_round(),
             saturated_stake: payload.saturated_stake,
+            outage_stake: payload.outage_stake,
         }
     }
 

@@ -224,7 +224,8 @@ fn pause_postpones_by_its_rounds_and_the_drain_within_its_limit() {
         let run = Run { unproved_counts: vec![(last_proof_round, 0)], workload, ..Run::default() };
         run.with_saturation(500, 700)
     };
-    build_run(400, "").assert_max_postponement(200);
+    build_run(400, "").assert_max_postponement(100 + 600 / 4);
+    build_run(400, "").with_saturation(590, 600).assert_max_postponement(100);
     build_run(704, "").assert_max_postponement(100 + 600 / 4);
     build_run(904, "").assert_max_postponement(304 + 96);
     build_run(704, "protocol.max_pause_rounds = 150").assert_max_postponement(150);

@@ -172,6 +172,22 @@ fn list_saturated_spans(checkpoints: &[Checkpoint]) -> Vec<RoundSpan> {
     spans
 }
 
+/// Returns the most rounds of `open` that were not paused, but were in the hold of a request. They
+/// move a period's deadline too.
+fn count_unpaused_hold_rounds(checkpoints: &[Checkpoint], open: RoundSpan) -> u64 {
+    let (mut hold_end_round, mut round_count) = (Round(0), 0);
+    for [previous, next] in checkpoints.array_windows() {
+        let paused_count = next.get_saturated_rounds() - previous.get_saturated_rounds();
+        if paused_count > 0 {
+            hold_end_round = next.commit_round + HOLD_ROUNDS;
+        }
+        let last_round = next.commit_round.min(hold_end_round).min(open.last);
+        let held_count = last_round.saturating_sub(previous.commit_round.max(open.first));
+        round_count += held_count.saturating_sub(paused_count);
+    }
+    round_count
+}
+
 /// Returns the earliest deadline that passes at `checkpoint`, if one does. For challenges it is a
 /// lower bound: the first round that `previous` had not closed.
 fn find_earliest_deadline(previous: Option<&Checkpoint>, checkpoint: &Checkpoint) -> Option<Round> {
@@ -207,7 +223,7 @@ fn check_postponements(
         let latest_deadline = compute_latest_deadline(
             &config,
             causes,
-            (saturated, paused_rounds),
+            (saturated, paused_rounds + count_unpaused_hold_rounds(checkpoints, open)),
             open,
             (period, checkpoint),
         );
@@ -250,7 +266,7 @@ fn compute_announced_deadline(
 }
 
 /// Returns the latest deadline that `causes` allow for `period`, which was `open` in these rounds
-/// until the checkpoint `closing`. `paused_rounds` of them were paused.
+/// until the checkpoint `closing`. At most `paused_rounds` of them were paused or in a hold.
 fn compute_latest_deadline(
     config: &ProtocolConfig,
     causes: &Causes,

@@ -1,4 +1,5 @@
-//! How a pause moves the open period's deadline, from protocol version 5 on.
+//! How a backlog extends a pause, and how requests for a pause move the open period's deadline, from
+//! protocol version 5 on.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::Round;
@@ -11,15 +12,34 @@ use crate::Ledger;
 pub struct PeriodExtension {
     /// At most `max_pause_rounds`.
     added_rounds: u64,
-    /// The last paused round that the deadline accounts for.
+    /// The last round of a request or its hold that the deadline accounts for.
     credited_round: Round,
     /// The proofs that have counted since the deadline first moved, and that have yet to add a round.
     unspent_proof_count: u64,
-    /// A delayed proof has counted close to the deadline, outside a pause.
+    /// A delayed proof has counted close to the deadline, outside a hold.
     has_late_backlog: bool,
 }
 
 impl Ledger {
+    /// Returns the number of items that pay for one round: the open period's mean rate of proofs.
+    /// So a provider's own proofs buy at most its share of a period.
+    fn count_items_per_round(&self) -> u64 {
+        let period_rounds = self.epoch.parameters().period_rounds;
+        u64::from(self.accounts.owed_count()).div_ceil(period_rounds).max(1)
+    }
+
+    /// Extends the pause while the backlog that clients kept during a saturation drains.
+    pub(super) fn extend_pause_for_backlog(&mut self, evidence: &CountedEvidence) {
+        let item_count = evidence.delayed_proof_count + evidence.delayed_response_count;
+        let paid_count = item_count / self.count_items_per_round();
+        let leader_round = self.state.commit.leader_round;
+        let latest_round =
+            self.state.overload.hold_end_round.min(leader_round + DELAY_MARGIN_ROUNDS);
+        let end_round = &mut self.state.version5.pause_end_round;
+        let paid_round = (*end_round).max(leader_round) + paid_count;
+        *end_round = (*end_round).max(paid_round.min(latest_round));
+    }
+
     /// Ends the items of a commit whose predecessor's leader is in `previous_round`.
     pub(super) fn apply_pause_to_period(
         &mut self,
@@ -40,7 +60,7 @@ impl Ledger {
             self.extend_period(round_count, end_round + period_rounds.div_ceil(4));
         }
 
-        // Delayed proofs keep the deadline a whole hold away during a pause. They do so once outside of
+        // Delayed proofs keep the deadline a whole hold away during one. They do so once outside of
         // one, because a backlog at a minority of stake, or at one provider, causes none.
         let is_near = leader_round + DELAY_MARGIN_ROUNDS > self.get_period_deadline();
         let extension = &mut self.state.version5.period_extension;
@@ -52,7 +72,7 @@ impl Ledger {
         }
 
         // The period stays open while a backlog drains at the period's mean rate.
-        let proofs_per_round = u64::from(self.accounts.owed_count()).div_ceil(period_rounds).max(1);
+        let proofs_per_round = self.count_items_per_round();
         let extension = &mut self.state.version5.period_extension;
         if extension.added_rounds > 0 {
             let proof_count = extension.unspent_proof_count + evidence.proof_count;

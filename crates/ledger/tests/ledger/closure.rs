@@ -147,6 +147,7 @@ fn compare_with_restored_replica(version: ProtocolVersion) {
                 max_settled_round: (draws[1] < 80).then(|| round - round % 13),
                 is_saturated: draws[2] < 100,
                 saturated_stake: Stake(0),
+                is_outage: draws[2] < 50,
                 is_delayed: draws[3] < 128,
             };
             validator.commit_payloads(round, std::slice::from_ref(&payload))

@@ -97,6 +97,8 @@ pub struct StreamState {
     /// Just over 1/3 of stake reports saturation, whatever `saturated_stake` is.
     pub is_saturated: bool,
     pub saturated_stake: Stake,
+    /// The stake that reports saturation reports an outage.
+    pub is_outage: bool,
     /// The flag of every fragment.
     pub is_delayed: bool,
 }
@@ -406,6 +408,7 @@ impl Harness {
                 true => self.read_ledger().epoch().committee().total_stake() / 3 + Stake(1),
                 false => self.streams.saturated_stake,
             };
+            commit.outage_stake = commit.saturated_stake * u64::from(self.streams.is_outage);
         }
         let output = self
             .executor

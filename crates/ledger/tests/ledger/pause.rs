@@ -31,12 +31,48 @@ fn request_until_close(harness: &mut Harness, get_stake: impl Fn(u64) -> u64) ->
 }
 
 #[test]
-fn pause_needs_more_than_a_third_of_stake_and_lasts_96_rounds_longer() {
+fn outage_needs_more_than_a_third_of_stake_and_pauses_96_rounds_longer() {
     for (stake, paused_rounds) in [(3, 0), (4, 10 + 96)] {
         let mut harness = start_period(10, 1000);
+        harness.streams.is_outage = true;
         let get_stake = |round| if (180..190).contains(&round) { stake } else { 0 };
         assert_eq!(request_until_close(&mut harness, get_stake), 200 + paused_rounds);
         assert_eq!(harness.get_status().saturated_rounds, paused_rounds);
+    }
+}
+
+#[test]
+fn saturation_earns_a_hold_of_its_own_length_up_to_96_rounds_and_the_period_gets_96() {
+    for (stake, round_count, paused_rounds, added_rounds) in
+        [(3, 10, 0, 0), (4, 1, 2, 97), (4, 10, 20, 106), (4, 96, 192, 192), (4, 150, 246, 246)]
+    {
+        let mut harness = start_period(10, 1000);
+        let get_stake = |round| if (180..180 + round_count).contains(&round) { stake } else { 0 };
+        assert_eq!(request_until_close(&mut harness, get_stake), 200 + added_rounds);
+        assert_eq!(harness.get_status().saturated_rounds, paused_rounds);
+    }
+}
+
+/// The period's mean rate is 5 proofs a round, and one commit reports saturation.
+#[test]
+fn delayed_evidence_at_the_mean_rate_extends_the_hold_to_96_rounds() {
+    for (is_delayed, proof_count, interval, paused_rounds) in [
+        (true, 5, 1, 97),
+        (true, 40, 8, 97),
+        (true, 4, 1, 2),
+        (false, 5, 1, 2),
+        (true, 700, 200, 11),
+    ] {
+        let mut harness = start_period(1000, 1000);
+        let mut slots = 0..1000;
+        for index in 0..120 {
+            harness.streams =
+                StreamState { is_saturated: index == 0, is_delayed, ..StreamState::default() };
+            let proofs = (index % interval == 0)
+                .then(|| harness.build_proofs(&Vec::from_iter(slots.by_ref().take(proof_count))));
+            commit_and_restore(&mut harness, Round(12 + index), proofs.as_slice());
+        }
+        assert_eq!(harness.get_status().saturated_rounds, paused_rounds, "{proof_count}");
     }
 }
 
@@ -61,7 +97,7 @@ fn first_request_publishes_the_whole_hold_in_the_deadline() {
 fn commit_that_spans_the_end_of_a_pause_counts_only_its_paused_rounds() {
     let mut harness = start_period(10, 1000);
     harness.certify_each_round(Round(169));
-    harness.streams.is_saturated = true;
+    (harness.streams.is_saturated, harness.streams.is_outage) = (true, true);
     harness.commit_bodies(Round(170), &[]);
     harness.streams.is_saturated = false;
     harness.commit_bodies(Round(290), &[]);
@@ -94,16 +130,14 @@ fn lasting_pause_moves_a_challenge_by_max_pause_rounds() {
 
 /// A provider's bursts saturate the validators in 10 of every 80 rounds, and no client has a backlog.
 #[test]
-fn known_issue_short_bursts_pause_less_than_half_of_the_rounds() {
+fn short_bursts_pause_less_than_half_of_the_rounds() {
     let mut harness = start_period(10, 1000);
     for round in 12..812 {
         harness.streams.is_saturated = round % 80 < 10;
         harness.certify_each_round(Round(round));
     }
     let paused_rounds = harness.get_status().saturated_rounds;
-    proofledger_expected_failure::expect_failure("rounds were paused", || {
-        assert!(paused_rounds < 400, "{paused_rounds} of 800 rounds were paused");
-    });
+    assert!(paused_rounds < 400, "{paused_rounds} of 800 rounds were paused");
 }
 
 #[test]
@@ -187,9 +221,10 @@ fn delayed_proofs_alone_add_at_most_their_share_of_a_period_and_96_rounds() {
 
 /// One provider's bursts make validators request a pause in 25 of every `interval` rounds.
 #[test]
-fn burst_pauses_for_its_own_rounds_and_the_hold_and_cannot_exceed_the_limit() {
-    for (interval, closing_round) in [(400, 50 + 25 + 96), (80, 50 + 32 * 20)] {
+fn bursts_move_a_challenge_by_twice_their_rounds_and_cannot_exceed_the_limit() {
+    for (interval, closing_round) in [(400, 50 + 2 * 25), (80, 50 + 2 * 25), (50, 50 + 32 * 20)] {
         let mut harness = start_with_challenges(build_parameters());
+        harness.certify_each_round(Round(40));
         for round in 41..800 {
             harness.streams.is_saturated = (round - 41) % interval < 25;
             harness.certify_each_round(Round(round));
@@ -208,7 +243,7 @@ fn pause_limits_new_openings_except_for_customers_with_few() {
     };
     let mut harness = start_period(200, 1000);
     assert_eq!(harness.file_challenges(Round(12), &build_challenges(0, 0..15, 0)), 15);
-    harness.streams.is_saturated = true;
+    (harness.streams.is_saturated, harness.streams.is_outage) = (true, true);
     // The limit is 2 * 15 + 2, and each customer's share is 4.
     assert_eq!(harness.file_challenges(Round(14), &build_challenges(0, 15..100, 0)), 17);
     harness.assert_rejected(&build_challenges(0, 99..100, 0)[0], Rejection::LimitExceeded);

@@ -137,7 +137,7 @@ impl History {
         if rng.random_ratio(1, 4) {
             let max_stake = if rng.random_ratio(1, 8) { 10 } else { 3 };
             streams.saturated_stake = Stake(rng.random_range(0..=max_stake));
-            streams.is_delayed = rng.random();
+            (streams.is_delayed, streams.is_outage) = rng.random();
             let stalled_round = streams.max_settled_round.unwrap_or(commit_round);
             streams.max_settled_round = rng.random_ratio(1, 6).then_some(stalled_round);
         }
@@ -376,17 +376,27 @@ fn observe_deadlines(mut check: impl FnMut(Deadline, Round, Option<bool>)) {
             has_paused: false,
         };
         let (mut period, mut challenges) = (None, BTreeMap::<ChallengeId, Deadline>::new());
-        let (mut pause_end_round, mut opening_index) = (Round(0), Some(CheckpointIndex(1)));
+        let (mut pause_end_round, mut hold_end_round) = (Round(0), Round(0));
+        let mut opening_index = Some(CheckpointIndex(1));
         for _ in 0..COMMIT_COUNT {
             let previous_round = history.harness.get_status().commit_round;
             let RandomCommit { round, streams, output, .. } = history.commit_next_round();
             if streams.saturated_stake > Stake(3) {
-                pause_end_round = round + 96;
+                hold_end_round = round + 96;
+                let earned_round =
+                    pause_end_round.max(previous_round) + 2 * (round - previous_round);
+                pause_end_round = if streams.is_outage {
+                    hold_end_round
+                } else {
+                    earned_round.min(hold_end_round)
+                };
             }
-            let unpaused_rounds = round.saturating_sub(previous_round.max(pause_end_round));
-            for deadline in challenges.values_mut().chain(&mut period) {
+            let deadlines = challenges.values_mut().map(|deadline| (deadline, pause_end_round));
+            for (deadline, end_round) in deadlines.chain(period.as_mut().zip(Some(hold_end_round)))
+            {
+                let unpaused_rounds = round.saturating_sub(previous_round.max(end_round));
                 deadline.due_rounds = deadline.due_rounds.saturating_sub(unpaused_rounds);
-                deadline.has_paused |= previous_round < pause_end_round;
+                deadline.has_paused |= previous_round < end_round;
             }
             // A delayed proof can use a part of a period's limit before its announcement.
             opening_index.take_if(|_| streams.is_delayed);

@@ -254,6 +254,7 @@ impl History {
         self.harness.streams = StreamState {
             max_settled_round: (self.draw_below(6) == 0).then_some(round),
             is_saturated: false,
+            is_outage: false,
             saturated_stake: Stake([0, 0, 0, 0, 1, 3, 7, 10][self.draw_below(8) as usize]),
             is_delayed: self.draw_below(3) == 0,
         };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofledger_ledger::PauseRequest;
 use proofledger_types::api::HeartbeatStatus;
 use proofledger_types::{ProviderId, QueueDelay, Round};
 
@@ -53,7 +54,13 @@ impl<Ticket> Proposer<Ticket> {
         follower.deadline_clock().congestion
     }
 
-    pub(super) fn is_pause_requested(&self) -> bool {
-        self.get_heartbeat_status().is_outage || self.get_queue_delay() >= QueueDelay::SATURATED
+    pub(super) fn get_pause_request(&self) -> PauseRequest {
+        if self.get_heartbeat_status().is_outage {
+            PauseRequest::Outage
+        } else if self.get_queue_delay() >= QueueDelay::SATURATED {
+            PauseRequest::Saturation
+        } else {
+            PauseRequest::None
+        }
     }
 }

@@ -39,7 +39,7 @@ impl<Ticket> Proposer<Ticket> {
         if follower.consensus().commit_state().get_first_leader(epoch, round) == self.own_index {
             header.add_reveal(epoch, &self.config.keys.bls_key, round);
         }
-        header.is_pause_requested = self.is_pause_requested();
+        header.pause_request = self.get_pause_request();
         header.ready_candidates = ready_candidates;
         let mut payload = header.encode(epoch.config());
         // A block after the close is never ordered. It only helps the peers to decide the closing leader.

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, btree_map};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{Block, Commit};
-use proofledger_ledger::split_payload;
+use proofledger_ledger::{PauseRequest, split_payload};
 use proofledger_types::{
     Bitmap, Committee, Digest, Epoch, FormatVersion, FragmentRef, ProtocolConfig, QueueDelay,
     Round, Stake, StreamHeader, ValidatorIndex,
@@ -33,12 +33,15 @@ struct Entry {
     is_conflicting: bool,
 }
 
+/// The `queue_delay` that stands for [`PauseRequest::Outage`].
+const OUTAGE_DELAY: QueueDelay = QueueDelay(u8::MAX);
+
 /// What an author's committed blocks report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct AuthorState {
     latest_round: Round,
     /// That of the block at `latest_round`. From protocol version 5 on, it stands for that block's
-    /// `is_pause_requested`, and is either 0 or saturated.
+    /// `pause_request`, and is 0, saturated or [`OUTAGE_DELAY`].
     queue_delay: QueueDelay,
     /// The highest of all its blocks.
     cleared_round: Round,
@@ -58,6 +61,8 @@ pub struct OrderedPayload {
     pub lists: Vec<OrderedList>,
     /// The stake that requests a pause, or before protocol version 5 reports a long queue.
     pub saturated_stake: Stake,
+    /// The part of `saturated_stake` that reports an outage. Earlier protocol versions ignore it.
+    pub outage_stake: Stake,
 }
 
 impl OrderedPayload {
@@ -154,7 +159,9 @@ impl PayloadOrder {
         let lists = self.order_entries(epoch.committee());
         self.remove_expired(epoch.config());
         self.update_settled_round(epoch.committee());
-        OrderedPayload { lists, saturated_stake: self.sum_saturated_stake(epoch.committee()) }
+        let [saturated_stake, outage_stake] = [QueueDelay::SATURATED, OUTAGE_DELAY]
+            .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
+        OrderedPayload { lists, saturated_stake, outage_stake }
     }
 
     fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {
@@ -179,14 +186,14 @@ impl PayloadOrder {
         let author = &mut self.authors[block.author().to_usize()];
         author.cleared_round = author.cleared_round.max(header.cleared_round);
         if block.round() > author.latest_round {
-            let is_pause_requested = || {
-                split_payload(block.payload(), config)
-                    .is_some_and(|(own, _)| own.is_pause_requested)
-            };
+            let read_request = || Some(split_payload(block.payload(), config)?.0.pause_request);
             author.latest_round = block.round();
             author.queue_delay = match config.pauses_deadlines {
-                true if is_pause_requested() => QueueDelay::SATURATED,
-                true => QueueDelay(0),
+                true => match read_request().unwrap_or_default() {
+                    PauseRequest::None => QueueDelay(0),
+                    PauseRequest::Saturation => QueueDelay::SATURATED,
+                    PauseRequest::Outage => OUTAGE_DELAY,
+                },
                 false => header.queue_delay,
             };
         }
@@ -271,9 +278,9 @@ impl PayloadOrder {
         self.settled_round = self.settled_round.max(round);
     }
 
-    fn sum_saturated_stake(&self, committee: &Committee) -> Stake {
+    fn sum_reporting_stake(&self, committee: &Committee, min_delay: QueueDelay) -> Stake {
         let saturated = committee.iter_validators().zip(&self.authors).filter(|(_, author)| {
-            author.queue_delay >= QueueDelay::SATURATED
+            author.queue_delay >= min_delay
                 && author.latest_round + SATURATION_ROUNDS > self.leader_round
         });
         saturated.map(|(index, _)| committee.get_stake(index)).sum()

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, Commit};
-use proofledger_ledger::split_payload;
+use proofledger_ledger::{PauseRequest, split_payload};
 use proofledger_types::*;
 
 use crate::violation::Checked;
@@ -19,6 +19,7 @@ pub struct ReferencePayload {
     pub fragments: Vec<Arc<Fragment>>,
     pub settled_round: Round,
     pub saturated_stake: Stake,
+    pub outage_stake: Stake,
     /// The highest `cleared_round` in each author's committed blocks of the epoch.
     pub cleared_rounds: Vec<Round>,
 }
@@ -43,7 +44,7 @@ pub struct ReferenceOrder {
     entries: BTreeMap<(Round, ValidatorId), Entry>,
     cleared_rounds: Vec<Round>,
     /// The round of each author's latest block, and whether it requests a pause.
-    pause_requests: BTreeMap<ValidatorId, (Round, bool)>,
+    pause_requests: BTreeMap<ValidatorId, (Round, PauseRequest)>,
 }
 
 /// Returns the stream header of `block`, which is empty if it is malformed.
@@ -108,14 +109,18 @@ impl ReferenceOrder {
             committee.is_quorum(sum_stake(epoch, cleared))
         };
         let settled_rounds = self.cleared_rounds.iter().copied().filter(is_settled);
-        let saturated = self.pause_requests.iter().filter(|&(_, &(round, is_requested))| {
-            round + SATURATION_ROUNDS > self.leader_round && is_requested
-        });
-        let saturated_stake = sum_stake(epoch, saturated.map(|(&author, _)| author));
+        let [saturation_stake, outage_stake] = [PauseRequest::Saturation, PauseRequest::Outage]
+            .map(|cause| {
+                let recent = self.pause_requests.iter().filter(|&(_, &(round, request))| {
+                    round + SATURATION_ROUNDS > self.leader_round && request == cause
+                });
+                sum_stake(epoch, recent.map(|(&author, _)| author))
+            });
         Ok(ReferencePayload {
             fragments,
             settled_round: settled_rounds.fold(epoch.descriptor().first_round - 1, Round::max),
-            saturated_stake,
+            saturated_stake: saturation_stake + outage_stake,
+            outage_stake,
             cleared_rounds: self.cleared_rounds.clone(),
         })
     }
@@ -126,8 +131,8 @@ impl ReferenceOrder {
         *cleared_round = header.cleared_round.max(*cleared_round);
         if self.pause_requests.get(&author).is_none_or(|&(latest, _)| latest < round) {
             let own_header = split_payload(block.payload(), epoch.config());
-            let is_requested = own_header.is_some_and(|(own, _)| own.is_pause_requested);
-            self.pause_requests.insert(author, (round, is_requested));
+            let request = own_header.map_or(PauseRequest::None, |(own, _)| own.pause_request);
+            self.pause_requests.insert(author, (round, request));
         }
         if round + epoch.config().payload_lifetime_rounds >= self.leader_round {
             let entry = self.entries.entry((round, author)).or_default();

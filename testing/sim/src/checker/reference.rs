@@ -272,7 +272,7 @@ impl ReferenceLedger {
         let previous_round = self.last_commit.2;
         self.overload.start_commit(
             &self.epoch,
-            payload.saturated_stake,
+            (payload.saturated_stake, payload.outage_stake),
             previous_round,
             leader_round,
         );

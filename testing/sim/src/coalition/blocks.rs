@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use proofledger_consensus::{Block, BlockEnvelope, BlockRef};
-use proofledger_ledger::PayloadHeader;
+use proofledger_ledger::{PauseRequest, PayloadHeader};
 use proofledger_types::{
     Digest, Epoch, Round, SigningKey, Stake, ValidatorId, ValidatorIndex, Vote, encode,
 };
@@ -132,7 +132,9 @@ impl BlockFactory {
                 header.votes.push(vote);
             }
         }
-        header.is_pause_requested = self.headers.claims_overload();
+        if self.headers.claims_overload() {
+            header.pause_request = PauseRequest::Outage;
+        }
         let mut payload = header.encode(config);
         let (position, members) = ((round, author), self.keys.keys().copied());
         payload.extend(encode(

@@ -100,6 +100,7 @@ impl Model {
         if named.is_open && named.miss.provider == provider && *evidence == Evidence::Token(token) {
             let urgent_round = self.round + self.parameters.response_window_rounds / 2;
             let is_urgent = self.get_deadline(named).is_some_and(|round| round <= urgent_round);
+            self.pause.new_response_count += 1;
             self.pause.urgent_response_count += u64::from(is_urgent);
             self.challenges
                 .iter_mut()

@@ -16,15 +16,18 @@ pub struct ModelPause {
     pub saturated_rounds: u64,
     /// The leader round of the last commit in which more than 1/3 of stake requested a pause.
     reported_round: Option<Round>,
+    /// The rounds that requests and delayed evidence have paused, with the future ones.
+    paused_rounds: BTreeSet<Round>,
     /// The leader round of the last commit outside a pause, and the unanswered openings after it.
     unpaused: (Round, usize),
     /// The challenges that the limit on new openings has rejected.
     pub limited_count: usize,
 
-    /// These four describe the current commit.
+    /// These five describe the current commit.
     is_delayed: bool,
     previous_round: Round,
     pub new_proof_count: u64,
+    pub new_response_count: u64,
     pub urgent_response_count: u64,
 
     /// These four describe the open period.
@@ -43,7 +46,18 @@ pub struct ModelPause {
 
 impl ModelPause {
     fn is_paused(&self, round: Round) -> bool {
+        self.paused_rounds.contains(&round)
+    }
+
+    fn is_in_hold(&self, round: Round) -> bool {
         self.reported_round.is_some_and(|reported| round <= reported + HOLD_ROUNDS)
+    }
+
+    /// Pauses the first `count` unpaused rounds among the `max_count` after `round`, within the hold.
+    fn add_paused_rounds(&mut self, round: Round, count: u64, max_count: u64) {
+        let rounds = Round::iter(round + 1..=round + max_count);
+        let added = rounds.filter(|&round| self.is_in_hold(round) && !self.is_paused(round));
+        self.paused_rounds.extend(Vec::from_iter(added.take(count as usize)));
     }
 }
 
@@ -56,12 +70,16 @@ impl Model {
         let (pause, stake) = (&mut self.pause, streams.saturated_stake.0);
         if 3 * stake > TOTAL_STAKE {
             pause.reported_round = Some(self.round);
+            let round_count = self.round - previous_round;
+            let hold_count = if streams.is_outage { HOLD_ROUNDS } else { round_count };
+            let max_count = round_count + HOLD_ROUNDS;
+            pause.add_paused_rounds(previous_round, round_count + hold_count, max_count);
         }
         if stake >= pause.peak_request.1 || self.round > pause.peak_request.0 + 32 {
             pause.peak_request = (self.round, stake);
         }
         (pause.is_delayed, pause.previous_round) = (streams.is_delayed, previous_round);
-        (pause.new_proof_count, pause.urgent_response_count) = (0, 0);
+        (pause.new_proof_count, pause.new_response_count, pause.urgent_response_count) = (0, 0, 0);
         let (weight, previous_fraction) = (32 * pause.peak_request.1, pause.backlog_fraction);
         for round in Round::iter(previous_round + 1..=self.round) {
             if pause.is_paused(round) {
@@ -88,11 +106,14 @@ impl Model {
         if !self.pause.is_paused(self.round) {
             self.pause.unpaused = (self.round, self.list_opening_creators().len());
         }
+        let period_rounds = self.parameters.period_rounds;
+        let proofs_per_round = (self.list_owners().len() as u64).div_ceil(period_rounds).max(1);
         if self.pause.is_delayed {
+            let item_count = self.pause.new_proof_count + self.pause.new_response_count;
+            self.pause.add_paused_rounds(self.round, item_count / proofs_per_round, 10);
             self.pause.paid_rounds =
                 (self.pause.paid_rounds + self.pause.urgent_response_count).min(32);
         }
-        let period_rounds = self.parameters.period_rounds;
         if self.periods.last().unwrap().announcement.is_some()
             && let Some(end_round) = self.pause.reported_round.map(|round| round + HOLD_ROUNDS)
         {
@@ -103,13 +124,12 @@ impl Model {
             }
         }
         let has_delayed_proof = self.pause.is_delayed && self.pause.new_proof_count > 0;
-        let is_paused = self.pause.is_paused(self.round);
-        let is_late = has_delayed_proof && !is_paused && self.deadline_round < self.round + 10;
-        if has_delayed_proof && is_paused || is_late && !self.pause.has_late_proof {
+        let is_in_hold = self.pause.is_in_hold(self.round);
+        let is_late = has_delayed_proof && !is_in_hold && self.deadline_round < self.round + 10;
+        if has_delayed_proof && is_in_hold || is_late && !self.pause.has_late_proof {
             self.pause.has_late_proof |= is_late;
             (0..HOLD_ROUNDS).for_each(|_| self.add_round(self.round + HOLD_ROUNDS));
         }
-        let proofs_per_round = (self.list_owners().len() as u64).div_ceil(period_rounds);
         let draining_count =
             if self.pause.added_rounds > 0 { self.pause.new_proof_count } else { 0 };
         for _ in 0..draining_count {

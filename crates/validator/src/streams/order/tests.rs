@@ -282,17 +282,20 @@ fn saturated_stake_of_version_4_is_that_of_the_recent_blocks_that_report_a_queue
 fn only_a_recent_pause_request_counts_from_version_5_on() {
     let epoch = build_epoch_of_version(5, &[1, 1, 2, 2]);
     let mut harness = Harness { order: PayloadOrder::new(&epoch), epoch };
-    let steps = [((1, 2), true, 2), ((2, 0), false, 2), ((3, 0), true, 3), ((9, 3), false, 1)];
-    for (position, is_pause_requested, expected) in steps {
-        let header = proofledger_ledger::PayloadHeader { is_pause_requested, ..Default::default() };
-        let queue_delay = QueueDelay(if is_pause_requested { 0 } else { u8::MAX });
+    let steps = [
+        ((1, 2), PauseRequest::Saturation, (2, 0)),
+        ((2, 0), PauseRequest::None, (2, 0)),
+        ((3, 0), PauseRequest::Outage, (3, 1)),
+        ((9, 3), PauseRequest::None, (1, 1)),
+        ((11, 3), PauseRequest::None, (0, 0)),
+    ];
+    for (position, pause_request, expected) in steps {
+        let header = proofledger_ledger::PayloadHeader { pause_request, ..Default::default() };
+        let queue_delay = QueueDelay(if pause_request == PauseRequest::None { u8::MAX } else { 0 });
         let rest = encode(&StreamHeader { queue_delay, ..Default::default() });
         let block = build_block_with_header(&harness.epoch, position, &[], (header, &rest));
-        assert_eq!(
-            harness.apply_blocks(vec![block]).saturated_stake,
-            Stake(expected),
-            "{position:?}"
-        );
+        let payload = harness.apply_blocks(vec![block]);
+        assert_eq!((payload.saturated_stake.0, payload.outage_stake.0), expected, "{position:?}");
     }
 }
 

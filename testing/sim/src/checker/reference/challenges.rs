@@ -193,6 +193,7 @@ impl ReferenceLedger {
         let first = named.get_first();
         if evidence == build_evidence(self.epoch.parameters(), &statement) {
             if is_delayed && !is_answered {
+                self.overload.delayed_response_count += 1;
                 let window_rounds = self.epoch.parameters().response_window_rounds;
                 let deadline = named.get_deadline(&self.epoch, self.overload.saturated_rounds);
                 if deadline.is_some_and(|round| round <= self.last_commit.2 + window_rounds / 2) {

@@ -20,6 +20,10 @@ pub struct Overload {
     pub counted_proofs: Vec<bool>,
     /// The leader round of the last commit in which validators reported saturation.
     reported_round: Option<Round>,
+    /// The rounds after the last leader that are paused unless a report adds more.
+    earned_rounds: u64,
+    /// The responses of delayed fragments that the current commit has counted.
+    pub delayed_response_count: u64,
     /// The responses of delayed fragments that the current commit has counted with at most half a
     /// window left.
     pub urgent_response_count: u64,
@@ -41,7 +45,7 @@ impl Overload {
     pub fn start_commit(
         &mut self,
         epoch: &Epoch,
-        stake: Stake,
+        (stake, outage_stake): (Stake, Stake),
         previous_round: Round,
         leader_round: Round,
     ) {
@@ -51,9 +55,14 @@ impl Overload {
         if stake >= self.peak_report.1 || leader_round - self.peak_report.0 > 32 {
             self.peak_report = (leader_round, stake);
         }
-        for round in Round::iter(previous_round + 1..=leader_round) {
-            self.is_saturated =
-                self.reported_round.is_some_and(|reported| round <= reported + POSTPONEMENT_ROUNDS);
+        for _ in Round::iter(previous_round + 1..=leader_round) {
+            let is_reported = self.reported_round == Some(leader_round);
+            self.is_saturated = is_reported || self.earned_rounds > 0;
+            self.earned_rounds = match is_reported {
+                true if epoch.roster().exceeds_one_third(outage_stake) => POSTPONEMENT_ROUNDS,
+                true => POSTPONEMENT_ROUNDS.min(self.earned_rounds + 1),
+                false => self.earned_rounds.saturating_sub(1),
+            };
             if self.is_saturated {
                 self.saturated_rounds += 1;
             } else if self.paid_rounds > 0 {
@@ -61,6 +70,10 @@ impl Overload {
             }
             self.paid_rounds = self.paid_rounds.saturating_sub(1);
         }
+    }
+
+    fn is_in_hold(&self, round: Round) -> bool {
+        self.reported_round.is_some_and(|reported| round <= reported + POSTPONEMENT_ROUNDS)
     }
 
     /// Gives the open period its whole limit.
@@ -103,8 +116,17 @@ impl ReferenceLedger {
         self.counted_proof_count += proofs.len() as u64;
         let urgent_count = std::mem::take(&mut self.overload.urgent_response_count);
         self.overload.paid_rounds = (self.overload.paid_rounds + urgent_count).min(32);
+        let delayed_count = std::mem::take(&mut self.overload.delayed_response_count)
+            + proofs.iter().filter(|&&is_delayed| is_delayed).count() as u64;
+        let owed_count = self.iter_owed_slots().count() as u64;
+        let items_per_round = owed_count.div_ceil(self.epoch.parameters().period_rounds).max(1);
+        for _ in 0..delayed_count / items_per_round {
+            let count = self.overload.earned_rounds + 1;
+            if count <= 10 && self.overload.is_in_hold(self.last_commit.2 + count) {
+                self.overload.earned_rounds = count;
+            }
+        }
         if self.slots.iter().any(|slot| slot.owner.is_some() && !slot.is_proved) {
-            let owed_count = self.iter_owed_slots().count() as u64;
             self.extend_paused_period(&proofs, owed_count, previous_round);
         }
     }
@@ -123,7 +145,7 @@ impl ReferenceLedger {
             }
         }
         if proofs.contains(&true)
-            && (self.overload.is_saturated
+            && (self.overload.is_in_hold(leader_round)
                 || self.deadline_round < leader_round + 10
                     && !std::mem::replace(&mut self.overload.has_late_proof, true))
         {
