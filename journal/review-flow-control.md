@@ -40,7 +40,7 @@ Another model, which wrote none of these changes, restored the tests.
 
 It also read the two later commits.
 
-- **36e9154d** is stricter than what it replaced. Only `clients/lifecycle.rs` rotates keys or registers providers, and only under `has_lifecycle_operations`, so the exemption covers no other schedule.
+- **36e9154d** is stricter than what it replaced. Only `clients/lifecycle.rs` rotates keys, and only under `has_lifecycle_operations`, so the exemption covers no other schedule.
 - **baa5eea5** changes no test, and no safety rule: a request that is not sent delays only evaluation. A commit that blocks evaluation still goes to any peer. It does weaken one bound, as its entry says: a silent peer limits
   each other peer to 8 open requests for 60 s. Ten rounds a second then need a round trip below 0.8 s per honest peer, which is 1.6 s in a committee of four, for all commits but the oldest. That has no test.
 

@@ -3,7 +3,7 @@
 The one-machine row needs 32 cores, and ten times the market needs 11 for the load generator alone. Only five were free.
 
 **Method.** A preloaded library made `clock_gettime`, `epoll_wait`, `nanosleep` and futex timeouts run k times slower in every process of a benchmark. Five cores then act as 5k, with the real
-binaries, sockets, signatures and disk. The same library hid AVX-512 IFMA by trapping `cpuid`. It is 30 lines of C for one measurement, and is not in the repository.
+binaries, sockets, signatures and disk. The same library hid AVX-512 IFMA by trapping `cpuid`. `tools/slowed-clocks` has the library, without that trap, and a script that measures one window of a stampede.
 
 | It shows | It does not show |
 | --- | --- |
@@ -12,3 +12,5 @@ binaries, sockets, signatures and disk. The same library hid AVX-512 IFMA by tra
 | The verdicts | The cache misses of 32 real cores. Here 100 processes share five |
 
 So its latencies are lower bounds, and no target counts as met by them. The machine's other cores were busy throughout.
+
+**CPU times compare only within one run.** The same code took 0.43 and 0.52 core in two runs, with and without LTO, while builds on the other cores shared its caches. Counts of calls do not vary like that.

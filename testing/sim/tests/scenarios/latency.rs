@@ -159,3 +159,10 @@ fn batching_does_not_count_on_witnesses_that_forge_their_promises() {
     let streams = StreamStrategy { audiences, promisings, ..Default::default() };
     check_latency(&build_batched_schedule(vec![build_stream_attack(PAUSED, streams)]), [290, 335]);
 }
+
+/// They answer pings at once, and promise often enough not to count as silent.
+#[test]
+fn batching_costs_at_most_300_ms_if_the_needed_witnesses_promise_late() {
+    let disks = Fault::new(FaultKind::SlowDisk(Duration::from_millis(450)), PAUSED, Round(1));
+    check_latency(&build_batched_schedule(vec![disks]), [320, 243 + 300]);
+}
