@@ -10,7 +10,7 @@ use proofledger_client::{CertifiedEntries, Client, Pager, ServedEntry};
 use proofledger_types::{CertifiedCheckpoint, Checkpoint, LogEntry};
 use rand::seq::SliceRandom;
 
-use crate::connection::{Connection, SurveyTimeouts, warn_stale};
+use crate::connection::{Connection, open_connection, warn_stale};
 use crate::listing::{ListItem, ListOptions, ListWriter, PageItem, report_next_cursor};
 use crate::network::NetworkOptions;
 use crate::periods::PeriodOptions;
@@ -221,8 +221,7 @@ impl LogOptions {
         let mut was_stale = false;
         loop {
             let print_rows = async {
-                let connection =
-                    Connection::open(&client, network.validator, SurveyTimeouts::QUERY).await?;
+                let connection = open_connection(&client, network.validator).await?;
                 position.print_new_entries(listing, &connection, &mut writer).await?;
                 anyhow::Ok(connection.stale_reason)
             };

@@ -63,6 +63,9 @@ impl ErrorCode {
         if cause.is::<crate::certified_log::Fork>() {
             return Some(Self::Fork);
         }
+        if cause.is::<proofledger_query::Unavailable>() {
+            return Some(Self::Unavailable);
+        }
         if let Some(error) = cause.downcast_ref::<ClientError>() {
             return Some(match *error {
                 _ if error.is_not_found() => Self::NotFound,

@@ -19,7 +19,7 @@ pub use self::file::{create_document, read_document};
 use self::file::{read_operation, replace_operation};
 use self::proposals::describe_missing_validators;
 pub use self::proposals::{describe_committee, describe_parameters};
-use crate::connection::Connection;
+use crate::connection::{Connection, open_current_connection, wait_for_certified_commit};
 use crate::error::ErrorCode;
 use crate::network::{GenesisOption, NetworkOptions};
 use crate::output::{print_fields, print_json};
@@ -153,7 +153,7 @@ pub struct AuthorityState {
 
 impl AuthorityState {
     pub async fn fetch(client: &Client, network: &NetworkOptions) -> Result<Self> {
-        let connection = Connection::open_current(client, network.validator).await?;
+        let connection = open_current_connection(client, network.validator).await?;
         let fetch = async |client: Client| {
             Ok((client.get_authority().await?, client.get_status().await?.ledger.period))
         };
@@ -253,7 +253,7 @@ impl AuthorityState {
             Err(error) => return Err(error.into()),
         }
         // A validator that has not evaluated a rotation would refuse the next command's key.
-        Connection::wait_for_certified_commit(client).await;
+        wait_for_certified_commit(client).await;
         print_operation(client.chain(), &operation, is_json)?;
         print_diagnostic!("The operation is applied.");
         Ok(())

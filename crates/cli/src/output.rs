@@ -3,8 +3,8 @@
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
+pub use proofledger_query::format_duration;
 use serde::Serialize;
 
 /// What a shell reports for a process that SIGPIPE ended.
@@ -73,12 +73,4 @@ pub fn format_path_field(path: &Path) -> String {
 pub fn print_fields(fields: &[(&str, String)]) -> anyhow::Result<()> {
     let width = fields.iter().map(|(label, _)| label.len()).max().unwrap_or(0);
     Ok(fields.iter().try_for_each(|(label, value)| print_line!("{label:width$}  {value}"))?)
-}
-
-/// Formats `duration`, rounded down to seconds.
-pub fn format_duration(duration: Duration) -> String {
-    match duration.as_secs() {
-        seconds @ ..120 => format!("{seconds} s"),
-        seconds => format!("{} min {} s", seconds / 60, seconds % 60),
-    }
 }

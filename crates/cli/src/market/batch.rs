@@ -12,7 +12,7 @@ use proofledger_types::{MarketOperation, SubmissionBody};
 
 use super::journal::{PlannedOperation, Run};
 use super::session::{OPERATIONS_PER_BATCH, Session};
-use crate::connection::Connection;
+use crate::connection::open_current_connection;
 use crate::error::ErrorCode;
 
 const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
@@ -194,7 +194,7 @@ impl Session {
         }
         self.record_results(&results);
         self.journal.write_state()?;
-        self.connection = Connection::open_current(&self.connection.client, None).await?;
+        self.connection = open_current_connection(&self.connection.client, None).await?;
         Ok(results)
     }
 

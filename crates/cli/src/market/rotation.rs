@@ -7,7 +7,7 @@ use proofledger_types::{KeyRotation, MarketOperation};
 use serde_json::json;
 
 use super::MarketArguments;
-use crate::connection::Connection;
+use crate::connection::wait_for_certified_commit;
 use crate::key_rotation::fetch_current_key;
 use crate::operation::read_document;
 
@@ -37,7 +37,7 @@ impl MarketArguments {
             session.apply_operation(MarketOperation::RotateKey(Box::new(rotation))).await?;
         }
         // Until then, validators that are behind refuse the new key.
-        Connection::wait_for_certified_commit(&client).await;
+        wait_for_certified_commit(&client).await;
         let text = if self.json {
             format!(
                 "{:#}",

@@ -21,7 +21,7 @@ use super::refunds::{find_refunded_rows, wait_for_committed_refunds};
 use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
-use crate::connection::Connection;
+use crate::connection::{Connection, open_current_connection};
 use crate::output::is_pipe_closed;
 
 /// A batch fits one request, which a validator orders as a whole. Each waits for its commit.
@@ -59,7 +59,7 @@ impl MarketArguments {
         let directory =
             self.journal_directory.clone().unwrap_or_else(|| get_default_directory(&self.key));
         let journal = Journal::open(&directory, client.chain().id())?;
-        let connection = Connection::open_current(&client, self.network.validator).await;
+        let connection = open_current_connection(&client, self.network.validator).await;
         let connection = connection.context(match journal.state.batch.is_empty() {
             true => "nothing was applied",
             false => "nothing was sent, and the result of the previous command is still unknown",

@@ -12,7 +12,7 @@ use rand::seq::IteratorRandom;
 use serde_json::json;
 
 use super::operations::{Signer, SignerOptions};
-use crate::connection::Connection;
+use crate::connection::open_current_connection;
 use crate::output::{format_duration, print_json};
 
 /// Announce a stop, and wait until the daemon can be stopped without a slash
@@ -67,7 +67,7 @@ impl MaintenanceArguments {
         let deadline_round = checkpoint.get_deadline_round(&parameters) + period_rounds;
         // The daemon gets the last quarter of the next period for its proofs.
         let return_round = end_round.min(deadline_round - period_rounds / 4);
-        let connection = Connection::open_current(&signer.connection.client, None).await?;
+        let connection = open_current_connection(&signer.connection.client, None).await?;
         let round = connection.fetch_status().await?.ledger.commit_round;
         ensure!(
             round < return_round,

@@ -13,7 +13,7 @@ use proofledger_types::{
 };
 use serde_json::json;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, open_current_connection};
 use crate::error::ErrorCode;
 use crate::output::{print_fields, print_json};
 use crate::query::QueryOptions;
@@ -104,7 +104,7 @@ async fn fetch_account(
     client: &Client,
     provider: ProviderId,
 ) -> Result<(Connection, ProviderAccount)> {
-    let connection = Connection::open_current(client, None).await?;
+    let connection = open_current_connection(client, None).await?;
     let get_facts = |it: &ProviderAccount| {
         (it.public_key, it.lifecycle, it.next_sequence, it.period, it.owed_count)
     };

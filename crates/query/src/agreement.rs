@@ -5,16 +5,15 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::{StakeTally, ValidatorId};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Connection;
 use super::survey::{compute_poll_delay, fetch_status};
 use super::transfers::Transfers;
-use crate::error::ErrorCode;
+use super::{Connection, Unavailable};
 
 /// Validators whose answers differ are asked again for this long.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -47,9 +46,9 @@ impl Connection {
     ) -> Result<T> {
         match self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await {
             Agreement::Reached(answer) => Ok(answer),
-            Agreement::Failed(answer) => answer.and(Err(ErrorCode::Unavailable.attach_to(
-                anyhow!("validators with more than 1/3 of stake do not give the same answer"),
-            ))),
+            Agreement::Failed(answer) => answer.and(Err(anyhow!(Unavailable(
+                "validators with more than 1/3 of stake do not give the same answer".into()
+            )))),
         }
     }
 
@@ -72,9 +71,9 @@ impl Connection {
             Agreement::Reached(answer) => Ok(answer),
             Agreement::Failed(answer) => answer.inspect(|_| {
                 if !self.has_warned.swap(true, Relaxed) {
-                    print_diagnostic!(
-                        "warning: the answer is one validator's claim, because validators with \
-                         more than 1/3 of stake did not give the same one"
+                    (self.report_warning)(
+                        "the answer is one validator's claim, because validators with \
+                         more than 1/3 of stake did not give the same one",
                     );
                 }
             }),
@@ -173,10 +172,9 @@ impl Connection {
         let started_at = Instant::now();
         while !self.lock_statuses().get(&validator).is_some_and(|last| self.barrier.is_passed(last))
         {
-            ensure_coded!(
+            ensure!(
                 started_at.elapsed() < AGREEMENT_TIMEOUT,
-                Unavailable,
-                "validator {validator} is behind the others"
+                Unavailable(format!("validator {validator} is behind the others"))
             );
             let status = fetch_status(&self.client, validator).await?;
             let is_passed = self.barrier.is_passed(&status);

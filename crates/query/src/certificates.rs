@@ -9,7 +9,7 @@ use proofledger_types::api::LedgerStatus;
 use proofledger_types::{Checkpoint, CheckpointIndex};
 use tokio::time::Instant;
 
-use super::{Connection, SurveyTimeouts, compute_poll_delay};
+use super::{Connection, compute_poll_delay};
 
 /// After this long plus four checkpoint intervals without a current certificate, the status is stale.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,12 +54,5 @@ impl Connection {
         self.stale_reason =
             Some(format!("round {commit_round} of period {period} has no certificate yet"));
         Ok(CheckpointIndex(0))
-    }
-
-    /// Waits for a while until a quorum has evaluated all that is committed now.
-    pub async fn wait_for_certified_commit(client: &Client) {
-        if let Ok(mut connection) = Self::open(client, None, SurveyTimeouts::QUERY).await {
-            _ = connection.wait_for_certificate().await;
-        }
     }
 }
