@@ -5,7 +5,7 @@ A model that wrote none of the code read the tests and checkers that changed bet
 
 ## Findings
 
-1. **A false `Confirmed`** for a session that has only its new key. It is [open](bugs/sdk/new-key-under-index-0.md), with an expected failure.
+1. **A false `Confirmed`** for a session that has only its new key. It was [fixed later](bugs/sdk/new-key-under-index-0.md).
 2. **Two rejections that the API called final are not.** The simulator found that a lagging validator answers `unknown_signer` to an operation that then takes effect, and the checker was exempted instead of the answer changed. `invalid_signature` for a new key is alike.
    The API's manual and the known issues now say so. There is no expected failure. For operations the fix is a case in `may_take_effect`.
 3. **`many_sessions_at_ten_times_the_link_capacity_miss_nothing` failed** at ffe9a6a0 with seed 1: a validator stays `CatchingUp`. The test is unchanged, and we did not trace it.

@@ -12,6 +12,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Queries of the history hung on a frozen disk](api/history-query-hangs.md)
 - [A validator that lagged by seconds was `ready`](api/lagging-validator-is-ready.md)
 - [A newline before the HTTP/2 preface disabled the memory limits](api/newline-before-preface.md)
+- [A validator that lags behind a key gives a final rejection](api/premature-key-rejection.md)
 - [A ready validator denied verdicts that it had skipped](api/ready-before-history-is-stored.md)
 - [The mempool dropped a timely response as a copy](api/response-dropped-as-copy.md)
 - [SIGTERM cut open requests, and ended streams without an error](api/shutdown-cuts-requests.md)
@@ -203,7 +204,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Invented challenges in one stream starved the true responses](sdk/invented-challenges.md)
 - [The SDK missed a challenge in a window of 2 s](sdk/late-fallback-in-a-short-window.md)
 - [A crash suspended an author for hours, and a short timeout delayed its retries](sdk/long-suspension-and-retry-lead.md)
-- [A session with only the new key accepts a receipt under index 0 (open)](sdk/new-key-under-index-0.md)
+- [A session with only the new key accepts a receipt under index 0](sdk/new-key-under-index-0.md)
 - [A refused acceptance or a shed challenge could still count](sdk/refused-item-counts-later.md)
 - [A challenge with a final rejection was filed](sdk/rejected-challenge-filed.md)
 - [A market operation was reported as rejected, and a later period allowed it](sdk/rejected-operation-valid-in-later-period.md)

@@ -13,7 +13,7 @@ use crate::local_delay::await_answer;
 use crate::policy::{Context, Delivery, Route, Targets};
 use crate::response_limits::MAX_DOCUMENT_BYTES;
 use crate::submit_outcomes::{
-    GroupOutcomes, ItemOutcome, Trust, is_accepted, is_final, is_undecided,
+    GroupOutcomes, ItemOutcome, Trust, is_accepted, is_decisive, is_final, is_undecided,
 };
 use crate::submit_queue::{Group, Outgoing, Reply, to_rejection};
 use crate::{Client, ClientError};
@@ -129,7 +129,7 @@ impl Call<'_> {
         };
         self.delivery.record_result(validator, result);
         self.schedule_retry(context, result);
-        self.rejection_count += usize::from(is_final(result));
+        self.rejection_count += usize::from(is_decisive(result));
         if is_accepted(result) && !self.timed_out.contains(&validator) {
             // One that still reports `ready` may order nothing, such as an equivocator.
             for silent in
@@ -218,8 +218,8 @@ impl Call<'_> {
 impl Client {
     /// Returns one outcome per item, in order. Concurrent calls share requests, and a large call
     /// is split. An item is retried until a validator accepts it, more than 1/3 of stake gives the
-    /// same final rejection (more than 2/3 for `unknown_signer` and `unknown_slot`), or
-    /// `retry_timeout` passes. The call fails only if a submission got no result at all. After a
+    /// same final rejection (more than 2/3 for `unknown_signer` and `unknown_slot`), more than
+    /// 2/3 answers `unknown_key`, which is not final, or `retry_timeout` passes. The call fails only if a submission got no result at all. After a
     /// failure or `undecided`, the submission may still be committed.
     ///
     /// Up to 2,048 consecutive market operations stay in order in one request, and their result

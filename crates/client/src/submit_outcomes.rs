@@ -29,6 +29,12 @@ pub(crate) fn is_final(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { reason } if reason.is_retryable())
 }
 
+/// Returns whether a call ends once enough stake has given `result`. A wrong key must be reported
+/// at once, although a rotation can still make it the right one.
+pub(crate) fn is_decisive(result: ItemResult) -> bool {
+    is_final(result) || result == ItemResult::Rejected { reason: Rejection::UnknownKey }
+}
+
 pub(crate) fn is_accepted(result: ItemResult) -> bool {
     !matches!(result, ItemResult::Rejected { .. })
 }
@@ -76,7 +82,7 @@ impl GroupOutcomes {
                 self.answers.iter().filter(|(_, other)| other.results[index] == result);
             let stake = supporters.map(|(&supporter, _)| committee.get_stake(supporter)).sum();
             let is_settled = (trust == Trust::AnyValidator && is_accepted(result))
-                || (is_final(result) && is_conclusive(committee, result, stake));
+                || (is_decisive(result) && is_conclusive(committee, result, stake));
             let receipt = answer.receipt.clone().filter(|_| result == ItemResult::Receipted);
             let item = (ItemOutcome { validator, result, receipt }, is_settled);
             match self.items.get_mut(index) {

@@ -16,6 +16,8 @@ pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline
         (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
             request.expiry_round > period_deadline
         }
+        // The market can register the provider before the operation expires.
+        (_, UnknownSigner) => body.is_operation(),
         // A deposit, or the withdrawal of another accepted offer, can follow in the same period.
         (_, InsufficientCollateral) => true,
         // A later version can have the kind, and may have started at other validators.

@@ -95,8 +95,9 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let Some(digest) = operation.operation.get_approving_committee() else { return Ok(()) };
         let has_quorum = self.epoch.roster().is_quorum(self.epoch.sum_approving_stake(operation));
-        let is_current = digest == self.epoch.epoch_identity().committee_digest;
-        require(is_current && has_quorum, Rejection::MissingApproval)
+        // The approving committee can be one that takes over later.
+        require(digest == self.epoch.epoch_identity().committee_digest, Rejection::UnknownKey)?;
+        require(has_quorum, Rejection::MissingApproval)
     }
 
     /// Checks `action` if it changes a proposal.

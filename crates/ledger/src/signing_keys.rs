@@ -49,7 +49,7 @@ impl Ledger {
             KeyOwner::Account(Account::Provider(id)) => market.get_provider(id)?.public_key,
             KeyOwner::Account(Account::Customer(id)) => market.get_customer(id)?.public_key,
         };
-        Some(ListedKey { public_key, key_index, activated_round: Round(0) })
+        Some(ListedKey::from_registered(public_key))
     }
 
     /// Returns the last key of `owner`, unless that is not registered.

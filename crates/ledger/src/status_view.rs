@@ -147,7 +147,10 @@ fn encode_status(ledger: &Ledger, provider: ProviderId, bytes: &mut Vec<u8>) -> 
         hash_owed_slots(&account.owed_slots.iter().map(describe_slot).collect::<Vec<_>>())
     });
     let is_heartbeat_required = ledger.heartbeat_samples().contains(provider);
-    let extension = StatusExtension { is_heartbeat_required };
+    let has_keys = ledger.epoch.config().has_lifecycle_operations;
+    let record = has_keys.then(|| market.get_provider(provider)).flatten();
+    let registered_key = record.map(|record| record.public_key);
+    let extension = StatusExtension { registered_key, is_heartbeat_required };
     let (lifecycle, offers) = (ledger.get_lifecycle(provider), ledger.summarize_offers(provider));
     ProviderStatus::write_prefix(&lifecycle, extension, offers.as_ref(), bytes)?;
     let owed_count = account.owed_slots.len() as u32;

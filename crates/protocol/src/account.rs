@@ -57,6 +57,12 @@ pub struct ListedKey {
     pub activated_round: Round,
 }
 
+impl ListedKey {
+    pub fn from_registered(public_key: PublicKey) -> Self {
+        Self { public_key, key_index: 0, activated_round: Round(0) }
+    }
+}
+
 /// An account's request to append `public_key` to its keys. The market submits it.
 #[apply(wire_type)]
 #[serde(deny_unknown_fields)]

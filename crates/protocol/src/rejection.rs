@@ -15,7 +15,7 @@ pub enum Rejection {
     Undecided,
     #[error("the provider or customer is not registered")]
     UnknownSigner,
-    #[error("the signature is not valid for this signer and chain")]
+    #[error("a signature inside the submission is not valid, or a required one is absent")]
     InvalidSignature,
     #[error("the submission has no proofs, or more than the limit")]
     InvalidProofCount,
@@ -101,6 +101,9 @@ pub enum Rejection {
         "url must start with http:// or https://, and have at most 300 visible ASCII characters"
     )]
     InvalidUrl,
+    /// The validator cannot tell a wrong key from one that a later commit registers or rotates in.
+    #[error("the signature is not valid for the signer's current key and this chain")]
+    UnknownKey,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]
@@ -124,6 +127,7 @@ impl Rejection {
                 | InGrace
                 | TooManyOperations
                 | ProviderInMaintenance
+                | UnknownKey
                 | Unknown
         )
     }

@@ -8,8 +8,8 @@ use macro_rules_attribute::apply;
 use crate::encoding::read_non_default;
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
-    Amount, Bitmap, ChallengeId, Checkpoint, Digest, OfferSummary, OpenChallenge, ProviderId,
-    ProviderLifecycle, SlotContent, SlotId, VerificationError,
+    Amount, Bitmap, ChallengeId, Checkpoint, Digest, ListedKey, OfferSummary, OpenChallenge,
+    ProviderId, ProviderLifecycle, PublicKey, SlotContent, SlotId, VerificationError,
 };
 
 /// A slot for which a provider owes a proof in the open period.
@@ -43,6 +43,9 @@ pub struct ProviderStatus {
     /// Present while the provider has an offer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub offers: Option<OfferSummary>,
+    /// The key with index 0. It is absent before protocol version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub registered_key: Option<PublicKey>,
     /// The provider is in the heartbeat sample of this period or the previous one. It is false
     /// before protocol version 5.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -55,6 +58,7 @@ pub struct ProviderStatus {
 /// The fields of a status that exist from protocol version 5 on.
 #[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct StatusExtension {
+    pub registered_key: Option<PublicKey>,
     pub is_heartbeat_required: bool,
 }
 
@@ -86,7 +90,8 @@ impl BorshSerialize for ProviderStatus {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { provider, collateral, owed_count, owed_digest, proved, open_challenges, .. } =
             self;
-        let extension = StatusExtension { is_heartbeat_required: self.is_heartbeat_required };
+        let Self { registered_key, is_heartbeat_required, .. } = *self;
+        let extension = StatusExtension { registered_key, is_heartbeat_required };
         Self::write_prefix(&self.lifecycle, extension, self.offers.as_ref(), writer)?;
         (provider, collateral, owed_count, owed_digest, proved, open_challenges).serialize(writer)
     }
@@ -112,7 +117,7 @@ impl BorshDeserialize for ProviderStatus {
         if provider >= Self::LIFECYCLE_MARKER {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "provider is a reserved value"));
         }
-        let StatusExtension { is_heartbeat_required } = extension;
+        let StatusExtension { registered_key, is_heartbeat_required } = extension;
         let (collateral, owed_count, owed_digest, proved, open_challenges) =
             BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self {
@@ -123,6 +128,7 @@ impl BorshDeserialize for ProviderStatus {
             proved,
             open_challenges,
             offers,
+            registered_key,
             is_heartbeat_required,
             lifecycle,
         })
@@ -130,6 +136,11 @@ impl BorshDeserialize for ProviderStatus {
 }
 
 impl ProviderStatus {
+    /// Returns the provider's last key. A status from before protocol version 5 states none.
+    pub fn get_current_key(&self) -> Option<ListedKey> {
+        self.lifecycle.rotated_key.or(self.registered_key.map(ListedKey::from_registered))
+    }
+
     /// Returns whether the status, which is that of `checkpoint`, would list `challenge` if that
     /// started an unanswered opening.
     pub fn covers_challenge(&self, checkpoint: &Checkpoint, challenge: ChallengeId) -> bool {

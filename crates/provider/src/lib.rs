@@ -205,11 +205,7 @@ pub async fn run_agent(
         () = prepare_slots => Ok(()),
         () = close_session(&session, shutdown) => Ok(()),
         result = hold_lock => result,
-        () = observer.wait_for_key_rejection() => Err(anyhow!(
-            "the validators reject the signatures of key {public_key}; \
-             check that the key file belongs to provider {provider}, and has not been rotated"
-        )),
-        registered_key = wait_for_other_key(client, provider, public_key, next_public_key) => Err(anyhow!(
+        registered_key = wait_for_other_key(client, &observer, provider, public_key, next_public_key) => Err(anyhow!(
             "provider {provider} has key {registered_key}, not {public_key}; \
              check that the key file belongs to provider {provider}, and has not been rotated"
         )),
@@ -262,9 +258,10 @@ async fn check_slot_directories(scheduler: &Arc<Scheduler>, directories: &[PathB
 }
 
 /// Completes if more than 1/3 of stake reports a key for `provider` that is neither `own_key` nor,
-/// after a rotation, `next_key`. A provider that owes no slot sends no proof, whose rejection would show that.
+/// after a rotation, `next_key`. A status can predate a rotation, so a mismatch there only repeats this check.
 async fn wait_for_other_key(
     client: &Client,
+    observer: &Observer,
     provider: ProviderId,
     own_key: PublicKey,
     next_key: Option<PublicKey>,
@@ -282,7 +279,7 @@ async fn wait_for_other_key(
             result => result.map(|account| account.get_current_key()),
         };
         match result {
-            Ok(key) if is_own(key) => return std::future::pending().await,
+            Ok(key) if is_own(key) => observer.wait_for_key_mismatch().await,
             Ok(key) => return key.public_key,
             Err(_) => tokio::time::sleep(backoff.take_delay()).await,
         }

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use proofledger_client::{SessionEvent, SessionObserver};
-use proofledger_types::api::Rejection;
 use proofledger_types::{
     CertifiedSubmission, Obligation, OwedSlot, Period, ProviderId, Receipt, Signature,
 };
@@ -41,7 +40,7 @@ pub struct Observer {
     recent_receipts: Mutex<VecDeque<Signature>>,
     evidence_log_limit: LogLimit,
     verdict_log_limit: LogLimit,
-    key_rejected: Notify,
+    key_mismatch: Notify,
 }
 
 impl Observer {
@@ -55,13 +54,13 @@ impl Observer {
             recent_receipts: Mutex::default(),
             evidence_log_limit: LogLimit::default(),
             verdict_log_limit: LogLimit::default(),
-            key_rejected: Notify::new(),
+            key_mismatch: Notify::new(),
         }
     }
 
-    /// Completes when more than 1/3 of stake has refused a signature.
-    pub async fn wait_for_key_rejection(&self) {
-        self.key_rejected.notified().await;
+    /// Completes when a certified status has shown a key that the session lacks.
+    pub async fn wait_for_key_mismatch(&self) {
+        self.key_mismatch.notified().await;
     }
 
     pub fn close_receipt_queues(&self) {
@@ -167,12 +166,7 @@ impl SessionObserver for Observer {
                     error!("{obligation} is certified as missing; see `proofledger explain`");
                 }
             }
-            SessionEvent::Rejected {
-                reason: Rejection::InvalidSignature | Rejection::UnauthorizedKey,
-                ..
-            } => {
-                self.key_rejected.notify_one();
-            }
+            SessionEvent::KeyMismatch { .. } => self.key_mismatch.notify_one(),
             SessionEvent::Rejected { obligation, reason } => {
                 self.metrics.rejected_obligations.inc();
                 if self.verdict_log_limit.admit_line(&obligation.to_string()) {

@@ -42,7 +42,8 @@ struct Inspection<'a> {
     body: &'a SubmissionBody,
     signature: Option<Signature>,
     key_index: KeyIndex,
-    /// The key that the one at `key_index` has replaced, if a client sent the submission.
+    /// The key that the one at `key_index` has replaced, if a client sent the submission. It is `None`
+    /// for evidence, which still counts under that key through a validator that lags.
     replaced_key: Option<PublicKey>,
     /// The key that must verify `signature`, or why the whole submission is rejected.
     signer_key: Result<Option<PublicKey>, Rejection>,
@@ -170,7 +171,7 @@ impl Admission {
                         ItemCheck::Decided(ItemResult::Rejected { reason }) => {
                             body.is_operation() && reason.uses_sequence()
                         }
-                        ItemCheck::Decided(result) => result != ItemResult::Receipted,
+                        ItemCheck::Decided(_) => true,
                         ItemCheck::Admissible { .. } => false,
                     },
                     // No later version lifts these.
@@ -323,7 +324,7 @@ impl Admission {
                     inspection.signer_key =
                         Err(match inspection.replaced_key.is_some_and(is_signed_by) {
                             true => Rejection::UnauthorizedKey,
-                            false => Rejection::InvalidSignature,
+                            false => Rejection::UnknownKey,
                         });
                 }
             }
@@ -353,7 +354,8 @@ impl<'a> Inspection<'a> {
         let client = body.get_key_owner().filter(|_| stated_index.is_none());
         let current_index = client.map(|owner| ledger.get_current_key_index(owner));
         let key_index = stated_index.or(current_index).unwrap_or_default();
-        let replaced = client.zip(key_index.checked_sub(1));
+        let replaced =
+            client.zip(key_index.checked_sub(1)).filter(|_| body.get_obligation(0).is_none());
         Self {
             body,
             signature,
@@ -389,8 +391,11 @@ fn withhold_rejection(
         ItemCheck::Decided(ItemResult::Rejected { reason })
             if may_take_effect(body, reason, period_deadline) =>
         {
-            let is_shed = reason == Rejection::LimitExceeded && !is_pending;
-            reject(if is_shed { Rejection::Overloaded } else { Rejection::Undecided })
+            reject(match reason {
+                Rejection::LimitExceeded if !is_pending => Rejection::Overloaded,
+                Rejection::UnknownSigner if body.is_operation() => Rejection::UnknownKey,
+                _ => Rejection::Undecided,
+            })
         }
         _ => check,
     }

@@ -1,4 +1,4 @@
-# A session with only the new key accepts a receipt under index 0 (open)
+# A session with only the new key accepts a receipt under index 0
 
 **Found by** a model that [read the changes](../../review-flow-control.md) on which receipts rest. The existing test gave every session both keys.
 
@@ -9,11 +9,9 @@ The ledger ignores it, and the witnesses drop it as forged.
 **Effect.** A false `Confirmed`, and a stored receipt that guarantees nothing. Only `merkle` and `token` evidence is signed. The session sends it again once a status shows it open 48 rounds later,
 so a slash also needs a deadline or a stop within that time.
 
-**Fixes, not built.** It was found minutes before the release's last change to the product.
-
-| Option | Cost |
+| Option | Result |
 | --- | --- |
-| Every status holds its current key | 32 bytes per status, and a change of the format. It removes the assumption |
+| **Every status states the registered key** | Chosen. It adds 38 bytes to a status of about 60, and removes the assumption. It also protects a session that was given a wrong key file |
 | Signed evidence is covered only after the start's walk has dated the status | A later first confirmation. A key whose rotation is committed but not certified still passes |
 
-**Test.** `known_issue_session_with_only_the_new_key_accepts_a_receipt_under_index_0` is an expected failure.
+**Test.** `session_with_only_the_new_key_accepts_no_receipt_under_index_0` failed before the fix.

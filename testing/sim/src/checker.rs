@@ -61,7 +61,7 @@ pub struct Checker<'a> {
     valid_certificates: BTreeSet<Vec<u8>>,
     penalties: PenaltyChecker,
     /// The items that an honest validator has rejected for a final reason, with the last commit by then.
-    rejected_items: BTreeMap<ItemKey, (Rejection, CommitIndex)>,
+    rejected_items: BTreeMap<(ItemKey, Option<Digest>), (Rejection, CommitIndex)>,
     /// The round of the last leader that any validator has committed.
     pub leader_round: Round,
     pub order: ReferenceOrder,

@@ -34,6 +34,9 @@ class ItemResult(Struct):
             "expiry_too_far",
             "future_sequence",
             "in_grace",
+            "provider_in_maintenance",
+            "too_many_operations",
+            "unknown_key",
         }
 
 

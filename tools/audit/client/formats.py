@@ -603,13 +603,18 @@ class ProviderStatus(Struct):
     proved: Hex
     open_challenges: list[OpenChallenge]
     offers: OfferSummary | None = None
+    registered_key: Hex | None = None
     is_heartbeat_required: bool = False
     lifecycle: ProviderLifecycle | None = None
 
     def encode(self) -> bytes:
+        key = self.registered_key
+        extension = encode_option(bytes.fromhex(key) if key else None) + pack(
+            "?", self.is_heartbeat_required
+        )
         return (
             (b"\xfd\xff\xff\xff" + self.lifecycle.encode() if self.lifecycle else b"")
-            + (b"\xfe\xff\xff\xff\1" if self.is_heartbeat_required else b"")
+            + (b"\xfe\xff\xff\xff" + extension if any(extension) else b"")
             + (b"\xff" * 4 + self.offers.encode() if self.offers else b"")
             + pack("<IQI", self.provider, self.collateral, self.owed_count)
             + bytes.fromhex(self.owed_digest)

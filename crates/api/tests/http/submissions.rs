@@ -150,7 +150,7 @@ async fn a_large_request_is_receipted_except_for_an_invalid_signature() {
     submissions[1500].signature = submissions[0].signature;
     let response = node.submit_with_outcome(submissions, build_certified_outcome()).await;
     let mut expected = [ItemResult::Receipted; 2000];
-    expected[1500] = build_rejection(Rejection::InvalidSignature);
+    expected[1500] = build_rejection(Rejection::UnknownKey);
     assert_eq!(response.results, expected);
 }
 
@@ -219,7 +219,7 @@ async fn shedding_refuses_only_new_challenges_beyond_the_allowance_and_does_not_
     ];
     let expected = [
         build_rejection(Rejection::Overloaded),
-        build_rejection(Rejection::InvalidSignature),
+        build_rejection(Rejection::UnknownKey),
         ItemResult::Filed { challenge: ChallengeId(0) },
         ItemResult::Receipted,
     ];

@@ -320,7 +320,9 @@ impl SessionObserver for SessionHandler {
                 recorder.record_outcome(obligation, ObligationFlags::TOO_LATE, now);
             }
             // A valid submission that is rejected stays unanswered.
-            SessionEvent::Rejected { .. } | SessionEvent::EvidenceFailed { .. } => {}
+            SessionEvent::Rejected { .. }
+            | SessionEvent::KeyMismatch { .. }
+            | SessionEvent::EvidenceFailed { .. } => {}
         }
     }
 }

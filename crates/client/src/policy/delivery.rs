@@ -21,9 +21,9 @@ enum AttemptState {
 /// does not know yet needs a quorum, which includes an honest signer of every certificate.
 pub fn is_conclusive(committee: &Roster, result: ItemResult, stake: Stake) -> bool {
     match result {
-        ItemResult::Rejected { reason: Rejection::UnknownSigner | Rejection::UnknownSlot } => {
-            committee.is_quorum(stake)
-        }
+        ItemResult::Rejected {
+            reason: Rejection::UnknownSigner | Rejection::UnknownSlot | Rejection::UnknownKey,
+        } => committee.is_quorum(stake),
         _ => committee.exceeds_one_third(stake),
     }
 }
@@ -100,6 +100,11 @@ impl Delivery {
         self.failure_count += match result {
             ItemResult::Rejected { reason: Rejection::NotReady }
                 if !self.is_network_failing(view) =>
+            {
+                return Duration::ZERO;
+            }
+            ItemResult::Rejected { reason: Rejection::UnknownKey }
+                if self.attempts.len() < view.committee().size() =>
             {
                 return Duration::ZERO;
             }

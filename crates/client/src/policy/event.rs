@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_types::api::Rejection;
 use proofledger_types::{
-    Amount, ChallengeId, Obligation, Opening, OwedSlot, Period, Receipt, Round, SlotId,
+    Amount, ChallengeId, ListedKey, Obligation, Opening, OwedSlot, Period, Receipt, Round, SlotId,
 };
 
 #[derive(Clone, Debug)]
@@ -29,6 +29,9 @@ pub enum SessionEvent {
     /// Final: more than 1/3 of stake rejected it, or a certificate shows that it is not owed. The
     /// reason `overloaded` means that `submit_proofs` had no room for it, and may be called again.
     Rejected { obligation: Obligation, reason: Rejection },
+    /// A certified status shows `current_key`, which is neither `key` nor `next_key` of the session.
+    /// Each further status repeats it. The session keeps sending, because a rotation can be under way.
+    KeyMismatch { current_key: ListedKey },
     /// The evidence source failed. The session retries until the deadline.
     EvidenceFailed { obligation: Obligation, slot: SlotId, message: String },
 }

@@ -150,7 +150,7 @@ impl Driver {
         self.state.lock().0.retain_attempt(attempt)
     }
 
-    fn report_event(&self, event: SessionEvent) {
+    pub(super) fn report_event(&self, event: SessionEvent) {
         self.config.observer.handle_event(self.config.provider, event);
     }
 

@@ -13,19 +13,15 @@ use proofledger_types::{
 };
 
 use super::{Driver, SessionConfig};
+use crate::SessionEvent;
 use crate::policy::{Answer, Attempt, Batch, CheckpointPosition};
 use crate::submit_queue::Outgoing;
 
 pub(super) struct SessionKeys {
     key: SigningKey,
     next_key: Option<SigningKey>,
-    /// The `rotated_key` of the newest certified status.
+    /// The current key of the newest certified status.
     certified: Mutex<(CheckpointPosition, Option<ListedKey>)>,
-}
-
-fn is_key_refusal(result: &ItemResult) -> bool {
-    use Rejection::{InvalidSignature, UnauthorizedKey};
-    matches!(result, ItemResult::Rejected { reason: InvalidSignature | UnauthorizedKey })
 }
 
 impl SessionKeys {
@@ -37,14 +33,12 @@ impl SessionKeys {
         std::iter::once(&self.key).chain(&self.next_key)
     }
 
-    /// Returns the session's key that a certificate shows as the result of a rotation.
-    fn find_rotated_key(&self) -> Option<&SigningKey> {
-        let rotated = self.certified.lock().1?;
-        self.iter_keys().find(|key| key.public_key() == rotated.public_key)
+    fn find_key(&self, listed: ListedKey) -> Option<&SigningKey> {
+        self.iter_keys().find(|key| key.public_key() == listed.public_key)
     }
 
     pub fn get_signing_key(&self) -> &SigningKey {
-        self.find_rotated_key().unwrap_or(&self.key)
+        self.certified.lock().1.and_then(|listed| self.find_key(listed)).unwrap_or(&self.key)
     }
 
     /// Returns whether the ledger and every witness accept the signature of `certified`. Its author
@@ -59,17 +53,17 @@ impl SessionKeys {
             let signed = SignedMessage { public_key, message: &encode(body), signature };
             chain.identity().verify_signature(Domain::Submission, &signed)
         };
-        let rotated = self.certified.lock().1;
-        match rotated {
-            Some(key) => {
-                key_index == key.key_index
-                    && key.activated_round < certified.certified_receipt.header.round
-                    && is_signed_by(key.public_key)
-            }
-            None => {
-                key_index == 0 && (self.next_key.is_none() || is_signed_by(self.key.public_key()))
-            }
-        }
+        let current_key = self.certified.lock().1;
+        current_key.is_some_and(|key| {
+            // A session with one key has signed with that one.
+            let has_signed = match self.next_key {
+                None => self.key.public_key() == key.public_key,
+                Some(_) => is_signed_by(key.public_key),
+            };
+            key_index == key.key_index
+                && key.activated_round < certified.certified_receipt.header.round
+                && has_signed
+        })
     }
 
     /// Returns `batch` under the key that has not signed it, if there are two.
@@ -80,31 +74,25 @@ impl SessionKeys {
         let submission = submissions.find(|other| other.signature != batch.submission.signature)?;
         Some(Arc::new(Batch { submission, jobs: batch.jobs.clone(), is_resigned: true, ..*batch }))
     }
-
-    /// Returns whether a validator that gives `result` for the session's signatures can accept one later.
-    fn is_refusal_temporary(&self, result: ItemResult, batch: &Batch) -> bool {
-        // It has evaluated the rotation between the two attempts.
-        let has_just_rotated = batch.is_resigned
-            && result == ItemResult::Rejected { reason: Rejection::UnauthorizedKey };
-        let rotated = self.certified.lock().1;
-        // If a certificate shows the key, the validator is behind.
-        self.find_rotated_key().is_some()
-            && result == (ItemResult::Rejected { reason: Rejection::InvalidSignature })
-            || has_just_rotated && (rotated.is_none() || self.find_rotated_key().is_some())
-    }
 }
 
 impl Driver {
     /// Handles a verified status.
     pub(super) fn review_key(&self, checkpoint: &Checkpoint, status: &ProviderStatus) {
-        let (position, rotated) = (checkpoint.into(), status.lifecycle.rotated_key);
+        let (position, current_key) = (checkpoint.into(), status.get_current_key());
         let mut certified = self.keys.certified.lock();
-        if certified.0 < position
-            && std::mem::replace(&mut *certified, (position, rotated)).1 != rotated
-        {
-            drop(certified);
-            let account = Account::Provider(self.config.provider);
-            self.client.shared.add_account(account, self.keys.get_signing_key());
+        if position <= certified.0 {
+            return;
+        }
+        let (_, previous_key) = std::mem::replace(&mut *certified, (position, current_key));
+        drop(certified);
+        let Some(current_key) = current_key else { return };
+        match self.keys.find_key(current_key) {
+            None => self.report_event(SessionEvent::KeyMismatch { current_key }),
+            Some(key) if self.keys.next_key.is_some() && previous_key != Some(current_key) => {
+                self.client.shared.add_account(Account::Provider(self.config.provider), key);
+            }
+            Some(_) => {}
         }
     }
 
@@ -116,23 +104,17 @@ impl Driver {
         mut answer: Answer,
     ) -> Option<Answer> {
         let (shared, keys) = (&self.client.shared, &self.keys);
-        if answer.results.iter().any(is_key_refusal) {
-            if !attempt.batch.is_resigned
-                && let Some(batch) = keys.resign_batch(&shared.chain, &attempt.batch)
-            {
-                let mut attempt = attempt.clone();
-                attempt.batch = batch;
-                shared.enqueue_submission(
-                    attempt.validator,
-                    Outgoing::Evidence(Arc::downgrade(self), attempt),
-                );
-                return None;
-            }
-            for result in &mut answer.results {
-                if keys.is_refusal_temporary(*result, &attempt.batch) {
-                    *result = ItemResult::Rejected { reason: Rejection::NotReady };
-                }
-            }
+        if answer.results.contains(&ItemResult::Rejected { reason: Rejection::UnknownKey })
+            && !attempt.batch.is_resigned
+            && let Some(batch) = keys.resign_batch(&shared.chain, &attempt.batch)
+        {
+            let mut attempt = attempt.clone();
+            attempt.batch = batch;
+            shared.enqueue_submission(
+                attempt.validator,
+                Outgoing::Evidence(Arc::downgrade(self), attempt),
+            );
+            return None;
         }
         answer.certified.take_if(|certified| !keys.is_key_covered(&shared.chain, certified));
         Some(answer)

@@ -25,6 +25,7 @@ fn is_signed_by(request: &Request, key_index: KeyIndex) -> bool {
 #[derive(Default)]
 struct ReceiptLog {
     has_receipt: AtomicBool,
+    has_key_mismatch: AtomicBool,
     certified: Mutex<Vec<CertifiedSubmission>>,
 }
 
@@ -38,6 +39,7 @@ impl ReceiptLog {
 impl SessionObserver for ReceiptLog {
     fn handle_event(&self, _: ProviderId, event: SessionEvent) {
         self.has_receipt.fetch_or(matches!(event, SessionEvent::Receipted { .. }), Relaxed);
+        self.has_key_mismatch.fetch_or(matches!(event, SessionEvent::KeyMismatch { .. }), Relaxed);
     }
 
     fn handle_certified_receipt(&self, _: ProviderId, certified: &CertifiedSubmission) {
@@ -56,6 +58,7 @@ async fn run_session(
     let counted = BTreeSet::from([list_obligations(0)[1]]);
     let mut statuses =
         Vec::from_iter((0..PROVIDER_COUNT).map(|index| build_status(index, &counted)));
+    statuses[0].registered_key = Some(derive_key(0).public_key());
     statuses[0].lifecycle.rotated_key = activated_round.map(|round| ListedKey {
         public_key: derive_key(1).public_key(),
         key_index: 1,
@@ -79,11 +82,9 @@ async fn run_session(
 
 #[tokio::test]
 async fn refusal_is_repeated_with_the_other_key_at_the_same_validator() {
-    for (activated_round, refused_index, reason) in
-        [(None, 0, Rejection::UnauthorizedKey), (Some(1), 1, Rejection::InvalidSignature)]
-    {
+    for (activated_round, refused_index) in [(None, 0), (Some(1), 1)] {
         let answer = move |request: &Request| match is_signed_by(request, refused_index) {
-            true => request.reject_items(reason),
+            true => request.reject_items(Rejection::UnknownKey),
             false => encode_response(&request.receipt_items()),
         };
         let (requests, _) =
@@ -98,7 +99,7 @@ async fn refusal_is_repeated_with_the_other_key_at_the_same_validator() {
 async fn validators_that_lack_a_certified_key_do_not_end_the_obligation() {
     let refused = Mutex::new(BTreeSet::new());
     let answer = move |request: &Request| match refused.lock().insert(request.validator) {
-        true => request.reject_items(Rejection::InvalidSignature),
+        true => request.reject_items(Rejection::UnknownKey),
         false => encode_response(&certify_submissions(request, 1)),
     };
     let (_, receipts) = run_session(&[1], Some(99), answer, ReceiptLog::has_receipt).await;
@@ -119,7 +120,7 @@ async fn receipt_covers_only_the_certified_key_from_after_its_activation() {
     ] {
         let answer = move |request: &Request| match is_signed_by(request, signing_index) {
             true => encode_response(&certify_submissions(request, stated_index)),
-            false => request.reject_items(Rejection::InvalidSignature),
+            false => request.reject_items(Rejection::UnknownKey),
         };
         let (_, receipts) =
             run_session(&[0, 1], activated_round, answer, ReceiptLog::has_receipt).await;
@@ -128,12 +129,10 @@ async fn receipt_covers_only_the_certified_key_from_after_its_activation() {
 }
 
 /// The status predates the rotation, and a Byzantine author states index 0 for the signature of key 1.
-#[test]
-fn known_issue_session_with_only_the_new_key_accepts_a_receipt_under_index_0() {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+#[tokio::test]
+async fn session_with_only_the_new_key_accepts_no_receipt_under_index_0() {
     let answer = |request: &Request| encode_response(&certify_submissions(request, 0));
-    let (_, receipts) = runtime.block_on(run_session(&[1], None, answer, ReceiptLog::has_receipt));
-    proofledger_expected_failure::expect_failure("is accepted under key_index 0", || {
-        assert!(receipts.is_empty(), "a signature of key 1 is accepted under key_index 0");
-    });
+    let is_done = |log: &ReceiptLog| log.has_receipt() && log.has_key_mismatch.load(Relaxed);
+    let (_, receipts) = run_session(&[1], None, answer, is_done).await;
+    assert!(receipts.is_empty(), "a signature of key 1 is accepted under key_index 0");
 }

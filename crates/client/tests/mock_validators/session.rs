@@ -35,6 +35,7 @@ pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatu
     };
     ProviderStatus {
         offers: None,
+        registered_key: Some(derive_client_key().public_key()),
         is_heartbeat_required: false,
         lifecycle: Default::default(),
         provider: ProviderId(index),

@@ -33,6 +33,7 @@ fn answer_query(
     }
     let status = ProviderStatus {
         offers: None,
+        registered_key: Some(derive_client_key().public_key()),
         is_heartbeat_required: false,
         lifecycle: Default::default(),
         provider: ProviderId(0),

@@ -175,6 +175,22 @@ async fn unknown_signer_is_final_only_from_a_quorum() {
     }
 }
 
+/// Validators that lag behind a rotation do not end the call, and a wrong key gets no final result.
+#[tokio::test]
+async fn unknown_key_ends_a_call_only_from_a_quorum_and_is_not_final() {
+    let rejection = ItemResult::Rejected { reason: Rejection::UnknownKey };
+    for (rejecting_count, expected) in [(2, ItemResult::Receipted), (4, rejection)] {
+        let (network, client) = Network::start(move |request| match request.validator.0 {
+            index if index < rejecting_count => request.answer_items(rejection),
+            _ => encode_response(&request.receipt_items()),
+        })
+        .await;
+        assert_eq!(submit_proof(&client, 0).await.unwrap().result, expected);
+        assert!(network.list_requests("/v1/submissions").len() <= 4, "no validator is asked twice");
+    }
+    assert!(Rejection::UnknownKey.is_retryable());
+}
+
 #[tokio::test]
 async fn each_item_needs_its_own_agreement_or_stays_undecided() {
     let build_results = |reasons: [_; 2]| reasons.map(|reason| ItemResult::Rejected { reason });

@@ -455,6 +455,7 @@ impl Model {
                 proved,
                 open_challenges,
                 offers: self.summarize_offers(provider),
+                registered_key: self.lifecycle.get_registered_key(provider),
                 is_heartbeat_required: self.is_heartbeat_required(provider),
                 lifecycle: self.lifecycle.summarize_provider(provider),
             }

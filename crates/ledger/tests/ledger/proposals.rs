@@ -125,11 +125,14 @@ fn proposal_needs_the_authority_and_a_quorum_of_the_current_committee() {
         (action.clone(), list_keys(&[0, 1])),
         (action.clone(), list_keys(&[0, 1, 1, 4])),
         (action.clone(), list_keys(&[0, 1, 2, 3])[..4].to_vec()),
-        (AuthorityAction::ProposeCommittee(outdated), list_keys(&[0, 1, 2, 3])),
     ] {
         assert_eq!(harness.commit_authority(action, &keys), reject(Rejection::MissingApproval));
         assert_eq!(harness.read_ledger().get_proposal_status().committee, None);
     }
+    let other = AuthorityAction::ProposeCommittee(outdated);
+    let result = harness.commit_authority(other, &list_keys(&[0, 1, 2, 3]));
+    assert_eq!(result, reject(Rejection::UnknownKey));
+    assert_eq!(harness.read_ledger().get_proposal_status().committee, None);
     assert_eq!(harness.commit_authority(action, &list_keys(&[0, 1, 2])), APPLIED);
 
     let cancel = AuthorityAction::CancelProposal { kind: ProposalKind::Committee };

@@ -58,9 +58,7 @@ pub struct ProviderAccount {
 
 impl ProviderAccount {
     pub fn get_current_key(&self) -> ListedKey {
-        let registered =
-            ListedKey { public_key: self.public_key, key_index: 0, activated_round: Round(0) };
-        self.lifecycle.rotated_key.unwrap_or(registered)
+        self.lifecycle.rotated_key.unwrap_or(ListedKey::from_registered(self.public_key))
     }
 }
 

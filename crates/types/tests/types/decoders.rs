@@ -125,7 +125,11 @@ fn corrupted_formats_of_version_5_never_verify() {
         assert!(receipt.verify(&chain).is_err() || !receipt.submission_paths.is_empty());
     });
     check_decoders(
-        ProviderStatus { is_heartbeat_required: true, ..prove_status(ProviderId(2)).status },
+        ProviderStatus {
+            registered_key: Some(build_registry().providers[2].public_key),
+            is_heartbeat_required: true,
+            ..prove_status(ProviderId(2)).status
+        },
         drop,
     );
     let lifecycle = ProviderLifecycle { withdrawn_total: Amount(1), ..Default::default() };

@@ -173,6 +173,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
     let owed_slots = list_owed_slots(provider);
     ProviderStatus {
         offers: None,
+        registered_key: None,
         is_heartbeat_required: false,
         lifecycle: Default::default(),
         provider,

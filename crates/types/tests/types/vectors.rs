@@ -259,8 +259,11 @@ fn describe_version_5() -> Value {
     );
     chain.add_handover(&manifest).unwrap();
     let certified_receipt = restarts::promise_fragment(&epoch);
-    let status =
-        ProviderStatus { is_heartbeat_required: true, ..prove_status(ProviderId(2)).status };
+    let status = ProviderStatus {
+        registered_key: Some(build_registry().providers[2].public_key),
+        is_heartbeat_required: true,
+        ..prove_status(ProviderId(2)).status
+    };
     json!({
         "genesis": chain.genesis(),
         "manifest": describe_value(&manifest),
@@ -324,8 +327,11 @@ fn describe_lifecycle(chain: &Chain) -> Value {
         withdrawn_total: Amount(700),
         maintenance: Some(Maintenance { start_round: Round(1200), end_round: Round(2100) }),
     };
-    let status =
-        ProviderStatus { lifecycle, is_heartbeat_required: true, ..prove_status(provider).status };
+    let status = ProviderStatus {
+        lifecycle,
+        registered_key: Some(build_registry().providers[provider.to_usize()].public_key),
+        ..prove_status(provider).status
+    };
     json!({
         "provider_seeds": seeds[0],
         "market_seeds": seeds[1],

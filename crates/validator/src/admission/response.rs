@@ -53,7 +53,8 @@ impl PendingRequest {
     pub fn count_invalid_items(&self) -> usize {
         use Rejection::*;
         let invalid =
-            [InvalidSignature, InvalidEvidence, InvalidProofCount, WrongProvider].map(reject);
+            [UnknownKey, InvalidSignature, InvalidEvidence, InvalidProofCount, WrongProvider]
+                .map(reject);
         let checks = self.submissions.iter().flat_map(|checked| &checked.checks);
         checks.filter(|check| invalid.contains(check)).count()
     }

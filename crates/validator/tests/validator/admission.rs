@@ -21,8 +21,8 @@ fn invalid_item_does_not_affect_the_others_in_its_request() {
     let expected = [
         ItemResult::Receipted,
         ItemResult::Rejected { reason: Rejection::InvalidEvidence },
-        ItemResult::Rejected { reason: Rejection::InvalidSignature },
-        ItemResult::Rejected { reason: Rejection::InvalidSignature },
+        ItemResult::Rejected { reason: Rejection::UnknownKey },
+        ItemResult::Rejected { reason: Rejection::UnknownKey },
         ItemResult::Rejected { reason: Rejection::UnknownSigner },
         ItemResult::Receipted,
     ];

@@ -41,16 +41,16 @@ fn only_the_current_key_is_admitted_but_an_earlier_result_stays() {
     };
     let filed = |challenge| ItemResult::Filed { challenge: ChallengeId(challenge) };
     assert_eq!(cluster.submit_request(vec![sign_bodies(0).remove(1)]).results, [filed(0)]);
-    let invalid = [reject(Rejection::InvalidSignature); 3];
-    assert_eq!(cluster.submit_request(sign_bodies(1)).results, invalid);
+    let unknown = reject(Rejection::UnknownKey);
+    assert_eq!(cluster.submit_request(sign_bodies(1)).results, [unknown; 3]);
 
     let rotations = [0, 1].map(|index| build_rotation(chain, index as u64, &bodies[index]));
     let rotations = rotations.map(|body| cluster.sign_body(body));
     assert_eq!(cluster.submit_request(rotations.into()).results, [ItemResult::Applied; 2]);
     let unauthorized = reject(Rejection::UnauthorizedKey);
     let results = cluster.submit_request(sign_bodies(0)).results;
-    assert_eq!(results, [unauthorized, filed(0), unauthorized]);
-    assert_eq!(cluster.submit_request(sign_bodies(2)).results, invalid);
+    assert_eq!(results, [unknown, filed(0), unauthorized]);
+    assert_eq!(cluster.submit_request(sign_bodies(2)).results, [unknown; 3]);
     let results = cluster.submit_request(sign_bodies(1)).results;
     assert_eq!(results, [ItemResult::Receipted, filed(0), filed(1)]);
     assert_eq!(cluster.get_ledger_status().proved_count, 1);
@@ -89,4 +89,51 @@ fn forged_approval_is_refused_and_voids_nothing() {
     let request = keys.map(|key| build_deposit(1).sign(chain, &key));
     let results = cluster.submit_request(request.into()).results;
     assert_eq!(results, [reject(Rejection::UnauthorizedKey), ItemResult::Applied]);
+}
+
+/// A validator that lags answers as all do here before the operations that it lacks.
+#[test]
+fn submission_that_precedes_its_key_gets_no_final_rejection_and_then_takes_effect() {
+    let network = Network::new(&[Stake(1); 4]);
+    let (mut cluster, chain) = (Cluster::start(&network, 4), &network.chain);
+    let build_operation = |provider| {
+        let operation = ProviderAction::RequestWithdrawal { amount: Amount(1) };
+        let signed = ProviderOperation { provider, sequence: 0, expiry_period: 9, operation };
+        SubmissionBody::Provider(signed)
+    };
+    let (proof, challenge) = (cluster.build_proofs([0]), build_challenge(Round(90)));
+    let provider = ProviderId(cluster.get_ledger_status().provider_count);
+    let public_key = SEED.derive_provider_seed(provider).to_signing_key().public_key();
+    let record = ProviderRecord { public_key, collateral: Amount(1 << 40) };
+    let operation = MarketOperation::RegisterProvider { provider, record };
+    let market_operations = [
+        build_rotation(chain, 0, &proof),
+        build_rotation(chain, 1, &challenge),
+        SubmissionBody::Market { sequence: 2, operation },
+    ];
+    let bodies = [proof, challenge, build_operation(ProviderId(0)), build_deposit(3)];
+    let mut submissions = Vec::from(bodies.map(|body| {
+        let key = derive_key(body.get_key_owner().unwrap(), 1);
+        body.sign(chain, &key)
+    }));
+    submissions.push(cluster.sign_body(build_operation(provider)));
+
+    for result in cluster.submit_request(submissions.clone()).results {
+        let is_retryable =
+            matches!(result, ItemResult::Rejected { reason } if reason.is_retryable());
+        assert!(is_retryable, "{result:?}");
+    }
+    let request = market_operations.map(|body| cluster.sign_body(body));
+    assert_eq!(cluster.submit_request(request.into()).results, [ItemResult::Applied; 3]);
+    let keys = [0, 1].map(|key_index| derive_key(KeyOwner::Market, key_index));
+    let operation = AuthorityAction::RotateMarketKey { public_key: keys[1].public_key() };
+    let mut rotation =
+        AuthorityOperation { sequence: 0, expiry_period: 9, operation, signatures: Vec::new() };
+    keys.iter().for_each(|key| rotation.add_signature(chain.identity(), key));
+    assert_eq!(cluster.submit_request(vec![rotation.into()]).results, [ItemResult::Applied]);
+
+    let results = cluster.submit_request(submissions).results;
+    let filed = ItemResult::Filed { challenge: ChallengeId(0) };
+    assert_eq!(results[..2], [ItemResult::Receipted, filed]);
+    assert_eq!(results[2..], [ItemResult::Applied; 3]);
 }

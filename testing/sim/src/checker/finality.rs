@@ -1,7 +1,7 @@
 //! No item with an honest validator's final rejection takes effect.
 
 use proofledger_types::Rejection::{
-    InvalidSignature, MissingApproval, SequenceUsed, UnauthorizedKey, UnknownSigner,
+    InvalidSignature, MissingApproval, SequenceUsed, UnauthorizedKey,
 };
 use proofledger_types::api::{ItemResult, SubmitRequest};
 use proofledger_types::*;
@@ -38,6 +38,31 @@ impl ItemKey {
     }
 }
 
+impl ItemKey {
+    /// Returns `None` for evidence.
+    pub fn from_item(body: &SubmissionBody, index: usize) -> Option<Self> {
+        Some(match *body {
+            SubmissionBody::Market { sequence, ref operation } => {
+                Self::from_operation(sequence, operation)
+            }
+            SubmissionBody::Authority(ref signed) => Self::SignedOperation(signed.compute_digest()),
+            SubmissionBody::Provider(ref signed) => Self::SignedOperation(signed.compute_digest()),
+            SubmissionBody::Acceptances { period, ref acceptances, .. } => {
+                Self::from_acceptance(period, acceptances.get(index)?)
+            }
+            _ => {
+                let ChallengeRequest { customer, nonce, .. } = body.get_challenge(index)?;
+                Self::Challenge { customer, nonce }
+            }
+        })
+    }
+}
+
+/// Returns what tells the copies of an item apart that differ in their signatures.
+pub fn hash_signed_copy(body: &SubmissionBody, signature: Option<Signature>) -> Digest {
+    Digest::hash_value("signed copy", &(body, signature.filter(|_| body.get_key_owner().is_some())))
+}
+
 impl Checker<'_> {
     /// Records the final rejections of the items in `request`.
     pub fn record_rejections(
@@ -46,67 +71,45 @@ impl Checker<'_> {
         request: &SubmitRequest,
         results: &[ItemResult],
     ) {
-        let items = request.submissions.iter().flat_map(|Submission { body, .. }| {
-            (0..body.count_items()).map(move |index| (body, index))
+        let items = request.submissions.iter().flat_map(|submission| {
+            (0..submission.body.count_items()).map(move |index| (submission, index))
         });
-        for ((body, index), &result) in items.zip(results) {
+        for ((Submission { body, signature }, index), &result) in items.zip(results) {
             if let ItemResult::Rejected { reason } = result
                 && !reason.is_retryable()
-                && !self.depends_on_signatures(reason)
                 && self.schedule.is_honest(validator)
-                && let Some(key) = self.find_retained_key(body, index)
+                && self.is_retained(body, index)
+                && let Some(key) = ItemKey::from_item(body, index)
             {
+                // These reasons judge the signatures, so they say nothing about a copy with others.
+                let copy = matches!(reason, InvalidSignature | MissingApproval | UnauthorizedKey)
+                    .then(|| hash_signed_copy(body, Some(*signature)));
                 let last_index = self.commits.keys().next_back().copied().unwrap_or_default();
-                self.rejected_items.entry(key).or_insert((reason, last_index));
+                self.rejected_items.entry((key, copy)).or_insert((reason, last_index));
             }
         }
     }
 
-    /// Returns whether an item that is rejected for `reason` can count with other signatures, or at a
-    /// validator that knows its key. Only lifecycle operations rotate keys.
-    fn depends_on_signatures(&self, reason: Rejection) -> bool {
-        reason == MissingApproval
-            || self.schedule.load.has_lifecycle_operations
-                && [UnauthorizedKey, InvalidSignature, UnknownSigner].contains(&reason)
-    }
-
-    /// Returns `None` for evidence, and for an item whose earlier result the ledger may have forgotten.
-    fn find_retained_key(&self, body: &SubmissionBody, index: usize) -> Option<ItemKey> {
-        match *body {
-            SubmissionBody::Market { sequence, ref operation } => {
-                Some(ItemKey::from_operation(sequence, operation))
-            }
-            SubmissionBody::Authority(ref signed) => {
-                Some(ItemKey::SignedOperation(signed.compute_digest()))
-            }
-            SubmissionBody::Provider(ref signed) => {
-                Some(ItemKey::SignedOperation(signed.compute_digest()))
-            }
-            SubmissionBody::Acceptances { period, ref acceptances, .. } => (self.ledger.period
-                <= period + 1)
-                .then(|| ItemKey::from_acceptance(period, &acceptances[index])),
-            _ => {
-                let ChallengeRequest { customer, nonce, expiry_round, .. } =
-                    body.get_challenge(index)?;
-                let retention_rounds = self.ledger.epoch.config().challenge_retention_rounds;
-                (self.leader_round < expiry_round + retention_rounds)
-                    .then_some(ItemKey::Challenge { customer, nonce })
-            }
+    /// Returns false for an item whose earlier result the ledger may have forgotten.
+    fn is_retained(&self, body: &SubmissionBody, index: usize) -> bool {
+        if let SubmissionBody::Acceptances { period, .. } = *body {
+            return self.ledger.period <= period + 1;
         }
+        let retention_rounds = self.ledger.epoch.config().challenge_retention_rounds;
+        body.get_challenge(index)
+            .is_none_or(|request| self.leader_round < request.expiry_round + retention_rounds)
     }
 
     pub(super) fn check_finality(&self) -> Checked {
-        let has_effect = |(key, (reason, _)): &(&ItemKey, &(_, _))| match **key {
-            ItemKey::Challenge { customer, nonce } => {
-                self.ledger.filed_nonces.contains(&(customer, nonce))
-            }
+        let has_effect = |&(&(key, copy), &(reason, _)): &(&(ItemKey, _), &(_, _))| {
             // The ledger gives this answer to an applied operation whose result it has forgotten.
-            ItemKey::SignedOperation(digest)
-                if *reason == SequenceUsed && !self.ledger.lifecycle.is_result_retained(digest) =>
-            {
-                false
-            }
-            _ => self.ledger.effective_items.contains(key),
+            let is_forgotten = matches!(key, ItemKey::SignedOperation(digest)
+                if reason == SequenceUsed && !self.ledger.lifecycle.is_result_retained(digest));
+            !is_forgotten
+                && self.ledger.has_effect(key)
+                && Option::is_none_or(copy, |copy| {
+                    self.ledger.effective_copies.contains(&(key, copy))
+                })
         };
         let item = self.rejected_items.iter().find(has_effect);
         ensure!(Finality, item.is_none(), "the rejected item {item:?} has taken effect");

@@ -92,6 +92,8 @@ pub struct ReferenceLedger {
     pub market_sequence: u64,
     /// The applied operations, and the acceptances that have given a slot a new owner.
     pub effective_items: std::collections::BTreeSet<ItemKey>,
+    /// The signed copies by which items have taken effect.
+    pub effective_copies: BTreeSet<(ItemKey, Digest)>,
     /// The operation that has used each sequence number.
     pub used_operations: BTreeMap<u64, MarketOperation>,
     pub upgrades: Upgrades,
@@ -135,6 +137,7 @@ impl ReferenceLedger {
             period_seed: chain.id(),
             market_sequence: 0,
             effective_items: Default::default(),
+            effective_copies: BTreeSet::new(),
             upgrades: Upgrades::default(),
             event_log: events::EventLog::new(registry),
             committees: Committees::default(),

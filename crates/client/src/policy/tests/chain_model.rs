@@ -250,6 +250,7 @@ impl ChainModel {
             });
         ProviderStatus {
             offers: None,
+            registered_key: None,
             is_heartbeat_required: false,
             lifecycle: Default::default(),
             provider: ProviderId(0),

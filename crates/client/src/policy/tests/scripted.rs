@@ -95,6 +95,7 @@ impl Script {
             proved: Bitmap::new(owed_slots.len()),
             open_challenges: Vec::new(),
             offers: None,
+            registered_key: None,
             is_heartbeat_required: false,
             lifecycle: Default::default(),
         };

@@ -52,6 +52,11 @@ impl ModelLifecycle {
         self.keys.iter().rfind(|entry| entry.0 == owner).map(|entry| entry.1)
     }
 
+    pub fn get_registered_key(&self, provider: ProviderId) -> Option<PublicKey> {
+        let owner = KeyOwner::Account(Account::Provider(provider));
+        self.keys.iter().find(|entry| entry.0 == owner).map(|entry| entry.1.public_key)
+    }
+
     pub fn register_key(&mut self, account: Account, public_key: PublicKey) {
         self.append_key(KeyOwner::Account(account), public_key, Round(0));
     }

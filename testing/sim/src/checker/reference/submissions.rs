@@ -3,6 +3,7 @@
 use proofledger_types::*;
 
 use super::ReferenceLedger;
+use crate::checker::finality::{ItemKey, hash_signed_copy};
 use crate::slots::is_forged;
 
 impl ReferenceLedger {
@@ -79,7 +80,28 @@ impl ReferenceLedger {
         if !self.is_authorized(submission) {
             return;
         }
-        match submission.body.clone() {
+        let body = &submission.body;
+        let keys = (0..body.count_items()).filter_map(|index| ItemKey::from_item(body, index));
+        let mut keys = Vec::from_iter(keys.filter(|&key| !self.has_effect(key)));
+        self.apply_body(body.clone(), is_delayed);
+        // An acceptance takes effect only when its period closes.
+        keys.retain(|&key| matches!(key, ItemKey::Acceptance { .. }) || self.has_effect(key));
+        let copies =
+            keys.into_iter().map(|key| (key, hash_signed_copy(body, submission.signature)));
+        self.effective_copies.extend(copies);
+    }
+
+    pub fn has_effect(&self, key: ItemKey) -> bool {
+        match key {
+            ItemKey::Challenge { customer, nonce } => {
+                self.filed_nonces.contains(&(customer, nonce))
+            }
+            _ => self.effective_items.contains(&key),
+        }
+    }
+
+    fn apply_body(&mut self, body: SubmissionBody, is_delayed: bool) {
+        match body {
             SubmissionBody::Proofs { period, proofs, .. } if period == self.period => {
                 self.apply_proofs(period, proofs, is_delayed)
             }
