@@ -214,7 +214,6 @@ fn verify_files<'a>(chain: &'a Chain, paths: &[PathBuf]) -> (Verifier<'a>, Vec<S
         _ = chain.add_handover(&handover);
     }
     let (mut merged, mut errors) = (Verifier::new(chain), Vec::new());
-    merged.record_handovers("the genesis file", &trusted);
     for document in documents.iter().flatten() {
         merged.record_handovers(&document.file, &document.list_handovers());
     }
@@ -231,6 +230,7 @@ fn verify_files<'a>(chain: &'a Chain, paths: &[PathBuf]) -> (Verifier<'a>, Vec<S
             Err(error) => errors.push(format!("{error:#}")),
         }
     }
+    merged.record_trusted_handovers(&trusted);
     (merged, errors)
 }
 

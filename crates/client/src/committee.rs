@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use proofledger_types::api::ProposalStatus;
-use proofledger_types::{AddressRecord, EpochIndex, EquivocationEvidence, StakeTally, ValidatorId};
+use proofledger_types::{AddressRecord, EquivocationEvidence, StakeTally, ValidatorId};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -111,7 +111,7 @@ impl Shared {
     async fn fetch_committee(self: &Arc<Self>, validator: ValidatorId) -> Result<(), ClientError> {
         let endpoint = self.get_link(validator).endpoint.for_background();
         let (handovers, records) = tokio::join!(
-            endpoint.fetch_handovers(&self.chain, EpochIndex(u32::MAX)),
+            endpoint.fetch_all_handovers(&self.chain),
             endpoint.fetch_binary::<Vec<AddressRecord>>("/v1/addresses"),
         );
         let member_count = self.chain.latest_epoch().roster().size();

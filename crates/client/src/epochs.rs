@@ -43,13 +43,38 @@ impl Endpoint {
         if generation == known_generation {
             self.fetch_handovers(chain, epoch).await?;
         } else if generation > known_generation {
-            // A restart can have abandoned any of the known epochs. `chain` decides whether it may.
-            let history = chain.clone_at_genesis();
-            self.fetch_handovers(&history, epoch).await?;
-            let handovers = Vec::from_iter(history.iter_handovers().cloned());
-            chain.add_handovers(&handovers).map_err(|error| self.to_invalid_response(error))?;
+            self.fetch_whole_history(chain, epoch).await?;
         }
         Ok(())
+    }
+
+    /// Adds to `chain` this validator's handovers from genesis up to `epoch`. A restart can have
+    /// abandoned any of the known epochs, and `chain` decides whether it may.
+    async fn fetch_whole_history(
+        &self,
+        chain: &Chain,
+        epoch: EpochIndex,
+    ) -> Result<(), ClientError> {
+        let history = chain.clone_at_genesis();
+        self.fetch_handovers(&history, epoch).await?;
+        let handovers = Vec::from_iter(history.iter_handovers().cloned());
+        chain.add_handovers(&handovers).map_err(|error| self.to_invalid_response(error))
+    }
+
+    /// Adds to `chain` all handovers of this validator. It asks for the last known one too, because
+    /// only that shows whether a restart has replaced it.
+    pub async fn fetch_all_handovers(&self, chain: &Chain) -> Result<(), ClientError> {
+        let end = EpochIndex(u32::MAX);
+        let Some(known) = chain.iter_handovers().last() else {
+            return self.fetch_handovers(chain, end).await;
+        };
+        let checkpoint = &known.certified.checkpoint;
+        let path = format!("/v1/handovers?cursor={}&limit=1", checkpoint.get_epoch());
+        let served = self.fetch_json::<Page<Handover>>(&path).await?.items;
+        match served.first().is_some_and(|served| served.certified.checkpoint == *checkpoint) {
+            true => self.fetch_handovers(chain, end).await,
+            false => self.fetch_whole_history(chain, end).await,
+        }
     }
 
     /// Returns the epoch with `identity`, in which this validator claims to be, after it has added the

@@ -6,16 +6,22 @@ use proofledger_types::{Checkpoint, CheckpointIndex};
 
 use super::fork::CertifiedSegment;
 
-/// Returns a cause for each generation that no manifest in `segments` joins with the one before it.
-pub fn find_missing_manifests(segments: &[CertifiedSegment]) -> Vec<String> {
+/// Returns each pair of consecutive generations, among `known` and those of `segments`, that no manifest
+/// in `segments` joins.
+pub fn list_generation_gaps(segments: &[CertifiedSegment], known: Option<u32>) -> Vec<(u32, u32)> {
     let checkpoints = segments.iter().flat_map(|segment| &segment.checkpoints);
-    let (mut generations, mut restarted) = (BTreeSet::new(), BTreeSet::new());
+    let (mut generations, mut restarted) = (BTreeSet::from_iter(known), BTreeSet::new());
     for checkpoint in checkpoints {
         generations.insert(checkpoint.get_incarnation().generation);
         generations.extend(checkpoint.get_stated_identity().map(|identity| identity.generation));
         restarted.extend(checkpoint.get_restart().map(|restart| restart.incarnation.generation));
     }
-    let pairs = generations.iter().zip(generations.iter().skip(1));
+    let pairs = generations.iter().copied().zip(generations.iter().copied().skip(1));
+    pairs.filter(|(_, later)| !restarted.contains(later)).collect()
+}
+
+/// Returns a cause for each generation that no manifest in `segments` joins with the one before it.
+pub fn find_missing_manifests(segments: &[CertifiedSegment]) -> Vec<String> {
     let describe_cause = |(earlier, later)| {
         format!(
             "the files have checkpoints of generations {earlier} and {later}, but no restart \
@@ -23,7 +29,7 @@ pub fn find_missing_manifests(segments: &[CertifiedSegment]) -> Vec<String> {
              GET /v1/handovers"
         )
     };
-    pairs.filter(|(_, later)| !restarted.contains(later)).map(describe_cause).collect()
+    list_generation_gaps(segments, None).into_iter().map(describe_cause).collect()
 }
 
 /// Consecutive checkpoint digests that the files state.

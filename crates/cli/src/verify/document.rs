@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::continuity::list_generation_gaps;
 use super::fields::list_uncovered_fields;
 use super::fork::CertifiedSegment;
 use super::report::REPORT_FIELD;
@@ -123,12 +124,40 @@ impl<'a> Verifier<'a> {
         self.handover_segments.append(&mut verifier.segments);
     }
 
+    /// Records the `handovers` of the genesis file, after all other files. That file states no verdict,
+    /// so a handover that a later generation may have abandoned only makes it outdated, and is left out.
+    pub fn record_trusted_handovers(&mut self, handovers: &[Handover]) {
+        let known = self.chain.latest_epoch().epoch_identity().generation;
+        let gaps = list_generation_gaps(
+            &[&self.segments[..], &self.handover_segments].concat(),
+            Some(known),
+        );
+        let has_unknown_restart = gaps.iter().any(|&(_, later)| later > known);
+        // No restart by a replaced committee counts, so even an unknown one follows this handover.
+        let last_change = self.chain.find_last_committee_change();
+        let last_index = last_change.map(|handover| handover.certified.checkpoint.index);
+        let is_kept = |handover: &&Handover| {
+            let checkpoint = &handover.certified.checkpoint;
+            self.chain.check_history(checkpoint).is_ok()
+                && (!has_unknown_restart || Some(checkpoint.index) <= last_index)
+        };
+        let kept = Vec::from_iter(handovers.iter().filter(is_kept).cloned());
+        self.record_handovers("the genesis file", &kept);
+    }
+
     pub fn verify_document(
         mut self,
-        Document { file, path, text, value }: &Document,
+        document @ Document { file, path, text, value }: &Document,
     ) -> Result<Self> {
         self.file.clone_from(file);
-        let Err(error) = self.verify_text(path, text, value) else { return Ok(self) };
+        // The manifests come first, because a refused one makes the committee of the rest unknown.
+        let handovers = document.list_handovers();
+        let result = handovers
+            .iter()
+            .try_for_each(|it| self.check_restart_committee(&it.certified.checkpoint));
+        let Err(error) = result.and_then(|()| self.verify_text(path, text, value)) else {
+            return Ok(self);
+        };
         let Some(VerificationError::UnknownCommittee(epoch)) = error.downcast_ref() else {
             // A parser's error quotes the file, which could otherwise print a line of its choice.
             let error = anyhow!(escape_foreign_text(format!("{error:#}")));
@@ -439,11 +468,30 @@ impl<'a> Verifier<'a> {
         certified.authenticate(self.chain)?;
         let CertifiedCheckpoint { checkpoint, successors, certificate } = certified.clone();
         let identity = self.chain.genesis_epoch().identify_checkpoint(&checkpoint);
+        successors
+            .iter()
+            .chain([&checkpoint])
+            .try_for_each(|it| self.check_restart_committee(it))?;
         self.record_certificate(
             &identity,
             &certificate,
             [checkpoint].into_iter().chain(successors).collect(),
         )
+    }
+
+    /// Fails if `checkpoint` is the manifest of a replaced committee, and no later restart is known.
+    /// Retired keys could otherwise make the history of the latest committee pass for abandoned.
+    fn check_restart_committee(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let Some(restart) = checkpoint.get_restart() else { return Ok(()) };
+        let (latest, generation) = (self.chain.latest_epoch(), restart.incarnation.generation);
+        let signing = self
+            .chain
+            .find_signing_epoch(&self.chain.genesis_epoch().identify_checkpoint(checkpoint))?;
+        ensure!(
+            generation <= latest.epoch_identity().generation || signing.has_committee_of(latest),
+            VerificationError::RetiredCommittee(generation)
+        );
+        Ok(())
     }
 
     fn record_certificate(

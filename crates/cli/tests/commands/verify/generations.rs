@@ -250,6 +250,85 @@ fn handover_of_the_genesis_file_proves_a_fork() {
     assert_verification(&directory, "conflicting", 1, "and the genesis file certify conflicting");
 }
 
+fn build_updated_genesis(chain: &Chain, handover: &Handover) -> (&'static str, Value) {
+    let mut genesis = json!(chain.genesis());
+    genesis["handovers"] = json!([handover]);
+    ("genesis.json", genesis)
+}
+
+#[test]
+fn evidence_holds_although_its_restart_abandons_a_handover_of_the_genesis_file() {
+    let chain = build_chain(5);
+    let first = chain.genesis_epoch();
+    let (handover, abandoned) =
+        close_epoch(first, 20, None, |next| next.parameters.slash_amount = Amount(150));
+    let (manifest, restarted) = restart_epoch(first, 10, 1);
+    let evidence = json!({
+        "version": 5, "proof": prove_miss(&restarted, 12), "receipts": [], "handovers": [manifest],
+    });
+    let directory = create_directory(
+        &chain,
+        &[
+            build_updated_genesis(&chain, &handover),
+            ("evidence", evidence),
+            ("manifest", json!(manifest)),
+            ("earlier", json!(certify_index(&restarted, 15))),
+            (
+                "distant",
+                json!(restart_epoch(&close_epoch(&abandoned, 30, None, |_| {}).1, 40, 1).0),
+            ),
+            ("equal", json!(certify_index(&restarted, 20))),
+            ("handover", json!(handover)),
+            ("abandoned", json!(certify_index(&abandoned, 25))),
+            ("conflicting", json!(certify_index(first, 20))),
+        ],
+    );
+    for (files, exit_code, expected) in [
+        ("evidence --strict", 0, "is MISSING"),
+        ("manifest equal", 0, "the recovery to generation 1"),
+        ("earlier", 0, "in generation 1"),
+        ("equal", 0, "in generation 1"),
+        ("conflicting distant", 1, "and the genesis file certify conflicting"),
+        ("evidence handover", 1, "ABANDONED: handover is of"),
+        ("evidence abandoned", 1, "ABANDONED: abandoned is of"),
+        ("conflicting", 1, "and the genesis file certify conflicting"),
+    ] {
+        assert_verification(&directory, files, exit_code, expected);
+    }
+}
+
+#[test]
+fn manifest_of_a_replaced_committee_abandons_nothing() {
+    let chain = build_chain(5);
+    let first = chain.genesis_epoch();
+    let (handover, replaced) = close_epoch(first, 20, None, replace_committee);
+    let (manifest, restarted) = restart_epoch(first, 10, 1);
+    let evidence = json!({
+        "version": 5, "proof": prove_miss(&restarted, 12), "receipts": [], "handovers": [manifest],
+    });
+    let documents = [
+        ("evidence", evidence),
+        ("manifest", json!(manifest)),
+        ("closing", json!(manifest.certified)),
+        ("handover", json!(handover)),
+        ("current", json!(certify_index(&replaced, 25))),
+    ];
+    let original = create_directory(&chain, &documents);
+    let updated = [&documents[..], &[build_updated_genesis(&chain, &handover)]].concat();
+    let updated = create_directory(&chain, &updated);
+    for (directory, files) in [(&updated, "current"), (&original, "current handover")] {
+        for forged in ["evidence", "manifest", "closing"] {
+            let command = format!("verify {forged} {files}");
+            let output = directory.build_command(&command).output().unwrap();
+            let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+            assert_eq!(output.status.code(), Some(1), "{command}: {text}");
+            assert!(text.contains(&format!("{forged} is NOT valid")), "{command}: {text}");
+            assert!(text.contains("not signed by the latest known committee"), "{command}: {text}");
+            assert!(!text.contains("ABANDONED"), "{command}: {text}");
+        }
+    }
+}
+
 #[test]
 fn strict_verification_needs_hash_links_where_no_incarnation_is_stated() {
     let chain = build_chain(4);
