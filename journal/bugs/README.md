@@ -155,6 +155,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A second recovery made validators forget the first cutoff](recovery/earlier-cutoff-forgotten.md)
 - [An excluded validator split the agreement on a cutoff](recovery/excluded-validator-splits-cutoff.md)
 - [`slashes --follow` skipped slashes across `recover`](recovery/follow-across-recover.md)
+- [`verify` reported an updated genesis file as abandoned](recovery/genesis-reported-as-abandoned.md)
 - [A client avoided an honest validator whose copy was answered first](recovery/honest-validator-overtaken.md)
 - [`recover` gave every validator the same checksum seed (partly open)](recovery/import-shares-checksum-seed.md)
 - [A Byzantine participant raised the cutoff and forked a survivor](recovery/inflated-cutoff-forks.md)
@@ -175,10 +176,12 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [`recover` refused a node that had caught up with two survivors](recovery/recover-refuses-caught-up-node.md)
 - [The chain halted after `recover` from commits that could not be evaluated](recovery/recover-without-fragments.md)
 - [No round started after `recover` from a replaying survivor](recovery/recover-without-head-blocks.md)
+- [A recovery from before a committee change got honest providers slashed](recovery/recovery-before-a-handover.md)
 - [Operators who ran `recover` in turn got no cutoff](recovery/recovery-skips-cutoff.md)
 - [A survivor kept a replaced cutoff, and the chain halted for good](recovery/replaced-cutoff-kept.md)
 - [A replaced disk blocked the rollback in version 2](recovery/replaced-disk-blocks-rollback.md)
 - [A recovery that relies on restored backups got no cutoff (partly open)](recovery/restored-backups-skip-cutoff.md)
+- [After `recover`, an old number named another slash, slot or provider](recovery/reused-identifiers.md)
 - [A second cutoff made honest validators discard the continued chain](recovery/second-cutoff-discards-chain.md)
 - [A second `recover` could import verdicts that the first had abandoned](recovery/second-recover-joins-abandoned-verdicts.md)
 - [A Byzantine participant split the agreement on a cutoff (partly open)](recovery/split-agreement-on-cutoff.md)

@@ -69,6 +69,8 @@ export async function renderOverview(network) {
   ];
 }
 
+const UNLIMITED_GRACE_ROUNDS = 2 ** 48;
+
 /** @param {Network} network */
 function renderCountdown({ genesis, status }) {
   const { consensus, ledger } = status;
@@ -76,7 +78,9 @@ function renderCountdown({ genesis, status }) {
     return createStatistic(
       `Period ${ledger.period} closes`,
       "after the grace",
-      `that follows a restart, until round ${formatNumber(ledger.grace_end_round)} at most`,
+      ledger.grace_end_round >= UNLIMITED_GRACE_ROUNDS
+        ? "that follows a restart, until the market ends it"
+        : `that follows a restart, until round ${formatNumber(ledger.grace_end_round)} at most`,
     );
   }
   const periodRounds = genesis.parameters.period_rounds;

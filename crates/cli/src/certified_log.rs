@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{FutureExt, StreamExt, stream};
 use proofledger_client::{CertifiedEntries, Client, Pager, ServedEntry};
-use proofledger_types::{CertifiedCheckpoint, Checkpoint, LogEntry};
+use proofledger_types::{CertifiedCheckpoint, Chain, Checkpoint, LogEntry, RestartKind};
 use rand::seq::SliceRandom;
 
 use crate::connection::{Connection, open_connection, warn_stale};
@@ -34,8 +34,33 @@ pub struct LogOptions {
     /// Check no certificate. With a filter, this avoids downloading the rows that it excludes
     #[arg(long, conflicts_with = "verify")]
     pub no_verify: bool,
+    /// The generation of the history that --cursor is from. It is needed after `recover`, which gives
+    /// the sequence numbers of lost rows to new ones
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    generation: u32,
     #[command(flatten)]
     pub list: ListOptions,
+}
+
+/// Iterates over the generation and the closing checkpoint of each recovery that `chain` knows.
+pub fn iter_recoveries(chain: &Chain) -> impl Iterator<Item = (u32, &Checkpoint)> {
+    chain.iter_handovers().filter_map(|handover| {
+        let restart = handover.get_restart().filter(|it| it.kind == RestartKind::Recovery)?;
+        Some((restart.incarnation.generation, &handover.certified.checkpoint))
+    })
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "--cursor {cursor} may skip rows, because the recovery to generation {generation} has given the \
+     sequence numbers from {first_sequence} on to new ones. If the cursor is from before it, discard \
+     the rows from {first_sequence} on, and resume with --cursor {first_sequence} --generation \
+     {generation}. Otherwise add --generation {generation}"
+)]
+struct AmbiguousCursor {
+    cursor: u64,
+    generation: u32,
+    first_sequence: u64,
 }
 
 /// Reads a log without trusting the validator that serves it.
@@ -144,6 +169,19 @@ impl LogOptions {
             .max(self.list.cursor)
     }
 
+    /// Fails if a recovery after `--generation` may have replaced a row before `--cursor`. `chain` must
+    /// know the epoch of the newest certificate.
+    fn check_cursor<L: LogListing>(&self, chain: &Chain) -> Result<(), AmbiguousCursor> {
+        let cursor = self.list.cursor;
+        iter_recoveries(chain).try_for_each(|(generation, closing)| {
+            let first_sequence = L::find_first_sequence(closing);
+            match generation > self.generation && cursor > first_sequence {
+                true => Err(AmbiguousCursor { cursor, generation, first_sequence }),
+                false => Ok(()),
+            }
+        })
+    }
+
     async fn print_unverified<L: LogListing>(
         &self,
         listing: &L,
@@ -172,6 +210,7 @@ impl LogOptions {
         mut connection: Connection,
     ) -> Result<()> {
         let LogBounds { head, is_past_end } = listing.find_bounds(&mut connection).await?;
+        self.check_cursor::<L>(connection.client.chain())?;
         let (cursor, end) =
             (self.find_cursor::<L>(&connection.client).await, L::Entry::count_entries(&head));
         let count = end.saturating_sub(cursor);
@@ -222,11 +261,20 @@ impl LogOptions {
         loop {
             let print_rows = async {
                 let connection = open_connection(&client, network.validator).await?;
-                position.print_new_entries(listing, &connection, &mut writer).await?;
+                let head = connection.fetch_head().await?;
+                // Once an entry has been read, its checkpoint shows whether it is lost.
+                if position.checkpoint.index == 0 {
+                    self.check_cursor::<L>(client.chain())?;
+                }
+                position.print_new_entries(listing, &connection, &head, &mut writer).await?;
                 anyhow::Ok(connection.stale_reason)
             };
             let stale_reason = match print_rows.await {
-                Err(error) if error.is::<std::io::Error>() || error.is::<Fork>() => {
+                Err(error)
+                    if error.is::<std::io::Error>()
+                        || error.is::<Fork>()
+                        || error.is::<AmbiguousCursor>() =>
+                {
                     return Err(error);
                 }
                 result => result.unwrap_or_else(|error| Some(format!("{error:#}"))),
@@ -278,14 +326,15 @@ impl FollowPosition {
         &mut self,
         listing: &L,
         connection: &Connection,
+        head: &Checkpoint,
         writer: &mut ListWriter,
     ) -> Result<()> {
-        let (head, hint) = (connection.fetch_head().await?, self.checkpoint.clone());
-        self.check_history(connection, &head).await?;
+        let hint = self.checkpoint.clone();
+        self.check_history(connection, head).await?;
         let mut reader = L::create_reader(connection, self.cursor, &hint);
         let mut build_rows = L::create_row_builder(connection);
         while let Some(CertifiedEntries { mut entries, checkpoint }) =
-            reader.read_entries(&head).await?
+            reader.read_entries(head).await?
         {
             *self = Self { cursor: self.cursor + entries.len() as u64, checkpoint };
             entries.retain(|entry| listing.is_selected(entry));

@@ -14,7 +14,7 @@ use crate::error::ErrorCode;
 use crate::explain::report_verdict;
 use crate::network::NetworkOptions;
 use crate::output::format_duration;
-use crate::query::QueryOptions;
+use crate::query::{QueryOptions, describe_grace_end};
 use crate::rows::read_slots;
 
 /// File a retrieval challenge and follow it to its verified verdict
@@ -101,8 +101,8 @@ async fn check_grace(network: &NetworkOptions) -> Result<()> {
         return Ok(());
     };
     Err(ErrorCode::Rejected { reason: Rejection::InGrace }.attach_to(anyhow!(
-        "no challenge was filed: the network is in the grace after a restart, until round {round} or \
-         `proofledger market end-grace`"
+        "no challenge was filed: the network is in the grace after a restart, until {}",
+        describe_grace_end(round)
     )))
 }
 

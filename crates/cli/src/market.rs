@@ -4,6 +4,7 @@ mod apply;
 mod assigned;
 mod authority;
 mod batch;
+mod created;
 mod customers;
 mod existing_slots;
 mod grace;
@@ -104,7 +105,8 @@ enum MarketCommand {
     SetCustomer(Input<customers::SetCustomer>),
     /// Replace a customer's quotas (CSV columns: customer, challenge_quota; optionally extent_quota)
     SetQuota(Input<customers::SetQuota>),
-    /// Give the amount of a slash back to its provider, once (CSV columns: slash, reason)
+    /// Give the amount of a slash back to its provider, once (CSV columns: slash; optionally reason, provider,
+    /// amount, slot, period)
     Refund(Input<refunds::RefundSlash>),
     /// List the offers that wait for their acceptance or for the next period; needs no key
     Offers {

@@ -105,11 +105,17 @@ pub fn print_state(stale_reason: Option<String>, fields: &[(&str, String)]) -> R
     print_fields(&[stale_reason.map(|reason| ("STALE", reason)).as_slice(), fields].concat())
 }
 
+pub fn describe_grace_end(end_round: proofledger_types::Round) -> String {
+    match proofledger_types::is_unlimited_grace(end_round.0) {
+        true => "`proofledger market end-grace`".into(),
+        false => format!("round {end_round} or `proofledger market end-grace`"),
+    }
+}
+
 pub fn describe_deadline(status: &NodeStatus) -> String {
     if let Some(round) = status.ledger.grace_end_round {
-        return format!(
-            "the end of a whole window after the grace, which lasts until round {round}"
-        );
+        let end = describe_grace_end(round);
+        return format!("the end of a whole window after the grace, which lasts until {end}");
     }
     let round = match (status.ledger.deadline_round, status.ledger.postponed_rounds) {
         (round, 0) => round.to_string(),

@@ -122,8 +122,8 @@ struct NodeOptions {
 #[derive(Args)]
 struct Choices {
     /// The rounds in which no deadline passes and no challenge is filed, so that providers can upgrade
-    /// and reconnect. `market end-grace` ends them early [default: 24 periods if the protocol version
-    /// changes, otherwise one response window]
+    /// and reconnect. `market end-grace` ends them early [default: unlimited if a recovery may have
+    /// lost a period, 24 periods if the protocol version changes, otherwise one response window]
     #[arg(long, value_name = "ROUNDS")]
     grace_rounds: Option<u64>,
     /// The number of the restart. Raise it if validators have applied different bundles [default: the
@@ -158,6 +158,7 @@ struct ConfirmationOptions {
     #[arg(long, value_name = "INDEX")]
     abandon_checkpoint: Option<CheckpointIndex>,
     /// Give up the committee changes that the bundle lacks. Every client that knows one must be reset
+    /// before the market ends the grace
     #[arg(long)]
     abandon_committee: bool,
     #[command(flatten)]

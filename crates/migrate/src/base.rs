@@ -9,7 +9,7 @@ use proofledger_ledger::{RestartTerms, Shortfall};
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
     Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, LATEST_PROTOCOL_VERSION,
-    ProtocolVersion, Restart, RestartKind, ValidatorId,
+    ProtocolVersion, Restart, RestartKind, UNLIMITED_GRACE_ROUNDS, ValidatorId,
 };
 use proofledger_validator::{ArchiveCommand, PendingRestart, Snapshot};
 
@@ -207,7 +207,10 @@ impl Base {
 
     pub(crate) fn get_default_grace_rounds(&self) -> u64 {
         let config = self.epoch().config();
-        if config.version < LATEST_PROTOCOL_VERSION {
+        if self.may_have_lost_period() {
+            // Only the market knows which releases and committee changes the later periods held.
+            UNLIMITED_GRACE_ROUNDS
+        } else if config.version < LATEST_PROTOCOL_VERSION {
             config.parameters.period_rounds.saturating_mul(UPGRADE_GRACE_PERIODS)
         } else {
             config.parameters.response_window_rounds

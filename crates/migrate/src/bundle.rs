@@ -50,8 +50,8 @@ pub struct RestartRequest {
     pub generation: Option<u32>,
     /// The highest generation that the operator knows of.
     pub known_generation: u32,
-    /// The default is 24 periods if the protocol version changes, and otherwise one response window,
-    /// in which clients reconnect.
+    /// The default is unlimited if a period may be lost. Otherwise it is 24 periods if the protocol
+    /// version changes, or else one response window, in which clients reconnect.
     pub grace_rounds: Option<u64>,
     pub selected_operations: Vec<Digest>,
     pub periods: PeriodEvidence,

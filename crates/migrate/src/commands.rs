@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::history::{import_history, list_gaps, write_history};
 use crate::record_stream::{BUNDLE, EXPORT, RecordReader, RecordWriter};
+use crate::voted_period::read_voted_epoch;
 use crate::{
     Base, BaseSummary, Bundle, BundleBuilder, Confirmation, Export, Manifest, Network, ReplayedLog,
     RestartError, RestartRequest, VotedPeriod, read_voted_period,
@@ -303,7 +304,9 @@ impl<'a> OpenBundle<'a> {
             (certificate.verify(&self.base.replayer.chain))
                 .with_context(|| format!("the certificate for checkpoint {index} is invalid"))?;
         }
-        self.base.check_log(&self.log, confirmation)?;
+        let mut confirmation = confirmation.clone();
+        confirmation.known_epochs.extend(read_voted_epoch(&self.validator.get_period_file()));
+        self.base.check_log(&self.log, &confirmation)?;
         self.base.check_voted_period(self.validator.id, self.validator.read_voted_period())?;
         Ok(false)
     }

@@ -103,9 +103,10 @@ pub enum RestartError {
     )]
     AbandonedCheckpoint { index: CheckpointIndex, base: CheckpointIndex },
     #[error(
-        "epoch {epoch} has another committee than checkpoint {base}, where the bundle ends. Clients that \
-         know that epoch will refuse the restart, and their providers will be slashed. Prepare from a \
-         newer directory, or follow docs/guides/committee.md and pass --abandon-committee"
+        "epoch {epoch} has another committee than checkpoint {base}, where the bundle ends, so clients \
+         that know that epoch would refuse the restart. Prepare from a newer directory. If there is \
+         none, follow docs/guides/committee.md: prepare without --grace-rounds, and apply with \
+         --abandon-committee"
     )]
     AbandonedCommittee { epoch: EpochIndex, base: CheckpointIndex },
     #[error(

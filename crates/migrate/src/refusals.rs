@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use proofledger_types::{
     Certificate, CheckpointIndex, EpochIdentity, Handover, OrderedSubmission, RestartKind,
+    is_unlimited_grace,
 };
 
 use crate::error::Result;
@@ -27,8 +28,8 @@ pub struct Confirmation {
     pub known_generation: u32,
     /// The last period of those checkpoints.
     pub known_period: PeriodPosition,
-    /// The latest epoch in the operator's genesis file.
-    pub known_epoch: Option<EpochIdentity>,
+    /// The latest epoch in the operator's genesis file, and that in the record beside the key.
+    pub known_epochs: Vec<EpochIdentity>,
     /// The operator gives up the committee changes after the base.
     pub abandons_committee: bool,
 }
@@ -122,9 +123,10 @@ impl Base {
             (known.generation, known.epoch) > (own.generation, own.epoch)
                 && known.committee_digest != own.committee_digest
         };
-        let known = [confirmation.known_epoch, Some(log.chain.latest_epoch().epoch_identity())];
-        if let Some(known) = known.into_iter().flatten().find(is_later_committee)
-            && !confirmation.abandons_committee
+        let known = confirmation.known_epochs.iter().copied();
+        let mut known = known.chain([log.chain.latest_epoch().epoch_identity()]);
+        if let Some(known) = known.find(is_later_committee)
+            && !(confirmation.abandons_committee && is_unlimited_grace(self.grace_rounds))
         {
             return Err(RestartError::AbandonedCommittee { epoch: known.epoch, base });
         }

@@ -1,9 +1,10 @@
-//! The record, beside a validator's key, of the last period that the key has voted in.
+//! The record, beside a validator's key, of the last period and epoch that the key has voted for.
 //!
 //! A data directory cannot show that a recovery has lost no period, because a restored backup looks like
 //! a directory after a crash. This record is written before the vote, outlives the directory, and names
 //! its own inode and creation time, so that a copy of it counts for nothing.
 
+use std::cmp::max_by_key;
 use std::fs::{File, Metadata};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
@@ -13,8 +14,8 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_directory::sync_parent_directory;
 use proofledger_types::{
-    ChainIdentity, Checkpoint, Domain, Epoch, Period, Signature, SignedMessage, SigningKey,
-    ValidatorId, ValidatorIndex, encode, files,
+    ChainIdentity, Checkpoint, Domain, Epoch, EpochDescriptor, EpochIdentity, Period, Signature,
+    SignedMessage, SigningKey, ValidatorId, ValidatorIndex, encode, files,
 };
 use serde::{Deserialize, Serialize};
 
@@ -93,7 +94,14 @@ impl From<Metadata> for FileIdentity {
 #[derive(Serialize, Deserialize)]
 struct Record {
     statement: VotedPeriod,
+    /// The last epoch that the key has voted in, or for the handover to.
+    epoch: EpochIdentity,
     file: FileIdentity,
+}
+
+/// Returns the last epoch that the record at `path` names. Even a copy shows that the epoch can exist.
+pub(crate) fn read_voted_epoch(path: &Path) -> Option<EpochIdentity> {
+    files::read_json(path).ok().map(|record: Record| record.epoch)
 }
 
 /// Returns the statement at `path`, unless that file is missing, damaged or a copy.
@@ -107,40 +115,50 @@ pub struct VotedPeriodWriter {
     path: PathBuf,
     key: SigningKey,
     position: Option<PeriodPosition>,
+    epoch: Option<EpochIdentity>,
 }
 
 impl VotedPeriodWriter {
     pub fn new(path: PathBuf, key: SigningKey) -> Self {
         let position = read_voted_period(&path).map(|statement| statement.position);
-        Self { path, key, position }
+        Self { epoch: read_voted_epoch(&path), path, key, position }
     }
 
     /// Makes the record cover `checkpoint`, whose vote must not have been sent. Only a member of
-    /// `epoch` votes.
+    /// `epoch` votes. `next_epoch` is the successor of `epoch`, if that has closed.
     ///
     /// A validator without a record starts one only if `is_current`, because a restored backup would
     /// otherwise state its own last period. A failed write removes the record until the next period.
     pub fn record_vote(
         &mut self,
         epoch: &Epoch,
+        next_epoch: Option<&EpochDescriptor>,
         checkpoint: &Checkpoint,
         is_current: bool,
     ) -> io::Result<()> {
         let Some(own_index) = epoch.find_validator(&self.key.public_key()) else { return Ok(()) };
         let position = PeriodPosition::from_checkpoint(checkpoint);
-        if self.position.map_or(is_current, |recorded| position > recorded) {
-            self.position = Some(position);
+        let get_order = |identity: &EpochIdentity| (identity.generation, identity.epoch);
+        let voted = next_epoch
+            .map_or(epoch.epoch_identity(), |next| next.compute_identity(epoch.chain_id()));
+        let last_epoch =
+            self.epoch.map_or(voted, |recorded| max_by_key(voted, recorded, get_order));
+        let is_later = |recorded| position > recorded || Some(last_epoch) != self.epoch;
+        if self.position.map_or(is_current, is_later) {
+            let position = position.max(self.position.unwrap_or_default());
+            (self.position, self.epoch) = (Some(position), Some(last_epoch));
             let statement =
                 VotedPeriod::sign(epoch.identity(), &self.key, epoch.get_id(own_index), position);
-            self.write_record(statement).inspect_err(|_| _ = std::fs::remove_file(&self.path))?;
+            self.write_record(statement, last_epoch)
+                .inspect_err(|_| _ = std::fs::remove_file(&self.path))?;
         }
         Ok(())
     }
 
-    fn write_record(&self, statement: VotedPeriod) -> io::Result<()> {
+    fn write_record(&self, statement: VotedPeriod, epoch: EpochIdentity) -> io::Result<()> {
         let partial_path = self.path.with_added_extension("partial");
         let mut file = File::create(&partial_path)?;
-        let record = Record { statement, file: file.metadata()?.into() };
+        let record = Record { statement, epoch, file: file.metadata()?.into() };
         file.write_all(&serde_json::to_vec(&record)?)?;
         file.sync_all()?;
         std::fs::rename(partial_path, &self.path)?;

@@ -228,9 +228,13 @@ impl WorkerContext {
         for command in commands {
             let ArchiveCommand::AddRecord(record) = command else { continue };
             let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
-            if let Err(error) =
-                writer.record_vote(evaluator.epoch(), &record.checkpoint, is_current)
-            {
+            let next_epoch = evaluator.ledger().read().get_next_epoch();
+            if let Err(error) = writer.record_vote(
+                evaluator.epoch(),
+                next_epoch.as_ref(),
+                &record.checkpoint,
+                is_current,
+            ) {
                 warn!(%error, "cannot record the period beside key_file, so a `recover` may waive slots needlessly");
             }
         }

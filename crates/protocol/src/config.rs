@@ -2,6 +2,11 @@
 
 use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 
+/// Returns whether a grace that has `round_count` rounds left, or ends in that round, is unlimited.
+pub fn is_unlimited_grace(round_count: u64) -> bool {
+    round_count > UNLIMITED_GRACE_ROUNDS / 2
+}
+
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
 
@@ -9,6 +14,8 @@ pub type ProtocolVersion = u32;
 pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 5;
 /// A recovery raises the market's next sequence number to its generation times this.
 pub const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
+/// A grace of this many rounds ends only with `end_grace`. JSON numbers still hold its end exactly.
+pub const UNLIMITED_GRACE_ROUNDS: u64 = 1 << 48;
 /// Validators run no earlier version. A network of one continues after `migrate`.
 pub const MIN_LIVE_PROTOCOL_VERSION: ProtocolVersion = 5;
 /// The largest payload of a valid block in any version.

@@ -62,7 +62,7 @@ impl EpochDescriptor {
         Digest::hash_value("proofledger/v2/epoch", self)
     }
 
-    fn compute_identity(&self, chain_id: Digest) -> EpochIdentity {
+    pub fn compute_identity(&self, chain_id: Digest) -> EpochIdentity {
         let Incarnation { generation, incarnation_id } =
             self.incarnation.unwrap_or(Incarnation::from_chain_id(chain_id));
         let members = self.validators.iter().map(|Member { id, entry }| {

@@ -199,7 +199,10 @@ impl Session {
     }
 
     pub fn record_results(&mut self, results: &[ItemResult]) {
-        for (planned, result) in std::mem::take(&mut self.journal.state.batch).iter().zip(results) {
+        let batch = std::mem::take(&mut self.journal.state.batch);
+        let applied = batch.iter().zip(results).filter(|(_, result)| has_taken_effect(**result));
+        self.journal.state.created.record_batch(applied.map(|(planned, _)| planned));
+        for (planned, result) in batch.iter().zip(results) {
             if has_taken_effect(*result) {
                 self.journal.get_newest_run().record_applied(planned);
                 if *result == DUPLICATE_DEPOSIT {

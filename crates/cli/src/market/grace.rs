@@ -1,6 +1,6 @@
 //! `proofledger market end-grace`.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use proofledger_types::MarketOperation;
 use serde_json::json;
 
@@ -9,6 +9,8 @@ use super::MarketArguments;
 impl MarketArguments {
     pub(super) async fn end_grace(&self) -> Result<()> {
         let mut session = self.open_session().await?;
+        // Daemons that know the same committee refuse the same restart, and would be slashed.
+        session.connection.fetch_head().await.context("the grace was not ended")?;
         session.apply_operation(MarketOperation::EndGrace).await?;
         let sequence = session.journal.get_newest_run().first_sequence;
         session.report_success(&if self.json {

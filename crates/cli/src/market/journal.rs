@@ -13,6 +13,8 @@ use proofledger_directory::{LockedDirectory, create_directory, replace_file};
 use proofledger_types::{Digest, MarketOperation, files};
 use serde::{Deserialize, Serialize};
 
+use super::created::CreatedIdentifiers;
+
 const FORMAT_VERSION: u32 = 1;
 /// The oldest runs beyond this count are forgotten.
 const MAX_RUN_COUNT: usize = 4096;
@@ -90,6 +92,9 @@ pub struct JournalState {
     pub runs: Vec<Run>,
     /// The operations of the newest run that may be signed, and whose results are not recorded.
     pub batch: Vec<PlannedOperation>,
+    /// Releases before 0.5.0 omit it.
+    #[serde(default)]
+    pub created: CreatedIdentifiers,
 }
 
 /// Holds the lock that serializes the market commands of one key.

@@ -2,12 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
-use proofledger_types::{Amount, Checkpoint, MAX_REASON_BYTES, MarketOperation, ProviderId};
+use proofledger_types::{
+    Amount, Chain, Checkpoint, MAX_REASON_BYTES, MarketOperation, Period, ProviderId, Slash, SlotId,
+};
 
 use super::OperationOptions;
 use super::request::{Request, RequestRow};
+use crate::certified_log::iter_recoveries;
 use crate::connection::Connection;
 use crate::refunds::RefundFinder;
 use crate::slashes::fetch_slashes;
@@ -22,12 +25,45 @@ pub struct RefundSlash {
     /// The sequence number of the slash, as `proofledger slashes` prints it
     #[arg(long, value_name = "SEQUENCE")]
     slash: u64,
-    /// Refuse unless the slash is of this provider. After `recover`, a number can name another slash
+    /// Refuse unless the slash is of this provider
     #[arg(long)]
     provider: Option<u32>,
+    /// Refuse unless the slash is for this slot. It is required for a slash that follows a recovery
+    #[arg(long)]
+    slot: Option<SlotId>,
+    /// Refuse unless the slash is for this period. It is required for a slash that follows a recovery
+    #[arg(long)]
+    period: Option<Period>,
     /// Why it is refunded. The text is public and permanent
     #[arg(long, value_name = "TEXT", value_parser = parse_reason)]
     reason: Option<String>,
+}
+
+/// What a refund states about the miss. A slot and a period identify a slash in every history.
+#[derive(Clone, Copy, Default)]
+pub struct StatedMiss {
+    slot: Option<SlotId>,
+    period: Option<Period>,
+}
+
+impl StatedMiss {
+    /// Fails if `slash` is for another miss, or may be. `chain` must know the epoch that lists it.
+    fn check_slash(self, chain: &Chain, slash: &Slash) -> Result<()> {
+        let Slash { sequence, slot, period, .. } = *slash;
+        ensure!(
+            self.slot.is_none_or(|it| it == slot) && self.period.is_none_or(|it| it == period),
+            "slash {sequence} is for slot {slot} in period {period}, which is not the stated slot or \
+             period; find the number with `proofledger slashes`"
+        );
+        let recovery = iter_recoveries(chain).find(|(_, closing)| sequence >= closing.slash_count);
+        if let Some((generation, _)) = recovery.filter(|_| self.slot.and(self.period).is_none()) {
+            bail!(
+                "the recovery to generation {generation} may have discarded another slash {sequence}, \
+                 so state its slot and period, with --slot and --period or in columns of those names"
+            );
+        }
+        Ok(())
+    }
 }
 
 fn parse_reason(text: &str) -> Result<String> {
@@ -77,7 +113,9 @@ impl OperationOptions for RefundSlash {
     const RESULT_COLUMNS: &[&str] = &["slash", "provider", "amount"];
 
     fn build_row(&self) -> RequestRow {
-        RequestRow::new(build_operation(self.slash, self.provider, None, self.reason.clone()))
+        let operation = build_operation(self.slash, self.provider, None, self.reason.clone());
+        let stated_miss = StatedMiss { slot: self.slot, period: self.period };
+        RequestRow { stated_miss, ..RequestRow::new(operation) }
     }
 
     fn parse_row(row: &Row, _: &[&str]) -> Result<RequestRow> {
@@ -87,7 +125,11 @@ impl OperationOptions for RefundSlash {
             row.has_value("provider").then(|| row.parse_integer("provider")).transpose()?;
         let amount = row.has_value("amount").then(|| row.parse_integer("amount")).transpose()?;
         let operation = build_operation(row.parse_integer("slash")?, provider, amount, reason);
-        Ok(RequestRow::from_csv(row, operation, true))
+        let slot =
+            row.has_value("slot").then(|| row.parse_integer("slot").map(SlotId)).transpose()?;
+        let period = row.has_value("period").then(|| row.parse_integer("period")).transpose()?;
+        let stated_miss = StatedMiss { slot, period };
+        Ok(RequestRow { stated_miss, ..RequestRow::from_csv(row, operation, true) })
     }
 
     async fn complete_rows(connection: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
@@ -95,13 +137,15 @@ impl OperationOptions for RefundSlash {
         let sequences = Vec::from_iter(indexes.keys().copied());
         for slash in fetch_slashes(connection, &sequences, &Checkpoint::default()).await? {
             let row = &mut rows[indexes[&slash.sequence]];
+            let position = row.number.map(|number| format!("row {number}: ")).unwrap_or_default();
+            (row.stated_miss.check_slash(connection.client.chain(), &slash))
+                .map_err(|error| anyhow!("{position}{error}"))?;
             if let MarketOperation::RefundSlash { provider, amount, .. } = &mut row.operation {
                 ensure!(
                     [UNSTATED_PROVIDER, slash.provider].contains(provider)
                         && [UNSTATED_AMOUNT, slash.amount].contains(amount),
-                    "{}slash {} took {} from provider {}, which is not the stated provider or amount; \
+                    "{position}slash {} took {} from provider {}, which is not the stated provider or amount; \
                      a refund returns a whole slash, so check the number with `proofledger slashes`",
-                    row.number.map(|number| format!("row {number}: ")).unwrap_or_default(),
                     slash.sequence,
                     slash.amount,
                     slash.provider

@@ -7,6 +7,7 @@ use proofledger_types::{CustomerId, Digest, MarketOperation};
 
 use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source, extend_hash_chain};
 use super::reference::DepositReference;
+use super::refunds::StatedMiss;
 use crate::rows::SlotDetails;
 use crate::table::Row;
 
@@ -25,6 +26,7 @@ pub struct RequestRow {
     pub customer: Option<CustomerId>,
     /// If a `set-customer` file has several rows in this one, the number of each slot's row.
     pub merged_numbers: Vec<u64>,
+    pub stated_miss: StatedMiss,
 }
 
 impl RequestRow {
@@ -42,7 +44,7 @@ impl RequestRow {
         has_identifier: bool,
     ) -> Self {
         let digest = Digest::hash_value("proofledger/v1/market-row", &(&operation, has_identifier));
-        let (reference, slot_details, customer, merged_numbers) = Default::default();
+        let (reference, slot_details, customer, merged_numbers, stated_miss) = Default::default();
         Self {
             operation,
             number,
@@ -52,6 +54,7 @@ impl RequestRow {
             slot_details,
             customer,
             merged_numbers,
+            stated_miss,
         }
     }
 

@@ -22,6 +22,7 @@ use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
 use crate::connection::{Connection, open_current_connection};
+use crate::error::ErrorCode;
 use crate::output::is_pipe_closed;
 
 /// A batch fits one request, which a validator orders as a whole. Each waits for its commit.
@@ -180,6 +181,11 @@ impl Session {
                 0 => "nothing was applied".into(),
                 count => format!("{count} rows are applied, and nothing more was signed"),
             })?;
+        let check = self.journal.state.created.check_plan(request, &plan);
+        check
+            .map_err(|error| ErrorCode::InvalidInput.attach_to(error))
+            .context("nothing was signed")?;
+        let run = self.journal.get_newest_run();
         if let Some(last) = &run.last_applied {
             print_diagnostic!(
                 "Resuming an earlier command, which has applied {earlier_count} operations, up to {}",

@@ -7,7 +7,9 @@ use proofledger_migrate::BaseSummary;
 use proofledger_migrate::commands::{
     AppliedBundle, ExportSummary, Installation, PreparedBundle, ValidatorFiles,
 };
-use proofledger_types::{Digest, LATEST_PROTOCOL_VERSION, Restart, RestartKind};
+use proofledger_types::{
+    Digest, LATEST_PROTOCOL_VERSION, Restart, RestartKind, is_unlimited_grace,
+};
 
 use crate::output::{format_duration, print_fields};
 
@@ -72,11 +74,20 @@ pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
         };
         fields.push(("waived", waiver));
     }
-    let grace =
-        format!("{} rounds, at least {}", base.grace_rounds, format_duration(base.min_grace));
+    let grace = match is_unlimited_grace(base.grace_rounds) {
+        true => "until `proofledger market end-grace`".into(),
+        false => {
+            format!("{} rounds, at least {}", base.grace_rounds, format_duration(base.min_grace))
+        }
+    };
     fields.extend([("grace", grace), ("manifest", manifest_digest.to_string())]);
     print_fields(&fields)?;
-    if base.grace_rounds < base.default_grace_rounds {
+    if is_unlimited_grace(base.default_grace_rounds) && !is_unlimited_grace(base.grace_rounds) {
+        print_diagnostic!(
+            "warning: a period may be lost, but --grace-rounds limits the grace. Honest providers can \
+             be slashed unless the market has repeated what was lost by its end"
+        );
+    } else if base.grace_rounds < base.default_grace_rounds {
         print_diagnostic!(
             "warning: the grace is shorter than the default of {} rounds. Providers that are not \
              ready by its end are slashed",

@@ -80,7 +80,7 @@ impl Statement {
             certificates: self.held.certificates.clone(),
             known_generation: self.held.find_generation(&network.chain),
             known_period: self.held.find_period(&network.chain),
-            known_epoch: Some(chain.latest_epoch().epoch_identity()),
+            known_epochs: vec![chain.latest_epoch().epoch_identity()],
             abandons_committee: self.abandons_committee,
         })
     }
@@ -133,9 +133,6 @@ pub(super) fn run_prepare(
     let mut command = format!("{} apply {}", get_command_name(kind), output_file.display());
     if kind == RestartKind::Recovery {
         command += &format!(" --checkpoint {}", prepared.base.status.checkpoint_index);
-        print_diagnostic!(
-            "If the committee has changed after the base, running daemons will refuse this restart: see docs/guides/committee.md."
-        );
     }
     print_diagnostic!("Next: send the bundle to every operator, who runs `proofledger {command}`.");
     Ok(())

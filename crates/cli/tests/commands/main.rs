@@ -8,6 +8,7 @@ mod harness;
 mod history_archive;
 mod lifecycle;
 mod local_network;
+mod lost_history;
 mod lying_validator;
 mod market;
 mod network;

@@ -9,6 +9,9 @@ use crate::harness::{BINARY, Process, WorkingDirectory, wait_until};
 /// Provider 0 has slots 0 to 2, and provider 1 has slots 3 to 5.
 const SLOT_PROVIDERS: [u32; 6] = [0, 0, 0, 1, 1, 1];
 
+pub const RECOVER_COMMAND: &str = "recover --config validator-0/node.toml validator-1/node.toml \
+                                   validator-2/node.toml validator-3/node.toml";
+
 pub struct Network {
     pub devnet: Devnet,
     pub directory: WorkingDirectory,
@@ -91,8 +94,12 @@ impl Network {
     /// Calls `stop` with every validator, and continues the chain from their data with `recover`.
     pub fn recover_with(&mut self, stop: impl Fn(&mut ValidatorProcess) -> anyhow::Result<()>) {
         self.devnet.validators_mut().iter_mut().for_each(|validator| stop(validator).unwrap());
-        let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
-        let command = format!("recover --config{}", String::from_iter(configs));
+        self.recover_stopped("--grace-rounds 60");
+    }
+
+    /// Runs `recover` with `options` for the stopped validators, and starts them.
+    pub fn recover_stopped(&mut self, options: &str) {
+        let command = format!("{RECOVER_COMMAND} {options}");
         let report = self.directory.try_command(&command).unwrap_err();
         let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
         self.directory.run_command(&format!("{command} --checkpoint {index}"));

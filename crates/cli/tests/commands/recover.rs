@@ -28,7 +28,7 @@ impl Network {
     }
 
     /// Removes the files with `extension` beside the key of validator `index`.
-    fn remove_key_records(&mut self, index: u16, extension: &str) {
+    pub fn remove_key_records(&mut self, index: u16, extension: &str) {
         let config_file = self.devnet.get_validator(ValidatorId(index)).get_config_file();
         for entry in config_file.with_file_name(".").read_dir().unwrap().map(Result::unwrap) {
             if entry.path().extension() == Some(extension.as_ref()) {
@@ -142,6 +142,7 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.directory.assert_error(&command, "is not above generation 1");
     network.devnet.start_all().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
+    network.directory.run_command("market end-grace");
     assert_eq!(network.collect_slashes(1), []);
     let served = network.directory.query_json("certificate --period 0 --validator 0");
     assert_eq!(served["checkpoint"], certificate["checkpoint"]);
@@ -240,6 +241,7 @@ fn running_agents_follow_a_recovery_from_a_survivor_that_was_behind() {
     network.run_with_confirmation(&format!("recover {}", config_options.join(" ")));
     network.devnet.start_all().unwrap();
     wait_until(|| network.query_consensus_status()["phase"] == "ready");
+    network.directory.run_command("market end-grace");
     assert_eq!(network.collect_slashes(3), []);
     for period in 1..=3 {
         let certified = network.directory.query_json(&format!("certificate --period {period}"));

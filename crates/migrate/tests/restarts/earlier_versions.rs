@@ -57,7 +57,8 @@ fn any_quorum_of_directories_keeps_the_receipted_proofs() {
             let quorum = [0, 1, 2].map(|offset| &contents[(first + offset) % 4]);
             let base = derive_base(&network, &quorum, kind);
             let BaseSummary { status, grace_rounds, .. } = base.summarize();
-            assert_eq!((status.proved_count, grace_rounds), (7, 24 * 160), "version {version}");
+            let expected = if kind == Migration { 24 * 160 } else { UNLIMITED_GRACE_ROUNDS };
+            assert_eq!((status.proved_count, grace_rounds), (7, expected), "version {version}");
             let checkpoint = Some(status.checkpoint_index);
             let confirmation = Confirmation { checkpoint, ..Confirmation::default() };
             for contents in quorum {

@@ -53,7 +53,9 @@ impl Cluster {
     fn record_period(&self, bundle: &BundleFile, index: u16, period: Period) {
         let path = bundle.get_path().with_file_name(format!("{index}.period"));
         let mut writer = VotedPeriodWriter::new(path, derive_key(index));
-        writer.record_vote(self.chain.genesis_epoch(), &build_checkpoint(period), true).unwrap();
+        writer
+            .record_vote(self.chain.genesis_epoch(), None, &build_checkpoint(period), true)
+            .unwrap();
     }
 }
 
@@ -118,6 +120,43 @@ fn apply_refuses_statements_that_the_own_record_or_a_certificate_contradicts() {
     assert_refusal(cluster.apply(&bundle, 1), "is missing or a copy");
 }
 
+/// The handover needs the vote, so the validator may never enter the next epoch.
+#[test]
+fn apply_refuses_a_base_before_a_committee_change_that_the_key_has_voted_for() {
+    let cluster = Cluster::stop_after_release();
+    let epoch = cluster.chain.genesis_epoch();
+    let mut next_epoch = EpochDescriptor { index: EpochIndex(1), ..epoch.descriptor().clone() };
+    next_epoch.validators[0].entry.stake = Stake(2);
+    for grace_rounds in [Some(1000), None] {
+        let request = RestartRequest { grace_rounds, ..build_request(Recovery) };
+        let bundle =
+            cluster.prepare_from(&[0, 1].map(|it| cluster.get_directory(it)), request).unwrap();
+        let path = bundle.get_path().with_file_name("0.period");
+        // The last vote is that of a restored backup, which does not know the change.
+        for next_epoch in [None, Some(&next_epoch), None] {
+            let mut writer = VotedPeriodWriter::new(path.clone(), derive_key(0));
+            writer.record_vote(epoch, next_epoch, &build_checkpoint(2), true).unwrap();
+        }
+        std::fs::copy(&path, path.with_file_name("1.period")).unwrap();
+        (0..2).for_each(|index| assert_refusal(cluster.apply(&bundle, index), "another committee"));
+        let confirmation = Confirmation { abandons_committee: true, ..bundle.confirm_base() };
+        let result = cluster.apply_with(&bundle, 0, &confirmation);
+        assert_eq!(result.is_ok(), grace_rounds.is_none(), "{result:?}");
+    }
+}
+
+#[test]
+fn default_grace_is_unlimited_only_if_a_period_may_be_lost() {
+    let cluster = Cluster::stop_after_release();
+    for (statement_count, expected) in [(2, UNLIMITED_GRACE_ROUNDS), (3, 30)] {
+        let statements = Vec::from_iter((0..statement_count).map(|it| cluster.sign_period(it, 1)));
+        let periods = PeriodEvidence { statements, ..Default::default() };
+        let request = RestartRequest { periods, grace_rounds: None, ..build_request(Recovery) };
+        let bundle = cluster.prepare_from(&[cluster.get_directory(0)], request).unwrap();
+        assert_eq!(bundle.prepared.base.grace_rounds, expected);
+    }
+}
+
 #[test]
 fn record_never_goes_back_and_its_copy_is_no_record() {
     let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
@@ -125,7 +164,7 @@ fn record_never_goes_back_and_its_copy_is_no_record() {
     let record_vote = |period, is_current| {
         let mut writer = VotedPeriodWriter::new(path.clone(), derive_key(0));
         let checkpoint = build_checkpoint(period);
-        writer.record_vote(cluster.chain.genesis_epoch(), &checkpoint, is_current).unwrap();
+        writer.record_vote(cluster.chain.genesis_epoch(), None, &checkpoint, is_current).unwrap();
         read_voted_period(&path).map(|statement| statement.position.period)
     };
     assert_eq!(record_vote(3, false), None);

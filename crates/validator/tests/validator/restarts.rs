@@ -402,7 +402,7 @@ fn deadline_waits_for_the_next_status_poll_after_a_recovery() {
     let signatures = SignatureMode::Simulated;
     let parameters = Parameters { period_rounds: 640, signatures, ..Parameters::default() };
     let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
-    cluster.grace_rounds = None;
+    cluster.grace_rounds = Some(cluster.chain.genesis().parameters.response_window_rounds);
     cluster.run_until_round(Round(630));
     let bundle = cluster.lose_disks_except(&[3], 1);
     cluster.apply_bundle(&bundle, 0..4);

@@ -105,6 +105,12 @@ impl Simulation<'_> {
         Ok(Some(derivation))
     }
 
+    /// The simulated market ends no grace, so the operator always limits it.
+    fn get_grace_rounds(&mut self) -> u64 {
+        let default_rounds = self.schedule.parameters.response_window_rounds;
+        self.get_operation().plan.grace_rounds.unwrap_or(default_rounds)
+    }
+
     /// Stands for the record beside the key. The simulated providers never
     /// delete a file, so that of a backup need not be true.
     fn sign_voted_period(&self, validator: ValidatorId, export: &Export) -> Option<VotedPeriod> {
@@ -153,7 +159,7 @@ impl Simulation<'_> {
             incarnation_id: Digest(self.restarts.random.random()),
             generation: Some(self.restarts.generation),
             known_generation: 0,
-            grace_rounds: self.get_operation().plan.grace_rounds,
+            grace_rounds: Some(self.get_grace_rounds()),
             selected_operations: Vec::new(),
             periods: PeriodEvidence { statements, ..PeriodEvidence::default() },
         };
@@ -261,10 +267,9 @@ impl Simulation<'_> {
             derived == stated,
             "apply derives the manifest {derived}, but prepare has derived {stated}"
         );
-        let default_rounds = self.schedule.parameters.response_window_rounds;
         let inputs = RestartInputs {
             restart: bundle.restart,
-            grace_rounds: self.get_operation().plan.grace_rounds.unwrap_or(default_rounds),
+            grace_rounds: self.get_grace_rounds(),
             has_voted_periods: !bundle.voted_periods.is_empty(),
             submissions,
             selected_operations: bundle.selected_operations.clone(),
