@@ -4,6 +4,7 @@ mod archive;
 mod committee;
 mod deposits;
 mod explorer;
+mod extents;
 mod heartbeats;
 mod history;
 mod lifecycle;
@@ -128,6 +129,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(lifecycle::build_routes())
         .merge(offers::build_routes())
         .merge(history::build_routes())
+        .merge(extents::build_routes())
         .merge(records::build_routes())
         .merge(streams::build_routes())
         .route_layer(from_fn_with_state(state.clone(), refuse_unconfirmed_history))

@@ -135,6 +135,7 @@ pub(crate) fn forge_evidence(evidence: &mut Evidence) {
         Evidence::Merkle(openings) => &mut openings.last_mut().expect("there is a sample").0,
         Evidence::Compact(openings) if openings.0[0] % 2 == 0 => &mut openings.0[..LEAF_BYTES],
         Evidence::Compact(openings) => &mut openings.0,
+        Evidence::Extent(proof) => &mut proof.0,
     };
     *bytes.last_mut().expect("evidence is not empty") ^= 1;
 }

@@ -96,6 +96,7 @@ async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> 
             ("next period's quotas", account.next_quota.map_or("unknown".into(), describe_quota)),
             ("challenges filed", account.filed_count.to_string()),
             ("challenges left", account.remaining_count.to_string()),
+            ("extents left", account.remaining_extent_count.to_string()),
             ("renewal", describe_deadline(&connection.fetch_status().await?)),
         ],
     )

@@ -29,6 +29,7 @@ pub fn format_help(defaults: &Parameters) -> String {
         heartbeat_sample_size: Some(defaults.get_heartbeat_sample_size()),
         exit_notice_periods: Some(defaults.get_exit_notice_periods()),
         unbonding_periods: Some(defaults.get_unbonding_periods()),
+        provider_extent_limit: Some(defaults.get_provider_extent_limit()),
         ..defaults.clone().with_scheme(ProofScheme::Compact)
     };
     let (schema, defaults) = (json!(Parameters::schema()), json!(defaults));

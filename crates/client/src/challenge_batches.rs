@@ -14,7 +14,7 @@ use crate::batch_queue::{BatchEntry, BatchQueue};
 use crate::{Client, ClientError};
 
 /// The result of one challenge, and the `expiry_round` with which it was signed.
-type Filing = (Result<ItemResult, ClientError>, Round);
+pub(crate) type Filing = (Result<ItemResult, ClientError>, Round);
 
 /// Only calls with the same signer and the same route share a batch.
 type BatchKey = (CustomerId, PublicKey, Option<ValidatorId>, bool);

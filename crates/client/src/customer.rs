@@ -9,6 +9,7 @@ use proofledger_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::challenge_batches::Filing;
 use crate::submit_outcomes::Trust;
 use crate::submit_queue::Group;
 use crate::{Client, ClientError, ItemOutcome};
@@ -39,26 +40,39 @@ impl Client {
         key: &SigningKey,
         slot: SlotId,
     ) -> Result<ChallengeId, ClientError> {
+        let deliver = |expiry_round| self.deliver_challenge(customer, key, slot, expiry_round);
         let deadline = Instant::now() + self.shared.config.retry_timeout;
+        self.file_until_final(customer, key, (deadline, false), deliver).await
+    }
+
+    /// Calls `deliver` with an `expiry_round`, and again whenever its challenge has expired unfiled.
+    /// With `may_file_twice`, it also does if the ledger can have filed and forgotten that challenge.
+    pub(crate) async fn file_until_final<F: Future<Output = Filing>>(
+        &self,
+        customer: CustomerId,
+        key: &SigningKey,
+        (deadline, may_file_twice): (Instant, bool),
+        deliver: impl Fn(Round) -> F,
+    ) -> Result<ChallengeId, ClientError> {
         let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
         self.shared.add_account(Account::Customer(customer), key);
         let mut min_round = Round(0);
         loop {
-            let round = self.wait_for_recent_round(min_round, deadline).await?;
+            let round_deadline = deadline.min(Instant::now() + self.shared.config.retry_timeout);
+            let round = self.wait_for_recent_round(min_round, round_deadline).await?;
             // Only a challenge that expires with its period gets a final rejection for its slot or quota
             // at once. After that has been too short, it gets its whole lifetime.
             let max_expiry_round = if min_round == 0 { self.find_period_end() } else { Round::MAX };
             let expiry_round = max_expiry_round.min(round + lifetime);
             let signed_at = SystemTime::now();
-            let (result, expiry_round) =
-                self.deliver_challenge(customer, key, slot, expiry_round).await;
+            let (result, expiry_round) = deliver(expiry_round).await;
             // Without a result, a rejection is the client's own, and no validator has the challenge.
             let is_sent = result.is_ok();
             match result.and_then(require_acceptance) {
                 Ok(ItemResult::Filed { challenge }) => return Ok(challenge),
                 Ok(other) => unreachable!("{other:?} passed as the result of a challenge"),
                 Err(error @ ClientError::Rejected(Rejection::TooLate))
-                    if self.may_be_forgotten(signed_at) =>
+                    if !may_file_twice && self.may_be_forgotten(signed_at) =>
                 {
                     let instruction = format!(
                         "the challenge may have been filed before it expired. \

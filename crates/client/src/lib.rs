@@ -23,6 +23,7 @@ mod endpoint;
 mod epochs;
 mod error;
 mod event_stream;
+mod extents;
 mod failover;
 mod foreign_text;
 mod health;

@@ -161,7 +161,10 @@ impl Client {
         Ok(info)
     }
 
-    async fn fetch_verdict(&self, obligation: Obligation) -> Result<VerdictInfo, ClientError> {
+    pub(crate) async fn fetch_verdict(
+        &self,
+        obligation: Obligation,
+    ) -> Result<VerdictInfo, ClientError> {
         let path = &match obligation {
             Obligation::Proof { slot, period } => {
                 format!("/v1/periods/{period}/slots/{slot}/verdict")

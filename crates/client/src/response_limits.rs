@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use proofledger_types::Submission;
 use proofledger_types::api::MAX_PAGE_ITEMS;
+use proofledger_types::compact::EXTENT_BYTES;
 
 /// The memory of all response bodies that a client is receiving.
 pub(crate) const MAX_OPEN_RESPONSE_BYTES: usize = 128 << 20;
@@ -30,6 +31,7 @@ pub(crate) fn get_max_response_bytes(path: &str, is_binary: bool) -> usize {
                 query.split('&').find_map(parse_limit).map_or(MAX_PAGE_ITEMS, usize::from);
             (1 << 10) + MAX_SLOT_BYTES * item_count
         }
+        ["challenges", _, "extent"] => 3 * EXTENT_BYTES as usize,
         ["deposits" | "load" | "status" | "leaders"]
         | ["certificates", "latest"]
         | ["providers" | "customers" | "slots" | "challenges" | "keys", _] => MAX_RECORD_BYTES,

@@ -42,7 +42,8 @@ struct Call<'a> {
     rejection_count: usize,
     outcomes: GroupOutcomes,
     last_error: ClientError,
-    is_challenge: bool,
+    /// The limits on extents say nothing about overload, and a false identifier would cost their bytes.
+    is_sampled_challenge: bool,
     remaining_overloads: usize,
     /// The sends that no validator has refused. Each may still be committed.
     open_send_count: usize,
@@ -52,7 +53,7 @@ impl Call<'_> {
     fn start_fanout(&mut self, context: Context) -> Targets {
         let Context { now, view } = context;
         // Whatever made the last send fail, a copy would add to the overload. `submit` needs a result.
-        let is_filing = self.is_challenge && self.trust == Trust::OneThirdOfStake;
+        let is_filing = self.is_sampled_challenge && self.trust == Trust::OneThirdOfStake;
         if is_filing && self.delivery.count_validators() > 0 && self.is_refusing(context) {
             self.remaining_overloads = 0;
         }
@@ -113,7 +114,7 @@ impl Call<'_> {
         let is_client_limit =
             matches!(&answer, Err(ClientError::Api { code, .. }) if code == "client_limit");
         // A commit has judged a partly filed batch. The rest met a limit, which may have ended since.
-        let is_partly_filed = self.is_challenge
+        let is_partly_filed = self.is_sampled_challenge
             && answer.as_ref().is_ok_and(|answer| answer.results.iter().copied().any(is_accepted));
         let result = match answer {
             Ok(answer) => self.outcomes.add_answer(
@@ -140,7 +141,7 @@ impl Call<'_> {
         }
         if result == (ItemResult::Rejected { reason: Rejection::Overloaded }) && !is_client_limit {
             self.remaining_overloads =
-                match self.is_challenge && self.record_overload(context, validator) {
+                match self.is_sampled_challenge && self.record_overload(context, validator) {
                     true => 0,
                     false => self.remaining_overloads.saturating_sub(1),
                 };
@@ -207,6 +208,7 @@ impl Call<'_> {
         let is_first = self.doubted_result.replace(result).is_none();
         is_first
             && is_filed
+            && self.is_sampled_challenge
             && shared
                 .get_link(validator)
                 .checks
@@ -275,7 +277,7 @@ impl Client {
     ) -> Result<Vec<ItemOutcome>, ClientError> {
         let (shared, retry_timeout) = (&self.shared, self.shared.config.retry_timeout);
         let customer = group.submissions[0].body.get_customer();
-        let is_challenge = customer.is_some();
+        let challenge = group.submissions[0].body.get_challenge(0);
         shared.submission_count.fetch_add(group.submissions.len() as u64, Relaxed);
         let (sender, mut replies) = mpsc::unbounded_channel();
         let group = Arc::new(group);
@@ -291,10 +293,14 @@ impl Client {
             timed_out: Targets::new(),
             doubted_result: None,
             rejection_count: 0,
-            is_challenge,
+            is_sampled_challenge: challenge.is_some_and(|it| it.extent_index.is_none()),
             outcomes: GroupOutcomes::default(),
             last_error: timeout_error.clone(),
-            remaining_overloads: if is_challenge { MAX_CHALLENGE_OVERLOADS } else { usize::MAX },
+            remaining_overloads: if customer.is_some() {
+                MAX_CHALLENGE_OVERLOADS
+            } else {
+                usize::MAX
+            },
             open_send_count: 0,
         };
         let deadline = shared.get_time() + retry_timeout;

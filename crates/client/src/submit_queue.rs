@@ -422,7 +422,9 @@ fn list_receipted(
             (ItemResult::Receipted, _, Some(obligation)) => receipted.push(obligation),
             (
                 ItemResult::Filed { .. },
-                SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. },
+                SubmissionBody::Challenge { .. }
+                | SubmissionBody::Challenges { .. }
+                | SubmissionBody::ExtentChallenge { .. },
                 _,
             )
             | (ItemResult::Applied, SubmissionBody::Acceptances { .. }, _)

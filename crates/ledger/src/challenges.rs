@@ -3,6 +3,7 @@
 mod capacity;
 mod deadlines;
 mod encoding;
+mod extents;
 mod filing_times;
 mod openings;
 mod provider_index;
@@ -18,9 +19,11 @@ use proofledger_types::{
     OpenChallenge, Parameters, Period, ProtocolConfig, ProviderId, Round, SlotId,
 };
 
+pub use self::capacity::Filer;
 use self::capacity::{CustomerUsage, UnclosedOpenings};
 pub use self::deadlines::ChallengeClock;
 pub use self::encoding::ChallengeTimes;
+use self::extents::ExtentChallenges;
 pub use self::filing_times::FilingTimes;
 pub use self::openings::Target;
 use self::openings::{OpeningNumber, OpeningState, Openings, compute_interval_end};
@@ -87,7 +90,9 @@ pub struct ChallengeQueue {
     usage: CustomerUsage,
     /// The unanswered openings that each customer has created.
     created_openings: CustomerUsage,
-    unclosed_openings: UnclosedOpenings,
+    unclosed_openings: UnclosedOpenings<ProviderId>,
+    /// Snapshot format 5 appends them.
+    pub extents: ExtentChallenges,
     /// Terms have a `timing`, as from protocol version 3.
     has_timing: bool,
     /// The snapshot format of protocol version 1 no longer suffices.
@@ -159,6 +164,7 @@ impl ChallengeQueue {
                 earliest_deadline_round: batch.earliest_deadline_round,
                 opening: is_shared.then_some(summary),
                 timing: self.has_timing.then_some(timing),
+                extent_index: self.extents.get_extent_index(id),
             },
             provider: target.provider,
             period: target.period,
@@ -199,7 +205,10 @@ impl ChallengeQueue {
     }
 
     pub fn find_request(&self, request: ChallengeRequest) -> Option<ChallengeId> {
-        self.requests.find_request(request)
+        match request.extent_index {
+            Some(_) => self.extents.find_request(request),
+            None => self.requests.find_request(request),
+        }
     }
 
     /// Iterates in ascending order over the first challenges of the openings that `provider` owes.
@@ -275,7 +284,7 @@ impl ChallengeQueue {
         }
         self.unclosed_openings.has_capacity(
             target.provider,
-            (customer, customer_count),
+            Filer { customer, index: customer.0, customer_count },
             (count, limit),
             window_index,
         ) || self.has_joinable_opening(config, seeds, target)
@@ -291,6 +300,7 @@ impl ChallengeQueue {
     /// Rebuilds what a snapshot omits, including `open_challenge_count` in `accounts`.
     pub fn restore_indexes(&mut self, accounts: &mut Accounts) {
         self.openings.restore_indexes(accounts, self.closed_end);
+        self.extents.close_challenges(self.first_id..self.closed_end);
         let customers = self.members.iter().filter_map(|member| member.customer);
         customers.for_each(|customer| self.usage.add_challenge(customer));
         for (_, id) in self.openings.open().iter_keys() {
@@ -318,16 +328,24 @@ impl ChallengeQueue {
     ) {
         let id = self.get_next_id();
         let member = if config.shares_openings {
-            let end_round =
-                self.find_joinable_interval(config, seeds, target).unwrap_or_else(|| {
-                    compute_interval_end(request.slot, leader_round, config.opening_interval_rounds)
-                });
             self.usage.add_challenge(request.customer);
             self.needs_current_format = true;
-            let opening = self.openings.add_member(id, target, end_round);
+            let opening = if request.extent_index.is_some() {
+                self.openings.add_due_opening(id, target, true)
+            } else {
+                let end_round =
+                    self.find_joinable_interval(config, seeds, target).unwrap_or_else(|| {
+                        compute_interval_end(
+                            request.slot,
+                            leader_round,
+                            config.opening_interval_rounds,
+                        )
+                    });
+                self.openings.add_member(id, target, end_round)
+            };
             Member { opening, customer: Some(request.customer) }
         } else {
-            Member { opening: self.openings.add_unshared(id, target), customer: None }
+            Member { opening: self.openings.add_due_opening(id, target, false), customer: None }
         };
         if self.openings.get_state(member.opening).summary.first_challenge == id {
             self.openings.insert_open(accounts, member.opening);
@@ -340,7 +358,10 @@ impl ChallengeQueue {
             accounts.edit_account(target.provider);
         }
         self.members.push_back(member);
-        self.requests.insert_request(request, id);
+        match request.extent_index {
+            Some(_) => self.extents.add_challenge(id, request, target.provider, leader_round),
+            None => self.requests.insert_request(request, id),
+        }
     }
 
     /// Ends the challenges of the commit at `leader_round`. An empty batch is dropped.
@@ -428,6 +449,7 @@ impl ChallengeQueue {
             self.first_batch_number = self.first_batch_number.wrapping_add(1);
         }
         self.openings.prune_history(self.first_id);
+        self.extents.prune_history(self.first_id);
     }
 
     /// `id` must be retained.

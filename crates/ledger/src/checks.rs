@@ -173,7 +173,9 @@ impl Ledger {
             SubmissionBody::Response { provider, challenge, .. } => {
                 self.check_response(provider, challenge)
             }
-            SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
+            | SubmissionBody::ExtentChallenge { .. } => {
                 let request = body.get_challenge(item_index).ok_or(Rejection::InvalidProofCount);
                 request.and_then(|request| self.check_challenge(request)).map(without_evidence)
             }
@@ -289,9 +291,13 @@ impl Ledger {
         require(rounds_left <= lifetime_rounds, Rejection::ExpiryTooFar)?;
         let provider = self.accounts.get_owner(request.slot).ok_or(Rejection::UnknownSlot)?;
         require(!self.is_waived(request.slot), Rejection::UnknownSlot)?;
-        let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
-        let has_quota = filed_count.is_some_and(|&count| count < quota.challenge_quota);
-        require(has_quota, Rejection::QuotaExceeded)?;
+        if let Some(extent_index) = request.extent_index {
+            self.check_extent_rights(request, extent_index)?;
+        } else {
+            let filed_count = state.open_period.challenge_counts.get(request.customer.to_usize());
+            let has_quota = filed_count.is_some_and(|&count| count < quota.challenge_quota);
+            require(has_quota, Rejection::QuotaExceeded)?;
+        }
         require(!self.is_in_maintenance(provider, leader_round), Rejection::ProviderInMaintenance)?;
         let (config, filer) =
             (self.epoch.config(), (request.customer, state.market.count_customers()));
@@ -309,6 +315,9 @@ impl Ledger {
         provider: ProviderId,
         leader_round: Round,
     ) -> bool {
+        if request.extent_index.is_some() {
+            return self.has_extent_capacity(request, provider, leader_round);
+        }
         let state = &self.state;
         let target = Target { slot: request.slot, period: state.open_period.period, provider };
         let filer = (request.customer, state.market.count_customers());

@@ -3,8 +3,9 @@
 use std::iter::zip;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::{RwLock, RwLockWriteGuard};
-use proofledger_types::api::ChallengeInfo;
+use proofledger_types::api::{ChallengeInfo, PublishedExtent};
 use proofledger_types::{
     Certificate, ChallengeId, Checkpoint, CheckpointIndex, CheckpointLogs, CheckpointRecord,
     CommitIndex, CustomerId, Digest, Epoch, EpochDescriptor, Fragment, Registry, Restart, Round,
@@ -13,7 +14,7 @@ use proofledger_types::{
 
 use crate::checkpoint_log::CheckpointLog;
 use crate::parallel::map_items;
-use crate::payload::{ParsedPayload, PayloadSource, parse_payloads};
+use crate::payload::{Item, ParsedPayload, PayloadSource, parse_payloads};
 use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::segments::SnapshotBytes;
 use crate::signatures::{BlockSignatures, verify_blocks};
@@ -86,6 +87,8 @@ pub struct CommitOutput {
     pub ignored_blocks: Vec<u32>,
     /// The first challenge of each opening that the commit seeded, by `sequence`.
     pub new_challenges: Vec<ChallengeInfo>,
+    /// The extents that the commit counted. No checkpoint covers their bytes.
+    pub extents: Vec<PublishedExtent>,
     /// The valid certificates that each covered a new checkpoint, in ascending order.
     pub ordered_certificates: Vec<Certificate>,
     /// One record for each checkpoint round that the commit crossed.
@@ -185,6 +188,7 @@ impl Executor {
         let mut output = CommitOutput {
             ignored_blocks: ignored_blocks.collect(),
             new_challenges: self.apply_payloads(commit, &payloads),
+            extents: self.list_extents(&payloads),
             ordered_certificates,
             ..CommitOutput::default()
         };
@@ -316,6 +320,17 @@ impl Executor {
             Vec::from_iter(group.iter().copied().map(describe))
         };
         map_items(&groups, seeded.len() >= MIN_PARALLEL_CHALLENGES, describe_group).concat()
+    }
+
+    /// Lists the extents in `payloads`, which have all counted, without copies.
+    fn list_extents(&self, payloads: &Payloads) -> Vec<PublishedExtent> {
+        let items = payloads.iter().flatten().flat_map(|payload| &payload.items);
+        let proofs = items.filter_map(|item| match item {
+            Item::Response(challenge, Some(proof)) => Some((*challenge, proof)),
+            _ => None,
+        });
+        let describe = |(challenge, proof)| self.ledger.read().describe_extent(challenge, proof);
+        proofs.unique_by(|entry| entry.0).filter_map(describe).collect()
     }
 
     fn emit_checkpoints(

@@ -7,15 +7,17 @@ use proofledger_types::{Round, SubmissionBody};
 /// `period_deadline` rejects it for a `reason` that clients take as final.
 pub fn may_take_effect(body: &SubmissionBody, reason: Rejection, period_deadline: Round) -> bool {
     use Rejection::{
-        InactiveKind, InsufficientCollateral, LimitExceeded, QuotaExceeded, UnknownSigner,
-        UnknownSlot,
+        ExtentsDisabled, InactiveKind, InsufficientCollateral, LimitExceeded, QuotaExceeded,
+        UnknownSigner, UnknownSlot, WrongCustomer,
     };
     match (body.get_challenge(0), reason) {
         (Some(_), LimitExceeded) => true,
-        // Owners and quotas change only when a period opens, which no commit up to its deadline sees.
-        (Some(request), UnknownSigner | UnknownSlot | QuotaExceeded) => {
-            request.expiry_round > period_deadline
-        }
+        // Owners, customers, quotas and parameters change only when a period opens,
+        // which no commit up to its deadline sees.
+        (
+            Some(request),
+            UnknownSigner | UnknownSlot | QuotaExceeded | WrongCustomer | ExtentsDisabled,
+        ) => request.expiry_round > period_deadline,
         // The market can register the provider before the operation expires.
         (_, UnknownSigner) => body.is_operation(),
         // A deposit, or the withdrawal of another accepted offer, can follow in the same period.

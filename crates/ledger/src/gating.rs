@@ -14,9 +14,13 @@ impl Ledger {
         let has_compact =
             body.iter_evidence().any(|evidence| matches!(evidence, Evidence::Compact(_)));
         require(!has_compact || self.epoch.config().has_compact_scheme, Rejection::InactiveKind)?;
+        let has_extent = matches!(body, SubmissionBody::ExtentChallenge { .. })
+            || body.iter_evidence().any(|evidence| matches!(evidence, Evidence::Extent(_)));
+        require(!has_extent || self.epoch.config().has_extent_challenges, Rejection::InactiveKind)?;
         match body {
             SubmissionBody::Proofs { .. }
             | SubmissionBody::Challenge { .. }
+            | SubmissionBody::ExtentChallenge { .. }
             | SubmissionBody::Response { .. } => Ok(()),
             SubmissionBody::Challenges { .. } => {
                 require(self.epoch.config().has_challenge_batches, Rejection::InactiveKind)

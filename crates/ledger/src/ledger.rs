@@ -177,7 +177,7 @@ impl Ledger {
             for group in payload.items.chunks(PREFETCH_GROUP_SIZE) {
                 self.prefetch_changes(group);
                 for item in group {
-                    if let Item::Response(id) = *item
+                    if let Item::Response(id, _) = *item
                         && payload.is_delayed
                         && !self.state.challenges.is_answered(id)
                     {
@@ -236,7 +236,7 @@ impl Ledger {
                     self.accounts.mark_proved(placement);
                 }
             }
-            Item::Response(id) => self.state.challenges.mark_answered(&mut self.accounts, id),
+            Item::Response(id, _) => self.state.challenges.mark_answered(&mut self.accounts, id),
             Item::Challenge(request, _) => self.apply_request(request),
             Item::Acceptance { slot, sequence, .. } => self.apply_acceptance(slot, sequence),
             Item::Market { sequence, ref operation, .. } => {
@@ -293,8 +293,11 @@ impl Ledger {
         if self.state.challenges.find_request(request).is_none()
             && let Ok(provider) = self.check_request(request, leader_round)
         {
-            let State { open_period, challenges, seeds, .. } = &mut self.state;
-            open_period.challenge_counts[request.customer.to_usize()] += 1;
+            let State { open_period, challenges, seeds, version5, .. } = &mut self.state;
+            match request.extent_index {
+                Some(_) => version5.quotas.add_filed_extent(request.customer),
+                None => open_period.challenge_counts[request.customer.to_usize()] += 1,
+            }
             let (config, accounts) = (self.epoch.config(), &mut self.accounts);
             let target = Target { slot: request.slot, period: open_period.period, provider };
             challenges.file_challenge(config, accounts, seeds, request, target, leader_round);

@@ -18,6 +18,7 @@ mod deadlines;
 mod deposit_references;
 mod events;
 mod executor;
+mod extent_requests;
 mod finality;
 mod gating;
 mod grace;

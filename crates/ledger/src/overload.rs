@@ -118,7 +118,8 @@ impl Ledger {
         let target = Target { slot: request.slot, period: self.state.open_period.period, provider };
         challenges.count_open_openings() < limit
             || challenges.count_created_openings(request.customer) < share.max(1)
-            || challenges.has_joinable_opening(self.epoch.config(), &self.state.seeds, target)
+            || request.extent_index.is_none()
+                && challenges.has_joinable_opening(self.epoch.config(), &self.state.seeds, target)
     }
 
     /// Returns whether the limit on new openings leaves `customer` room for the challenges in flight.

@@ -5,7 +5,7 @@
 
 use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
-use proofledger_types::compact::KeySignature;
+use proofledger_types::compact::{ExtentProof, KeySignature};
 use proofledger_types::{
     Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
     KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProviderId,
@@ -28,7 +28,8 @@ const TYPICAL_SUBMISSION_BYTES: usize = 114;
 pub enum Item {
     /// The placement is copied while it is in the cache. It changes only between periods.
     Proof(SlotId, Placement),
-    Response(ChallengeId),
+    /// It keeps the proof of an extent, which validators serve.
+    Response(ChallengeId, Option<ExtentProof>),
     Challenge(ChallengeRequest, KeyIndex),
     Market {
         sequence: u64,
@@ -51,7 +52,7 @@ impl Item {
     /// its provider, so it counts under every key, and no rotation can void a receipt.
     pub fn get_signer(&self) -> Option<(KeyOwner, KeyIndex)> {
         let (account, key_index) = match *self {
-            Self::Proof(..) | Self::Response(_) | Self::Authority(_) => return None,
+            Self::Proof(..) | Self::Response(..) | Self::Authority(_) => return None,
             Self::Market { key_index, .. } => return Some((KeyOwner::Market, key_index)),
             Self::Challenge(request, index) => (Account::Customer(request.customer), index),
             Self::Acceptance { provider, key_index, .. } => {
@@ -302,9 +303,13 @@ pub fn build_item(
             (Item::Proof(slot, ledger.accounts.get_placement(slot)?), Some(statement))
         }
         SubmissionBody::Response { challenge, .. } => {
-            (Item::Response(challenge), Some(find_statement()?))
+            let statement = find_statement()?;
+            let extent = body.get_extent_response().map(|(_, proof)| proof.clone());
+            (Item::Response(challenge, extent), Some(statement))
         }
-        SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+        SubmissionBody::Challenge { .. }
+        | SubmissionBody::Challenges { .. }
+        | SubmissionBody::ExtentChallenge { .. } => {
             (Item::Challenge(body.get_challenge(item_index)?, key_index), None)
         }
         SubmissionBody::Market { sequence, ref operation } => {

@@ -50,7 +50,7 @@ impl Ledger {
                 self.prefetch_account(placement.owner);
                 None
             }
-            Item::Response(id) => {
+            Item::Response(id, _) => {
                 self.state.challenges.prefetch_opening(id).map(|target| target.provider)
             }
             Item::Challenge(request, _) => self.accounts.get_owner(request.slot),

@@ -72,6 +72,7 @@ impl Ledger {
             key_index: key.key_index,
             challenge_quota,
             extent_quota,
+            remaining_extent_count: self.count_remaining_extents(customer),
             next_quota: self.get_next_quota(customer),
             period: open_period.period,
             filed_count: filed_count.unwrap_or(0),

@@ -86,7 +86,8 @@ fn write_snapshot(
         Version4Extension::new(state).serialize(&mut writer)?;
     }
     if format_version >= 5 {
-        (&state.version5, &market.skipped_sequences).serialize(&mut writer)?;
+        (&state.version5, &market.skipped_sequences, &state.challenges.extents)
+            .serialize(&mut writer)?;
         state.version5.deposits.append_encoding(&mut writer);
         state.version5.slot_customers.append_encoding(&mut writer);
         market.append_slots(&ledger.accounts, &mut writer);
@@ -149,9 +150,10 @@ fn read_state(
     if format_version >= 4 {
         Version4Extension::deserialize_reader(reader)?.restore_state(&mut state);
     }
-    let State { version5, market, .. } = &mut state;
+    let State { version5, market, challenges, .. } = &mut state;
     let owners = if format_version >= 5 {
-        (*version5, market.skipped_sequences) = BorshDeserialize::deserialize_reader(reader)?;
+        (*version5, market.skipped_sequences, challenges.extents) =
+            BorshDeserialize::deserialize_reader(reader)?;
         (version5.deposits, version5.slot_customers) =
             BorshDeserialize::deserialize_reader(reader)?;
         market.read_slots(reader)?

@@ -1,6 +1,6 @@
 //! Records which slots nobody owed, and which slot each closed challenge names.
 
-use proofledger_types::{Bitmap, ChallengeId, CheckpointRecord, VerdictDetails};
+use proofledger_types::{Bitmap, ChallengeId, ChallengedExtent, CheckpointRecord, VerdictDetails};
 
 use crate::Ledger;
 use crate::slot_states::StatesRoots;
@@ -30,6 +30,15 @@ impl Ledger {
         let challenges = checkpoint.closed_challenge_start.0..checkpoint.closed_challenge_end.0;
         let challenged_slots = challenges.map(|id| self.state.challenges.get_slot(ChallengeId(id)));
         record.details = VerdictDetails::new(&unowed_slots, challenged_slots.collect());
+        let (queue, closed) = (
+            &self.state.challenges,
+            checkpoint.closed_challenge_start..checkpoint.closed_challenge_end,
+        );
+        for (challenge, extent_index) in queue.extents.iter_extents(closed) {
+            let extent =
+                ChallengedExtent { challenge, slot: queue.get_slot(challenge), extent_index };
+            record.details.add_extent(checkpoint, extent);
+        }
         if self.epoch.config().names_missing_providers {
             let misses = self.state.slasher.iter_missing_proofs(checkpoint.index);
             record.details.add_missing_providers(misses);

@@ -110,6 +110,9 @@ impl Base {
         base.applied =
             apply_submissions(&mut ledger, &bundle.submissions, &bundle.selected_operations)?;
         base.used_sequences = first_sequence..ledger.get_status().market_sequence;
+        let responses = base.applied.relevant.iter().filter_map(|it| it.body.get_extent_response());
+        let extents = responses.filter_map(|(id, proof)| ledger.describe_extent(id, proof));
+        base.replayer.archive_commands.extend(extents.map(Box::new).map(ArchiveCommand::AddExtent));
         drop(ledger);
         base.set_voted_periods(&bundle.voted_periods);
         Ok(base)

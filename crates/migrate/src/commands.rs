@@ -348,6 +348,9 @@ impl<'a> OpenBundle<'a> {
             ArchiveCommand::AddChallengeCustomers { first, .. } => {
                 *first < manifest.pending.record.checkpoint.closed_challenge_start
             }
+            ArchiveCommand::AddExtent(extent) => {
+                extent.challenge.0 < manifest.pending.record.checkpoint.challenge_count
+            }
             _ => false,
         });
         commands.append(&mut manifest.archive_commands);

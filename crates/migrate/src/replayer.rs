@@ -153,6 +153,8 @@ impl Replayer {
         for certificate in output.ordered_certificates {
             self.add_certificate(certificate);
         }
+        let extents = output.extents.into_iter().map(Box::new);
+        self.archive_commands.extend(extents.map(ArchiveCommand::AddExtent));
         for (first, customers) in output.challenge_customers {
             self.archive_commands.push(ArchiveCommand::AddChallengeCustomers { first, customers });
         }

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The challenges of one slot that share a seed and a response: all those from `first_challenge` to
-/// `last_challenge` that name the slot.
+/// `last_challenge` that name the slot, apart from extent challenges.
 #[apply(wire_type)]
 #[derive(Copy)]
 pub struct Opening {
@@ -71,6 +71,9 @@ pub struct OpenChallenge {
     /// Present from protocol version 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub timing: Option<ChallengeTiming>,
+    /// The extent that an extent challenge demands. Such a challenge shares its opening with no other.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extent_index: Option<u64>,
 }
 
 impl OpenChallenge {
@@ -105,7 +108,8 @@ impl OpenChallenge {
     pub fn to_statement(&self, content: SlotContent, scheme: ProofScheme) -> Statement {
         let obligation = Obligation::Response { challenge: self.challenge };
         let shared_slot = self.opening.map(|_| self.slot);
-        Statement { obligation, seed: self.seed, content, scheme, shared_slot }
+        let &Self { seed, extent_index, .. } = self;
+        Statement { obligation, seed, content, scheme, shared_slot, extent_index }
     }
 }
 
@@ -134,6 +138,7 @@ enum TermsExtension {
     V1,
     V2(Opening),
     V3(Option<Opening>, ChallengeTiming),
+    Extent(Option<Opening>, Option<ChallengeTiming>, u64),
 }
 
 /// The encoding is injective even for the marker itself, which a forged JSON document can name.
@@ -167,10 +172,12 @@ fn read_identifier<T: BorshDeserialize + Default + PartialEq>(
 
 impl BorshSerialize for OpenChallenge {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { challenge, slot, seed, earliest_deadline_round, opening, timing } = *self;
-        let extension = match timing {
-            Some(timing) => TermsExtension::V3(opening, timing),
-            None => opening.map_or(TermsExtension::V1, TermsExtension::V2),
+        let Self { challenge, slot, seed, earliest_deadline_round, opening, timing, extent_index } =
+            *self;
+        let extension = match (timing, extent_index) {
+            (_, Some(extent_index)) => TermsExtension::Extent(opening, timing, extent_index),
+            (Some(timing), None) => TermsExtension::V3(opening, timing),
+            (None, None) => opening.map_or(TermsExtension::V1, TermsExtension::V2),
         };
         write_identifier(challenge, extension, writer)?;
         (slot, seed, earliest_deadline_round).serialize(writer)
@@ -180,13 +187,14 @@ impl BorshSerialize for OpenChallenge {
 impl BorshDeserialize for OpenChallenge {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (challenge, extension) = read_identifier(reader)?;
-        let (opening, timing) = match extension {
-            TermsExtension::V1 => (None, None),
-            TermsExtension::V2(opening) => (Some(opening), None),
-            TermsExtension::V3(opening, timing) => (opening, Some(timing)),
+        let (opening, timing, extent_index) = match extension {
+            TermsExtension::V1 => (None, None, None),
+            TermsExtension::V2(opening) => (Some(opening), None, None),
+            TermsExtension::V3(opening, timing) => (opening, Some(timing), None),
+            TermsExtension::Extent(opening, timing, index) => (opening, timing, Some(index)),
         };
         let (slot, seed, earliest_deadline_round) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { challenge, slot, seed, earliest_deadline_round, opening, timing })
+        Ok(Self { challenge, slot, seed, earliest_deadline_round, opening, timing, extent_index })
     }
 }
 

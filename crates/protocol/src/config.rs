@@ -141,6 +141,8 @@ pub struct ProtocolConfig {
     pub limits_provider_openings: bool,
     /// Answered openings count toward that limit by commit time, so slow rounds do not lower its rate.
     pub limits_openings_by_time: bool,
+    /// A slot's customer can challenge an extent.
+    pub has_extent_challenges: bool,
 
     /// Checkpoints have a detail tree and a slash tree, and slashes have a time.
     pub has_verdict_details: bool,
@@ -250,6 +252,7 @@ impl ProtocolConfig {
             max_status_openings: if version >= 2 { MAX_STATUS_OPENINGS } else { usize::MAX },
             limits_provider_openings: version >= 4,
             limits_openings_by_time: version >= 5,
+            has_extent_challenges: version >= 5,
 
             has_verdict_details: version >= 2,
             names_missing_providers: version >= 3,

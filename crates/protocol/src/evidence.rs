@@ -4,7 +4,7 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::compact::{self, IndexHeader, KeySigner, OpeningVerifier, index_file};
+use crate::compact::{self, ExtentProof, IndexHeader, KeySigner, OpeningVerifier, index_file};
 use crate::{
     Digest, Obligation, Parameters, ProofScheme, ProtocolConfig, SlotContent, SlotId, encode,
 };
@@ -24,13 +24,14 @@ pub struct ChunkOpening(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 #[schema(value_type = String)]
 pub struct LeafOpenings(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
-/// The content of a proof or of a response.
+/// The content of a proof or of a response. `extent` answers exactly the extent challenges.
 #[apply(wire_type)]
 #[serde(rename_all = "snake_case")]
 pub enum Evidence {
     Token(Digest),
     Merkle(Vec<ChunkOpening>),
     Compact(LeafOpenings),
+    Extent(ExtentProof),
 }
 
 impl Evidence {
@@ -38,7 +39,7 @@ impl Evidence {
         match self {
             Self::Token(_) => ProofScheme::Token,
             Self::Merkle(_) => ProofScheme::Merkle,
-            Self::Compact(_) => ProofScheme::Compact,
+            Self::Compact(_) | Self::Extent(_) => ProofScheme::Compact,
         }
     }
 }
@@ -90,6 +91,13 @@ fn verify_claims<'a>(
 ) -> compact::OpenedClaims {
     let mut verifier = OpeningVerifier::default();
     for (statement, evidence) in claims {
+        if let Some(extent_index) = statement.extent_index {
+            verifier.push_result(matches!(
+                evidence,
+                Evidence::Extent(proof) if proof.verify(statement.content, extent_index).is_some()
+            ));
+            continue;
+        }
         match (statement.scheme, evidence) {
             (ProofScheme::Compact, Evidence::Compact(openings)) => {
                 let token = statement.compute_token();
@@ -126,6 +134,8 @@ pub struct Statement {
     /// The slot of a shared opening. The evidence then depends on it instead of on the challenge's
     /// identifier, which a validator can vary.
     pub shared_slot: Option<SlotId>,
+    /// The extent that answers an extent challenge, whatever the seed.
+    pub extent_index: Option<u64>,
 }
 
 impl Statement {
@@ -136,7 +146,7 @@ impl Statement {
         content: SlotContent,
         scheme: ProofScheme,
     ) -> Self {
-        Self { obligation, seed, content, scheme, shared_slot: None }
+        Self { obligation, seed, content, scheme, shared_slot: None, extent_index: None }
     }
 
     /// Returns BLAKE3, keyed by the seed, of the obligation or shared slot and the commitment.
@@ -171,7 +181,7 @@ impl Statement {
         openings.collect::<io::Result<_>>().map(Evidence::Merkle)
     }
 
-    /// Builds `compact` evidence from the slot's file and its index, whose start is `header`.
+    /// Builds `compact` or `extent` evidence from the slot's file and its index, whose start is `header`.
     /// `read_file` and `read_index` fill their buffer with the bytes at an offset. The result is
     /// invalid if either is damaged.
     pub fn open_leaves(
@@ -181,6 +191,11 @@ impl Statement {
         mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
         mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<Evidence> {
+        if let Some(extent_index) = self.extent_index {
+            let proof =
+                header.build_extent_proof(self.content, extent_index, read_file, read_index);
+            return proof.map(Evidence::Extent);
+        }
         header.check_content(self.content)?;
         let mut openings = Vec::new();
         for leaf_index in self.iter_sample_leaves(parameters) {

@@ -23,6 +23,9 @@ pub const MAX_VALIDATOR_ID: ValidatorId = ValidatorId(0xefff);
 /// The most samples of one proof or response.
 pub const MAX_SAMPLE_COUNT: u32 = 64;
 
+/// With this `provider_extent_limit`, validators keep up to 70 GB of extents.
+pub const MAX_PROVIDER_EXTENT_LIMIT: u32 = 4096;
+
 /// The signature algorithms of a chain.
 #[apply(wire_type)]
 #[derive(Copy, Default)]
@@ -95,6 +98,9 @@ pub struct Parameters {
     /// The whole periods before a withdrawal, above `exit_notice_periods`. The default is 336.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unbonding_periods: Option<u32>,
+    /// The unclosed extent challenges of one provider; 0 disables them. The default is one per second of a response window.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub provider_extent_limit: Option<u32>,
 }
 
 /// The parameters that exist from protocol version 5 on.
@@ -104,6 +110,7 @@ struct Version5Parameters {
     heartbeat_sample_size: Option<u32>,
     exit_notice_periods: Option<u32>,
     unbonding_periods: Option<u32>,
+    provider_extent_limit: Option<u32>,
 }
 
 impl Version5Parameters {
@@ -116,6 +123,7 @@ impl Version5Parameters {
             heartbeat_sample_size: parameters.heartbeat_sample_size,
             exit_notice_periods: parameters.exit_notice_periods,
             unbonding_periods: parameters.unbonding_periods,
+            provider_extent_limit: parameters.provider_extent_limit,
         }
     }
 
@@ -152,6 +160,7 @@ impl Default for Parameters {
             heartbeat_sample_size: None,
             exit_notice_periods: None,
             unbonding_periods: None,
+            provider_extent_limit: None,
         }
     }
 }
@@ -180,6 +189,7 @@ macro_rules! impl_parameters_encoding {
                 let (version5, signatures) = Version5Parameters::read_with_mode(reader)?;
                 let Version5Parameters {
                     max_pause_rounds, heartbeat_sample_size, exit_notice_periods, unbonding_periods,
+                    provider_extent_limit,
                 } = version5;
                 let proof_scheme = ProofScheme::deserialize_reader(reader)?;
                 let [proof_sample_count, response_sample_count] = match proof_scheme {
@@ -190,6 +200,7 @@ macro_rules! impl_parameters_encoding {
                 Ok(Self {
                     signatures, proof_scheme, proof_sample_count, response_sample_count,
                     max_pause_rounds, heartbeat_sample_size, exit_notice_periods, unbonding_periods,
+                    provider_extent_limit,
                     $($field,)*
                 })
             }
@@ -238,6 +249,12 @@ impl Parameters {
 
     pub fn get_unbonding_periods(&self) -> u32 {
         self.unbonding_periods.unwrap_or(336)
+    }
+
+    pub fn get_provider_extent_limit(&self) -> u32 {
+        let window_ms = self.response_window_rounds.saturating_mul(self.min_round_interval_ms);
+        let window_seconds = window_ms.div_ceil(1000).min(MAX_PROVIDER_EXTENT_LIMIT.into());
+        self.provider_extent_limit.unwrap_or(window_seconds as u32)
     }
 
     /// Refuses a parameter that protocol `version` lacks.
@@ -306,6 +323,11 @@ impl Parameters {
                 self.get_unbonding_periods().into(),
                 notice_periods + 1..=MAX_DELAY_PERIODS,
             ),
+            (
+                "provider_extent_limit",
+                self.get_provider_extent_limit().into(),
+                0..=MAX_PROVIDER_EXTENT_LIMIT.into(),
+            ),
         ]
         .into_iter()
         .try_for_each(|(name, value, range)| check_range(name, value, range))
@@ -372,8 +394,8 @@ pub enum GenesisError {
     #[error("proof_scheme is compact, which needs protocol version 3, but the version is {0}")]
     UnsupportedScheme(ProtocolVersion),
     #[error(
-        "max_pause_rounds, heartbeat_sample_size, exit_notice_periods and unbonding_periods need \
-         protocol version 5, but the version is {0}"
+        "max_pause_rounds, heartbeat_sample_size, exit_notice_periods, unbonding_periods and \
+         provider_extent_limit need protocol version 5, but the version is {0}"
     )]
     UnsupportedParameters(ProtocolVersion),
     #[error("validator {index} ({name:?}) {cause}")]

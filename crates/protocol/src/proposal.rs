@@ -39,6 +39,7 @@ pub struct ParameterProposal {
     pub committee_digest: Digest,
     pub slash_amount: Option<Amount>,
     pub eviction_miss_count: Option<u32>,
+    pub provider_extent_limit: Option<u32>,
 }
 
 /// Why the ledger rejects a proposal.
@@ -143,6 +144,7 @@ impl ParameterProposal {
         Parameters {
             slash_amount: self.slash_amount.unwrap_or(parameters.slash_amount),
             eviction_miss_count: self.eviction_miss_count.unwrap_or(parameters.eviction_miss_count),
+            provider_extent_limit: self.provider_extent_limit.or(parameters.provider_extent_limit),
             ..parameters.clone()
         }
     }

@@ -33,7 +33,7 @@ pub enum Rejection {
     TooLate,
     #[error("expiry_round is more than challenge_lifetime_rounds ahead")]
     ExpiryTooFar,
-    #[error("the customer's challenge_quota for this period is exhausted")]
+    #[error("the customer's challenge_quota or extent_quota for this period is exhausted")]
     QuotaExceeded,
     #[error("this validator has not reached the sequence of the market operation or offer")]
     FutureSequence,
@@ -104,6 +104,12 @@ pub enum Rejection {
     /// The validator cannot tell a wrong key from one that a later commit registers or rotates in.
     #[error("the signature is not valid for the signer's current key and this chain")]
     UnknownKey,
+    #[error("the slot's scheme is not compact, or its file has no extent with this extent_index")]
+    InvalidExtent,
+    #[error("the signer is not the slot's customer in this period")]
+    WrongCustomer,
+    #[error("the network admits no extent challenges, because provider_extent_limit is 0")]
+    ExtentsDisabled,
 
     /// Never sent. It must be the last variant.
     #[error("the validator gave a reason that this release does not know")]

@@ -6,11 +6,12 @@ use std::num::NonZeroU8;
 use borsh::{BorshDeserialize, BorshSerialize};
 use macro_rules_attribute::apply;
 
+use crate::compact::ExtentProof;
 use crate::{
     Account, Amount, AuthorityOperation, Chain, ChainIdentity, ChallengeId, CompactAdoption,
     CustomerId, CustomerRecord, Digest, Domain, Evidence, KeyIndex, KeyOwner, KeyRotation,
-    Obligation, Period, ProtocolVersion, ProviderId, ProviderOperation, ProviderRecord, Round,
-    Signature, SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
+    Obligation, Period, ProofScheme, ProtocolVersion, ProviderId, ProviderOperation,
+    ProviderRecord, Round, Signature, SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -81,15 +82,37 @@ pub enum SubmissionBody {
     Provider(ProviderOperation),
     /// An operation that holds its own signatures. The submission's signature is ignored.
     Authority(Box<AuthorityOperation>),
+    /// A challenge that only the masked bytes of one extent answer, signed by the slot's `customer`.
+    ExtentChallenge {
+        customer: CustomerId,
+        slot: SlotId,
+        extent_index: u64,
+        nonce: u64,
+        expiry_round: Round,
+    },
 }
 
 /// What a customer signs. Two requests are the same challenge if all their fields are equal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct ChallengeRequest {
     pub customer: CustomerId,
     pub slot: SlotId,
     pub nonce: u64,
     pub expiry_round: Round,
+    /// Present in an extent challenge.
+    pub extent_index: Option<u64>,
+}
+
+impl From<ChallengeRequest> for SubmissionBody {
+    fn from(request: ChallengeRequest) -> Self {
+        let ChallengeRequest { customer, slot, nonce, expiry_round, extent_index } = request;
+        match extent_index {
+            Some(extent_index) => {
+                Self::ExtentChallenge { customer, slot, extent_index, nonce, expiry_round }
+            }
+            None => Self::Challenge { customer, slot, nonce, expiry_round },
+        }
+    }
 }
 
 impl SubmissionBody {
@@ -123,7 +146,9 @@ impl SubmissionBody {
             | Self::Provider(ProviderOperation { provider, .. }) => {
                 KeyOwner::Account(Account::Provider(provider))
             }
-            Self::Challenge { customer, .. } | Self::Challenges { customer, .. } => {
+            Self::Challenge { customer, .. }
+            | Self::Challenges { customer, .. }
+            | Self::ExtentChallenge { customer, .. } => {
                 KeyOwner::Account(Account::Customer(customer))
             }
             Self::Market { .. } => KeyOwner::Market,
@@ -152,24 +177,38 @@ impl SubmissionBody {
     /// Returns the customer that signs the body, if its items are challenges.
     pub fn get_customer(&self) -> Option<CustomerId> {
         match *self {
-            Self::Challenge { customer, .. } | Self::Challenges { customer, .. } => Some(customer),
+            Self::Challenge { customer, .. }
+            | Self::Challenges { customer, .. }
+            | Self::ExtentChallenge { customer, .. } => Some(customer),
             _ => None,
         }
     }
 
     /// Returns item `item_index`, if it is a challenge.
     pub fn get_challenge(&self, item_index: usize) -> Option<ChallengeRequest> {
-        match *self {
-            Self::Challenge { customer, slot, nonce, expiry_round } => (item_index == 0)
-                .then_some(ChallengeRequest { customer, slot, nonce, expiry_round }),
+        let (customer, slot, nonce, expiry_round, extent_index) = match *self {
+            Self::Challenge { customer, slot, nonce, expiry_round } if item_index == 0 => {
+                (customer, slot, nonce, expiry_round, None)
+            }
             Self::Challenges { customer, ref slots, first_nonce, expiry_round } => {
                 let nonce = first_nonce.wrapping_add(item_index as u64);
-                Some(ChallengeRequest {
-                    customer,
-                    slot: *slots.get(item_index)?,
-                    nonce,
-                    expiry_round,
-                })
+                (customer, *slots.get(item_index)?, nonce, expiry_round, None)
+            }
+            Self::ExtentChallenge { customer, slot, extent_index, nonce, expiry_round }
+                if item_index == 0 =>
+            {
+                (customer, slot, nonce, expiry_round, Some(extent_index))
+            }
+            _ => return None,
+        };
+        Some(ChallengeRequest { customer, slot, nonce, expiry_round, extent_index })
+    }
+
+    /// Returns the challenge and the proof of a response with an extent.
+    pub fn get_extent_response(&self) -> Option<(ChallengeId, &ExtentProof)> {
+        match self {
+            Self::Response { challenge, evidence: Evidence::Extent(proof), .. } => {
+                Some((*challenge, proof))
             }
             _ => None,
         }
@@ -182,7 +221,7 @@ impl SubmissionBody {
     pub fn is_self_authenticating(&self) -> bool {
         matches!(self, Self::Authority(_))
             || self.get_obligation(0).is_some()
-                && self.iter_evidence().all(|evidence| matches!(evidence, Evidence::Compact(_)))
+                && self.iter_evidence().all(|it| it.get_scheme() == ProofScheme::Compact)
     }
 
     /// Iterates over the evidence of each item, if the items have any.

@@ -7,9 +7,9 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    CertifiedCheckpoint, Chain, Checkpoint, CheckpointLogs, DetailChunk, DetailProof, Digest,
-    Event, MissedChallenge, Obligation, ProviderId, Slash, SlotId, SlotState, VerdictDetails,
-    VerificationError,
+    CertifiedCheckpoint, Chain, ChallengedExtent, Checkpoint, CheckpointLogs, DetailChunk,
+    DetailProof, Digest, Event, MissedChallenge, Obligation, ProviderId, Slash, SlotId, SlotState,
+    VerdictDetails, VerificationError,
 };
 
 /// The number of consecutive slot or challenge identifiers that one verdict chunk decides.
@@ -266,10 +266,18 @@ impl VerdictProof {
         Some(self.details.as_ref()?.slot_state.as_ref()?.state)
     }
 
+    /// Returns what the challenge has demanded, if it is an extent challenge. It verifies nothing.
+    pub fn find_challenged_extent(&self) -> Option<ChallengedExtent> {
+        let Obligation::Response { challenge } = self.obligation else { return None };
+        let extents = self.details.as_ref()?.chunk.get_extents();
+        extents.iter().find(|extent| extent.challenge == challenge).copied()
+    }
+
     /// Returns the slot of the challenge, if the proof shows it. It verifies nothing.
     pub fn find_challenged_slot(&self) -> Option<SlotId> {
         let Obligation::Response { challenge } = self.obligation else { return None };
-        self.find_missed_challenge().map(|miss| miss.slot).or_else(|| {
+        let extent_slot = self.find_challenged_extent().map(|extent| extent.slot);
+        self.find_missed_challenge().map(|miss| miss.slot).or(extent_slot).or_else(|| {
             let offset =
                 challenge.0.checked_sub(self.certified.checkpoint.closed_challenge_start.0)?;
             self.details

@@ -7,8 +7,8 @@ use macro_rules_attribute::apply;
 
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    Bitmap, Checkpoint, Digest, Obligation, ProviderId, SlotId, SlotStateProof, VERDICT_CHUNK_SPAN,
-    Verdict,
+    Bitmap, ChallengeId, Checkpoint, Digest, Obligation, ProviderId, SlotId, SlotStateProof,
+    VERDICT_CHUNK_SPAN, Verdict,
 };
 
 /// A leaf of the detail tree. It covers the identifiers of the `VerdictChunk` with the same index.
@@ -28,6 +28,21 @@ pub enum DetailChunk {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         states_root: Option<Digest>,
     },
+    /// Replaces `challenged_slots` if one of the challenges is an extent challenge.
+    ChallengedExtents {
+        slots_digest: Digest,
+        /// In ascending order of `challenge`.
+        extents: Vec<ChallengedExtent>,
+    },
+}
+
+/// What an extent challenge has demanded.
+#[apply(wire_type)]
+#[derive(Copy)]
+pub struct ChallengedExtent {
+    pub challenge: ChallengeId,
+    pub slot: SlotId,
+    pub extent_index: u64,
 }
 
 /// `slots` has the tag 2 without `states_root`, and 3 with it.
@@ -40,6 +55,9 @@ impl BorshSerialize for DetailChunk {
                 let tag = 2 + u8::from(states_root.is_some());
                 (tag, unowed_slots, missing_providers).serialize(writer)?;
                 states_root.iter().try_for_each(|root| root.serialize(writer))
+            }
+            Self::ChallengedExtents { slots_digest, extents } => {
+                (4_u8, slots_digest, extents).serialize(writer)
             }
         }
     }
@@ -55,9 +73,15 @@ impl BorshDeserialize for DetailChunk {
                 missing_providers: Vec::deserialize_reader(reader)?,
                 states_root: (tag == 3).then(|| Digest::deserialize_reader(reader)).transpose()?,
             }),
-            _ => Err(io::Error::other("the tag of a detail chunk exceeds 3")),
+            4 => BorshDeserialize::deserialize_reader(reader)
+                .map(|(slots_digest, extents)| Self::ChallengedExtents { slots_digest, extents }),
+            _ => Err(io::Error::other("the tag of a detail chunk exceeds 4")),
         }
     }
+}
+
+fn hash_challenged_slots(slots: &[SlotId]) -> Digest {
+    Digest::hash_value("proofledger/v2/challenged-slots", slots)
 }
 
 impl DetailChunk {
@@ -67,7 +91,7 @@ impl DetailChunk {
             Self::UnowedSlots(unowed_slots) | Self::Slots { unowed_slots, .. } => {
                 Some(unowed_slots)
             }
-            Self::ChallengedSlots(_) => None,
+            Self::ChallengedSlots(_) | Self::ChallengedExtents { .. } => None,
         }
     }
 
@@ -78,8 +102,21 @@ impl DetailChunk {
         }
     }
 
-    fn from_challenged_slots(slots: &[SlotId]) -> Self {
-        Self::ChallengedSlots(Digest::hash_value("proofledger/v2/challenged-slots", slots))
+    fn get_slots_digest(&self) -> Option<Digest> {
+        match *self {
+            Self::ChallengedSlots(slots_digest) | Self::ChallengedExtents { slots_digest, .. } => {
+                Some(slots_digest)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns the extent challenges among those that the chunk covers.
+    pub fn get_extents(&self) -> &[ChallengedExtent] {
+        match self {
+            Self::ChallengedExtents { extents, .. } => extents,
+            _ => &[],
+        }
     }
 
     /// Returns the verdict on `obligation`, which the chunk covers and which is not missing.
@@ -114,8 +151,10 @@ impl VerdictDetails {
             let length = bytes.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
             DetailChunk::UnowedSlots(Bitmap(bytes[..length].to_vec()))
         });
-        let challenge_chunks =
-            challenged_slots.chunks(span).map(DetailChunk::from_challenged_slots);
+        let challenge_chunks = challenged_slots
+            .chunks(span)
+            .map(hash_challenged_slots)
+            .map(DetailChunk::ChallengedSlots);
         Self { chunks: slot_chunks.chain(challenge_chunks).collect(), challenged_slots }
     }
 
@@ -136,6 +175,19 @@ impl VerdictDetails {
         }
     }
 
+    /// Names an extent of a challenge that `checkpoint` closes. Calls must be in order of challenge.
+    pub fn add_extent(&mut self, checkpoint: &Checkpoint, extent: ChallengedExtent) {
+        let index =
+            checkpoint.find_chunk_index(Obligation::Response { challenge: extent.challenge });
+        match &mut self.chunks[index.expect("the checkpoint closes the challenge")] {
+            DetailChunk::ChallengedExtents { extents, .. } => extents.push(extent),
+            chunk => {
+                let slots_digest = chunk.get_slots_digest().expect("it is a chunk of challenges");
+                *chunk = DetailChunk::ChallengedExtents { slots_digest, extents: vec![extent] };
+            }
+        }
+    }
+
     /// Gives each chunk of slots, which has its missing providers, the next of `roots`.
     pub fn add_states_roots(&mut self, roots: impl IntoIterator<Item = Digest>) {
         for (chunk, root) in self.chunks.iter_mut().zip(roots) {
@@ -148,6 +200,8 @@ impl VerdictDetails {
     /// Returns an upper bound on the encoded length of the details of `checkpoint`.
     pub fn compute_max_bytes(checkpoint: &Checkpoint) -> u64 {
         const LIST_LENGTH_BYTES: u64 = 4;
+        /// The network's limit on unclosed extent challenges, with both reserves.
+        const MAX_EXTENT_COUNT: u64 = 24 * crate::MAX_PROVIDER_EXTENT_LIMIT as u64;
         const MAX_CHUNK_BYTES: u64 = 1 + 2 * LIST_LENGTH_BYTES + VERDICT_CHUNK_SPAN / 8 + 32;
         let challenge_count =
             checkpoint.closed_challenge_end.0 - checkpoint.closed_challenge_start.0;
@@ -156,6 +210,7 @@ impl VerdictDetails {
         2 * LIST_LENGTH_BYTES
             + chunk_count * MAX_CHUNK_BYTES
             + challenge_count * size_of::<SlotId>() as u64
+            + challenge_count.min(MAX_EXTENT_COUNT) * size_of::<ChallengedExtent>() as u64
             + u64::from(checkpoint.missing_proof_count) * size_of::<ProviderId>() as u64
     }
 
@@ -170,7 +225,10 @@ impl VerdictDetails {
         let lists = self.challenged_slots.chunks(VERDICT_CHUNK_SPAN as usize);
         self.build_tree().root() == root
             && (self.challenged_slots.is_empty()
-                || lists.map(DetailChunk::from_challenged_slots).eq(challenge_chunks.cloned()))
+                || lists
+                    .map(hash_challenged_slots)
+                    .map(Some)
+                    .eq(challenge_chunks.map(DetailChunk::get_slots_digest)))
     }
 }
 
@@ -221,7 +279,8 @@ impl DetailProof {
             };
         compute_root(hash_leaf(&self.chunk), chunk_index, &self.path) == Some(root)
             && (self.challenged_slots.is_empty()
-                || DetailChunk::from_challenged_slots(&self.challenged_slots) == self.chunk)
+                || Some(hash_challenged_slots(&self.challenged_slots))
+                    == self.chunk.get_slots_digest())
             && self.slot_state.as_ref().is_none_or(is_valid_state)
     }
 }

@@ -4,6 +4,7 @@ mod challenge_list;
 mod checksummed_file;
 mod details;
 mod events;
+mod extents;
 mod hash_chain;
 mod logs;
 mod records;

@@ -12,8 +12,9 @@ use proofledger_types::{
     CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, HistoryGap, LogCommand, LoggedFragment, OutageHistory,
-    PendingRestart, SegmentRef, Snapshot, Store, StoreError, StoreResult,
+    ArchiveCommand, CommitSummary, EXTENT_RETENTION_WINDOWS, HistoryGap, LogCommand,
+    LoggedFragment, OutageHistory, PendingRestart, SegmentRef, Snapshot, Store, StoreError,
+    StoreResult,
 };
 
 use crate::directory::{Directory, HISTORY_FILE};
@@ -34,6 +35,7 @@ pub(crate) const RETENTION_MARGIN_ROUNDS: u64 = 100;
 pub struct Storage {
     /// The largest of all known epochs.
     gc_depth: AtomicU64,
+    extent_retention_rounds: u64,
     history: Arc<History>,
     /// Those of the handovers. No certificate of a later epoch proves a closing checkpoint.
     closing_certificates: Mutex<Vec<Certificate>>,
@@ -92,8 +94,17 @@ impl Storage {
         let certificates = handovers.into_iter().map(|handover| handover.certified.certificate);
         let (gc_depth, closing_certificates) =
             (gc_depth.into(), Mutex::new(certificates.collect()));
-        let storage =
-            Arc::new(Self { gc_depth, history, closing_certificates, log, snapshots, directory });
+        let window_rounds = chain.genesis_epoch().parameters().response_window_rounds;
+        let extent_retention_rounds = EXTENT_RETENTION_WINDOWS * window_rounds;
+        let storage = Arc::new(Self {
+            gc_depth,
+            extent_retention_rounds,
+            history,
+            closing_certificates,
+            log,
+            snapshots,
+            directory,
+        });
         Ok((storage.clone(), LogWriter { storage, appender }))
     }
 
@@ -167,9 +178,11 @@ impl Storage {
     ) -> Result<Option<Arc<Snapshot>>, HistoryError> {
         let mut writer = self.history.begin_write()?;
         let (mut snapshots, mut customer_lists, mut has_sync) = (Vec::new(), Vec::new(), false);
+        let mut extents = Vec::new();
         for command in commands {
             match command {
                 ArchiveCommand::AddRecord(record) => writer.insert_record(&record)?,
+                ArchiveCommand::AddExtent(extent) => extents.push(extent),
                 ArchiveCommand::AddChallengeCustomers { first, customers } => {
                     customer_lists.push((first, customers))
                 }
@@ -184,10 +197,15 @@ impl Storage {
             }
             record_archive_step();
         }
-        // They follow the records, which can remove the customers of an abandoned history.
+        // They follow the records, which can remove the customers and extents of an abandoned history.
         for (first, customers) in customer_lists {
             writer.insert_challenge_customers(first, &customers)?;
         }
+        for extent in extents {
+            writer.insert_extent(&extent)?;
+            record_archive_step();
+        }
+        writer.remove_expired_extents(self.extent_retention_rounds)?;
         // A crash can lose the command for such a certificate, and no replay repeats it.
         let mut certificates = self.closing_certificates.lock().clone();
         certificates

@@ -300,6 +300,9 @@ impl Evaluator {
             self.unsettled.retain(|entry| entry.checkpoint.index > certificate.index);
             self.send_report(EvaluatorReport::Settled(certificate.index));
         }
+        for extent in output.extents {
+            self.effects.push(EvaluatorEffect::Archive(ArchiveCommand::AddExtent(extent.into())));
+        }
         for (first, customers) in output.challenge_customers {
             let command = ArchiveCommand::AddChallengeCustomers { first, customers };
             self.effects.push(EvaluatorEffect::Archive(command));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{BlockEnvelope, Commit};
 use proofledger_ledger::{SegmentRef, SnapshotBytes};
-use proofledger_types::api::CertificateTiming;
+use proofledger_types::api::{CertificateTiming, PublishedExtent};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
     CommitIndex, CustomerId, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
@@ -106,6 +106,8 @@ pub enum ArchiveCommand {
     AddRecord(Box<CheckpointRecord>),
     /// The customers of the challenges from `first` on, which a following record closes.
     AddChallengeCustomers { first: ChallengeId, customers: Vec<CustomerId> },
+    /// An extent that has counted. It is kept for [`EXTENT_RETENTION_WINDOWS`] after its challenge's close.
+    AddExtent(Box<PublishedExtent>),
     /// Adds a verified certificate. The first certificate and the first timing of an index stay.
     AddCertificate { certificate: Certificate, timing: Option<CertificateTiming> },
     /// Makes every earlier command durable, then saves the snapshot unless a newer one is stored.
@@ -116,7 +118,7 @@ pub enum ArchiveCommand {
 }
 
 impl ArchiveCommand {
-    /// Returns about how much memory the command's record or customers take.
+    /// Returns about how much memory the command's record, customers or extent take.
     pub fn count_history_bytes(&self) -> usize {
         let heap_bytes = match self {
             Self::AddRecord(record) => {
@@ -130,6 +132,7 @@ impl ArchiveCommand {
                     + borsh::object_length(details).expect("details have an encoding")
             }
             Self::AddChallengeCustomers { customers, .. } => size_of_val(&customers[..]),
+            Self::AddExtent(extent) => size_of::<PublishedExtent>() + extent.proof.0.len(),
             Self::AddCertificate { .. } | Self::SaveSnapshot(_) | Self::Sync => 0,
         };
         size_of::<Self>() + heap_bytes
@@ -139,6 +142,9 @@ impl ArchiveCommand {
 /// The latest challenges whose slots and customers the history keeps. They take 512 MiB, and last
 /// 3.7 hours at 5,000 challenges a second.
 pub const RETAINED_CHALLENGE_COUNT: u64 = 1 << 26;
+
+/// The response windows after its challenge's close for which the history keeps an extent.
+pub const EXTENT_RETENTION_WINDOWS: u64 = 10;
 
 /// Consecutive checkpoints, skipped by a snapshot install, whose records the history lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -220,7 +220,9 @@ impl<'a> Checker<'a> {
     ) -> Checked<Option<ArchiveWrite>> {
         Ok(Some(match command {
             // Only the API reads them.
-            ArchiveCommand::AddChallengeCustomers { .. } => return Ok(None),
+            ArchiveCommand::AddChallengeCustomers { .. } | ArchiveCommand::AddExtent(_) => {
+                return Ok(None);
+            }
             ArchiveCommand::AddRecord(record) => ArchiveWrite::Record(self.check_record(*record)?),
             ArchiveCommand::AddCertificate { certificate, timing } => {
                 self.check_certificate(&certificate)?;

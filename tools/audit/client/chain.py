@@ -77,7 +77,7 @@ def verify_details(
                 message,
             )
     else:
-        digest = details.chunk.challenged_slots or ""
+        digest = details.chunk.get_slots_digest() or ""
         leaf, verdict = details.chunk.encode_challenges(), "answered"
         verify_condition(details.slot_state is None, message)
         if slots := details.challenged_slots:

@@ -75,19 +75,26 @@ class Parameters(Struct):
     heartbeat_sample_size: int | None = None
     exit_notice_periods: int | None = None
     unbonding_periods: int | None = None
+    provider_extent_limit: int | None = None
 
     def get_max_pause_rounds(self) -> int:
         if self.max_pause_rounds is None:
             return 32 * self.response_window_rounds
         return self.max_pause_rounds
 
+    def get_provider_extent_limit(self) -> int:
+        if self.provider_extent_limit is None:
+            window_ms = self.response_window_rounds * self.min_round_interval_ms
+            return min(4096, -(-window_ms // 1000))
+        return self.provider_extent_limit
+
     def encode(self) -> bytes:
-        *values, pause_rounds, sample_size, notice, unbonding = astuple(self)
+        *values, pause_rounds, sample_size, notice, unbonding, extents = astuple(self)
         signatures = ["real", "simulated"].index(self.signatures)
         prefix = b""
-        if {pause_rounds, sample_size, notice, unbonding} != {None}:
+        if {pause_rounds, sample_size, notice, unbonding, extents} != {None}:
             prefix = b"\5" + encode_optional_u64(pause_rounds)
-            for count in sample_size, notice, unbonding:
+            for count in sample_size, notice, unbonding, extents:
                 prefix += encode_optional_u32(count)
         return (
             prefix
@@ -198,12 +205,12 @@ class TaggedObligation(Struct):
 
 
 class Evidence(NamedTuple):
-    scheme: Literal["token", "compact"]
+    scheme: Literal["token", "compact", "extent"]
     value: bytes
 
     def encode(self) -> bytes:
         value = self.value if self.scheme == "token" else encode_bytes(self.value)
-        return bytes([PROOF_SCHEMES.index(self.scheme)]) + value
+        return bytes([[*PROOF_SCHEMES, "extent"].index(self.scheme)]) + value
 
     def build_json(self) -> dict[str, Hex]:
         return {self.scheme: self.value.hex()}
@@ -485,6 +492,7 @@ class OpenChallenge(Struct):
     earliest_deadline_round: int
     opening: Opening | None = None
     timing: ChallengeTiming | None = None
+    extent_index: int | None = None
 
     def get_sequence(self) -> int | None:
         """Returns the identifier in the challenge stream, or None without a seed."""
@@ -492,7 +500,12 @@ class OpenChallenge(Struct):
 
     def encode(self) -> bytes:
         opening = self.opening.encode() if self.opening else None
-        if self.timing:
+        if self.extent_index is not None:
+            timing = self.timing.encode() if self.timing else None
+            extensions = encode_option(opening) + encode_option(timing)
+            extensions += pack("<Q", self.extent_index)
+            prefix = encode_challenge(self.challenge, extensions, tag=3)
+        elif self.timing:
             extensions = encode_option(opening) + self.timing.encode()
             prefix = encode_challenge(self.challenge, extensions, tag=2)
         else:
@@ -679,10 +692,37 @@ class SlotDetails(Struct):
     states_root: Digest | None = None
 
 
+class ChallengedExtent(Struct, frozen=True, gc=False):
+    challenge: int
+    slot: int
+    extent_index: int
+
+
+class ExtentDetails(Struct):
+    slots_digest: Digest
+    extents: list[ChallengedExtent]
+
+
+class PublishedExtent(Struct):
+    challenge: int
+    slot: int
+    content: SlotContent
+    extent_index: int
+    proof: Hex
+
+
 class DetailChunk(Struct):
     unowed_slots: Hex = ""
     challenged_slots: Digest | None = None
     slots: SlotDetails | None = None
+    challenged_extents: ExtentDetails | None = None
+
+    def get_slots_digest(self) -> Digest | None:
+        details = self.challenged_extents
+        return details.slots_digest if details else self.challenged_slots
+
+    def list_extents(self) -> list[ChallengedExtent]:
+        return self.challenged_extents.extents if self.challenged_extents else []
 
     def get_unowed_bitmap(self) -> Hex:
         return (self.slots or self).unowed_slots
@@ -699,7 +739,11 @@ class DetailChunk(Struct):
         )
 
     def encode_challenges(self) -> bytes:
-        return b"\1" + bytes.fromhex(self.challenged_slots or "")
+        digest = bytes.fromhex(self.get_slots_digest() or "")
+        if self.challenged_extents is None:
+            return b"\1" + digest
+        extents = (pack("<QIQ", *astuple(extent)) for extent in self.list_extents())
+        return b"\4" + digest + encode_list(extents)
 
 
 class SlotState(Struct, frozen=True, gc=False):

@@ -222,6 +222,7 @@ class ProposeParameters(Struct, tag="propose_parameters"):
     committee_digest: Digest
     slash_amount: int | None = None
     eviction_miss_count: int | None = None
+    provider_extent_limit: int | None = None
 
     def encode(self) -> bytes:
         return (
@@ -229,6 +230,7 @@ class ProposeParameters(Struct, tag="propose_parameters"):
             + bytes.fromhex(self.committee_digest)
             + encode_optional_u64(self.slash_amount)
             + encode_optional_u32(self.eviction_miss_count)
+            + encode_optional_u32(self.provider_extent_limit)
         )
 
 

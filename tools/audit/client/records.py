@@ -109,7 +109,7 @@ def verify_groups(chain: Chain, answer: PeriodGroups) -> list[SlotResult]:
         leaves = [chunk.encode() for chunk in group.chunks]
         detail_leaves = [
             chunk.encode_challenges()
-            if chunk.challenged_slots
+            if chunk.get_slots_digest()
             else chunk.encode_slots()
             for chunk in group.detail_chunks
         ]

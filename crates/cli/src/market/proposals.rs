@@ -64,7 +64,7 @@ pub struct ProposeCommittee {
     options: AuthorityOptions,
 }
 
-/// Propose another slash_amount or eviction_miss_count
+/// Propose another slash_amount, eviction_miss_count or provider_extent_limit
 ///
 /// The market's authority and validators with more than 2/3 of stake must sign. The change takes effect
 /// after unbonding_periods, so that providers can leave first. slash_amount can at most double.
@@ -142,7 +142,14 @@ impl ProposeParameters {
                     .eviction_miss_count
                     .replace(value.parse().with_context(describe_value)?)
                     .is_some(),
-                _ => bail!("{name:?} cannot change; only slash_amount and eviction_miss_count can"),
+                "provider_extent_limit" => proposal
+                    .provider_extent_limit
+                    .replace(value.parse().with_context(describe_value)?)
+                    .is_some(),
+                _ => bail!(
+                    "{name:?} cannot change; only slash_amount, eviction_miss_count and \
+                     provider_extent_limit can"
+                ),
             };
             anyhow::ensure!(!is_repeated, "--set names {name} more than once");
         }

@@ -54,6 +54,7 @@ pub fn describe_parameters(proposal: &ParameterProposal) -> Vec<Field> {
     let values = [
         proposal.slash_amount.map(|value| format!("slash_amount = {value}")),
         proposal.eviction_miss_count.map(|value| format!("eviction_miss_count = {value}")),
+        proposal.provider_extent_limit.map(|value| format!("provider_extent_limit = {value}")),
     ];
     list_values("set", values.into_iter().flatten())
 }

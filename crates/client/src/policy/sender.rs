@@ -216,11 +216,12 @@ impl Sender {
     /// Sends to `targets`, and restarts the timer.
     fn send_batch(
         &mut self,
-        Context { now, view }: Context,
+        context @ Context { now, view }: Context,
         id: BatchId,
         transfer: &mut Transfer,
         targets: &[ValidatorId],
     ) {
+        let targets = &targets[..targets.len().min(self.count_allowed_sends(context, transfer))];
         let expects_certified_receipt = now < transfer.deadline.certifiable_until;
         let doubling_count = transfer.late_validators.len().saturating_sub(1).min(3);
         let timeout = view.get_timeout(expects_certified_receipt) * (1 << doubling_count);

@@ -434,6 +434,7 @@ impl Session {
         pending.streamed_round = streamed_round;
         pending.stream_source = streamed_round.and(self.subscription).map(|(source, _)| source);
         pending.is_shared = terms.opening.is_some();
+        pending.extent_index = terms.extent_index;
         pending.seeded_round = terms.get_seeded_round();
         pending.deadline_round = terms.earliest_deadline_round;
         pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
@@ -449,11 +450,11 @@ impl Session {
 
     fn start_build(&mut self, context: Context, obligation: Obligation, pending: &mut Pending) {
         let is_admitted = self.admit_build(obligation, pending);
-        let Pending { slot, seed, version, .. } = *pending;
+        let Pending { slot, seed, version, extent_index, .. } = *pending;
         let Some(content) = pending.content.filter(|_| is_admitted) else { return };
         let shared_slot = pending.is_shared.then_some(slot);
         let scheme = context.view.chain.latest_epoch().get_slot_scheme(slot);
-        let statement = Statement { obligation, seed, content, scheme, shared_slot };
+        let statement = Statement { obligation, seed, content, scheme, shared_slot, extent_index };
         self.building_count += usize::from(matches!(obligation, Obligation::Proof { .. }));
         self.jobs.push(Job { slot, statement, version });
     }

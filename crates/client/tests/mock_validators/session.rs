@@ -32,6 +32,7 @@ pub fn build_status(index: u32, counted: &BTreeSet<Obligation>) -> ProviderStatu
         earliest_deadline_round: Round(36_000),
         opening: None,
         timing: None,
+        extent_index: None,
     };
     ProviderStatus {
         offers: None,

@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use proofledger_types::{CustomerId, ProviderId};
+use proofledger_types::CustomerId;
 
 /// The fraction of the limit, as a divisor, that is reserved in equal shares.
 const RESERVE_DIVISOR: usize = 4;
@@ -53,29 +53,38 @@ impl<K: Eq + Hash> Usage<K> {
     }
 }
 
-/// The openings whose first challenge has not closed, answered or not. Those of protocol version 1
-/// are left out.
-#[derive(Default)]
-pub struct UnclosedOpenings {
-    by_provider: Usage<ProviderId>,
-    /// By the customer of the first challenge.
-    by_creator: Usage<(ProviderId, CustomerId)>,
+/// One of the customers that share a limit.
+#[derive(Clone, Copy)]
+pub struct Filer {
+    pub customer: CustomerId,
+    /// Its index among those customers, in ascending order.
+    pub index: u32,
+    pub customer_count: u32,
 }
 
-impl UnclosedOpenings {
-    pub fn count_openings(&self, provider: ProviderId) -> usize {
-        self.by_provider.get_count(provider)
+/// The openings of each scope, such as a provider, whose first challenge has not closed, answered or
+/// not. Those of protocol version 1 are left out.
+#[derive(Default)]
+pub struct UnclosedOpenings<S> {
+    by_scope: Usage<S>,
+    /// By the customer of the first challenge.
+    by_creator: Usage<(S, CustomerId)>,
+}
+
+impl<S: Copy + Eq + Hash> UnclosedOpenings<S> {
+    pub fn count_openings(&self, scope: S) -> usize {
+        self.by_scope.get_count(scope)
     }
 
-    /// Returns whether `customer` may start another opening of `provider`, of which `total_count` count.
+    /// Returns whether `customer` may start another opening of `scope`, of which `total_count` count.
     ///
     /// A reserve above `limit` goes to the customers that have started few, so that a provider
     /// cannot have one customer fill the limit and so exclude the others. Many customers can fill
     /// that too, so a second reserve goes to one group of customers in each response window.
     pub fn has_capacity(
         &self,
-        provider: ProviderId,
-        (customer, customer_count): (CustomerId, u32),
+        scope: S,
+        Filer { customer, index, customer_count }: Filer,
         (total_count, limit): (usize, usize),
         window_index: u64,
     ) -> bool {
@@ -83,7 +92,7 @@ impl UnclosedOpenings {
         if total_count < limit {
             return true;
         }
-        let own_count = self.by_creator.get_count((provider, customer));
+        let own_count = self.by_creator.get_count((scope, customer));
         if total_count < limit + reserved_count {
             return own_count < (reserved_count / customer_count as usize).max(1);
         }
@@ -91,16 +100,16 @@ impl UnclosedOpenings {
         let group_count = u64::from(customer_count).div_ceil((reserved_count as u64 / 2).max(1));
         total_count < limit + 2 * reserved_count
             && own_count == 0
-            && u64::from(customer.0) % group_count == window_index % group_count
+            && u64::from(index) % group_count == window_index % group_count
     }
 
-    pub fn add_opening(&mut self, provider: ProviderId, creator: CustomerId) {
-        self.by_provider.add_challenge(provider);
-        self.by_creator.add_challenge((provider, creator));
+    pub fn add_opening(&mut self, scope: S, creator: CustomerId) {
+        self.by_scope.add_challenge(scope);
+        self.by_creator.add_challenge((scope, creator));
     }
 
-    pub fn remove_opening(&mut self, provider: ProviderId, creator: CustomerId) {
-        self.by_provider.remove_challenge(provider);
-        self.by_creator.remove_challenge((provider, creator));
+    pub fn remove_opening(&mut self, scope: S, creator: CustomerId) {
+        self.by_scope.remove_challenge(scope);
+        self.by_creator.remove_challenge((scope, creator));
     }
 }

@@ -121,6 +121,7 @@ impl ChallengeQueue {
             }
             self.closed_end = batch.end;
         }
+        self.extents.close_challenges(start..self.closed_end);
         let mut misses = Vec::new();
         for challenge in (start.0..self.closed_end.0).map(ChallengeId) {
             if let Some((provider, customer)) = self.find_creator(challenge) {

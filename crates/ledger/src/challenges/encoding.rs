@@ -163,9 +163,11 @@ impl ChallengeQueue {
             for id in (queue.get_next_id().0..batch.end.0).map(ChallengeId) {
                 let ChallengeV1 { slot, provider, is_answered, .. } =
                     challenges[queue.members.len()];
-                let opening = queue
-                    .openings
-                    .add_unshared(id, Target { slot, period: batch.period, provider });
+                let opening = queue.openings.add_due_opening(
+                    id,
+                    Target { slot, period: batch.period, provider },
+                    false,
+                );
                 if is_answered {
                     queue.openings.mark_answered(opening, id);
                 }

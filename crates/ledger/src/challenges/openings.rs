@@ -243,9 +243,14 @@ impl Openings {
     }
 
     /// Creates an opening for challenge `id` alone, which is due at once.
-    pub fn add_unshared(&mut self, id: ChallengeId, target: Target) -> OpeningNumber {
+    pub fn add_due_opening(
+        &mut self,
+        id: ChallengeId,
+        target: Target,
+        is_shared: bool,
+    ) -> OpeningNumber {
         let number = self.get_next_number();
-        self.push_state(id, target, false);
+        self.push_state(id, target, is_shared);
         self.due_numbers.push(number);
         number
     }

@@ -153,6 +153,7 @@ fn replay_set_has_the_entries_and_the_encoding_of_a_map_of_maps() {
             slot: SlotId(rng.random_range(0..8) << 28),
             nonce: rng.random_range(0..8) << 60,
             expiry_round: cutoff_round + rng.random_range(1..10),
+            extent_index: None,
         };
         let bucket = expected.entry(request.expiry_round).or_default();
         assert_eq!(set.find_request(request), bucket.get(&build_key(request)).copied());

@@ -6,6 +6,7 @@ mod closure;
 mod collateral;
 mod compact;
 mod exits;
+mod extents;
 mod fragments;
 mod harness;
 mod invalid_blocks;

@@ -218,6 +218,8 @@ impl Model {
                 self.add_challenge(body, customer, (slot, open_period, provider))?;
                 self.periods.last_mut()?.quotas[customer.to_usize()] = quota;
             }
+            // Every slot of the model has the scheme `token`.
+            SubmissionBody::ExtentChallenge { .. } => {}
             SubmissionBody::Acceptances { provider, period, ref acceptances } => {
                 acceptances.iter().for_each(|entry| self.apply_acceptance(provider, period, entry));
             }

@@ -36,25 +36,29 @@ pub fn get_extent_range(size_bytes: u64, extent_index: u64) -> Option<Range<u64>
 pub struct ExtentProof(#[serde(with = "hex::serde::no_prefix")] pub Vec<u8>);
 
 impl ExtentProof {
-    /// Builds the proof for `commitment` of the file with `keys` and the commitment `unkeyed`.
-    /// `open_leaf` returns the opening of a leaf, and `read_file` fills its buffer with the bytes at
-    /// an offset. The result is invalid if either is damaged.
-    pub fn build(
-        keys: FileKeys,
-        unkeyed: Digest,
-        commitment: Digest,
-        extent_index: u64,
-        open_leaf: impl FnOnce(u64) -> io::Result<Vec<u8>>,
-        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
-    ) -> io::Result<Self> {
-        let extent_count = count_extents(keys.size_bytes);
+    /// Returns the first leaf of an extent. It fails if a file of `size_bytes` lacks that extent.
+    pub fn get_first_leaf(size_bytes: u64, extent_index: u64) -> io::Result<u64> {
+        let extent_count = count_extents(size_bytes);
         if extent_index >= extent_count {
             let message =
                 format!("extent_index is {extent_index}, but must be below {extent_count}");
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
-        let first_leaf = extent_index << EXTENT_LEVEL;
-        let opening = open_leaf(first_leaf)?;
+        Ok(extent_index << EXTENT_LEVEL)
+    }
+
+    /// Builds the proof for `commitment` of the file with `keys` and the commitment `unkeyed`.
+    /// `opening` is that of any leaf of the extent, and `read_file` fills its buffer with the bytes
+    /// at an offset. The result is invalid if either is damaged.
+    pub fn build(
+        keys: FileKeys,
+        unkeyed: Digest,
+        commitment: Digest,
+        extent_index: u64,
+        opening: &[u8],
+        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Self> {
+        let first_leaf = Self::get_first_leaf(keys.size_bytes, extent_index)?;
         let siblings = opening.get(LEAF_BYTES + NODE_BYTES * EXTENT_LEVEL as usize..);
         let mut bytes = keys.read_leaves(first_leaf, EXTENT_LEAVES, read_file)?.into_flattened();
         bytes.extend(siblings.unwrap_or_default());
@@ -131,15 +135,14 @@ impl IndexHeader {
         &self,
         content: SlotContent,
         extent_index: u64,
-        read_file: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
         read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<ExtentProof> {
         self.check_content(content)?;
-        let open_leaf = |leaf_index| {
-            let mut opening = Vec::new();
-            self.append_opening(leaf_index, &read_file, read_index, &mut opening).map(|()| opening)
-        };
+        let first_leaf = ExtentProof::get_first_leaf(content.size_bytes, extent_index)?;
+        let mut opening = Vec::new();
+        self.append_opening(first_leaf, &mut read_file, read_index, &mut opening)?;
         let (unkeyed, commitment) = (self.get_content().commitment, content.commitment);
-        ExtentProof::build(self.keys, unkeyed, commitment, extent_index, open_leaf, &read_file)
+        ExtentProof::build(self.keys, unkeyed, commitment, extent_index, &opening, read_file)
     }
 }

@@ -5,7 +5,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::LEVEL_STRIDE;
-use super::{FileKeys, IndexHeader, Node, NodeRange, compute_depth, count_nodes};
+use super::{ExtentProof, FileKeys, IndexHeader, Node, NodeRange, compute_depth, count_nodes};
+use crate::{Digest, Evidence, Parameters, Statement};
 
 /// A summary has at most 2,048 nodes, or 32 KiB. An opening reads the file below one of them.
 const LEVELS_BELOW_ROOT: u32 = 11;
@@ -41,6 +42,28 @@ impl IndexSummary {
         let stored = NodeRange { level: self.level, first_index: 0, nodes: self.nodes.clone() };
         let level = compute_depth(self.keys.size_bytes).min(self.level + level_count);
         Self { keys: self.keys, level, nodes: self.keys.hash_to_level(stored, level, |_| {}).nodes }
+    }
+
+    /// Is [`Statement::open_leaves`] for the summarized file, whose commitment is `unkeyed`.
+    pub fn build_evidence(
+        &self,
+        statement: &Statement,
+        parameters: &Parameters,
+        unkeyed: Digest,
+        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Evidence> {
+        let (keys, mut openings) = (self.keys, Vec::new());
+        let Some(extent_index) = statement.extent_index else {
+            for leaf_index in statement.iter_sample_leaves(parameters) {
+                self.append_opening(leaf_index, &mut read_file, &mut openings)?;
+            }
+            return Ok(statement.finish_openings(keys, unkeyed, openings));
+        };
+        let first_leaf = ExtentProof::get_first_leaf(keys.size_bytes, extent_index)?;
+        self.append_opening(first_leaf, &mut read_file, &mut openings)?;
+        let commitment = statement.content.commitment;
+        ExtentProof::build(keys, unkeyed, commitment, extent_index, &openings, read_file)
+            .map(Evidence::Extent)
     }
 
     /// Appends the opening of leaf `leaf_index` to `output`. `read_file` fills its buffer with the
@@ -98,6 +121,21 @@ mod tests {
                     .unwrap();
                 summary.append_opening(leaf, read_from(file), &mut actual).unwrap();
                 assert_eq!(actual, expected, "leaf {leaf} of {size_bytes} bytes");
+
+                let (content, extent_index) = (header.compute_keyed_content(), Some(leaf >> 11));
+                let obligation = crate::Obligation::Response { challenge: Default::default() };
+                let sampled = Statement::new(
+                    obligation,
+                    Digest::default(),
+                    content,
+                    crate::ProofScheme::Compact,
+                );
+                let (statement, parameters) =
+                    (Statement { extent_index, ..sampled }, Parameters::default());
+                let unkeyed = header.get_content().commitment;
+                let evidence =
+                    summary.build_evidence(&statement, &parameters, unkeyed, read_from(file));
+                assert!(statement.verify_evidence(&parameters, &evidence.unwrap()), "leaf {leaf}");
             }
         }
     }

@@ -97,13 +97,13 @@ impl Job for SampleFile {
                     openings.collect::<io::Result<_>>().map(Evidence::Merkle)
                 }
                 SummaryNodes::Compact(level) => {
-                    let mut openings = Vec::new();
-                    let result = statement.iter_sample_leaves(parameters).try_for_each(|leaf| {
-                        let read_file = |offset, buffer: &mut _| read_at(&mut file, offset, buffer);
-                        level.append_opening(leaf, read_file, &mut openings)
-                    });
-                    let unkeyed = summary.content.commitment;
-                    result.map(|()| statement.finish_openings(level.keys(), unkeyed, openings))
+                    let read_file = |offset, buffer: &mut _| read_at(&mut file, offset, buffer);
+                    level.build_evidence(
+                        statement,
+                        parameters,
+                        summary.content.commitment,
+                        read_file,
+                    )
                 }
             },
         };

@@ -62,6 +62,10 @@ impl HistoryWriter<'_> {
     /// Removes the records and certificates from `index` on.
     pub fn remove_records_from(&mut self, index: CheckpointIndex) -> Result<()> {
         let transaction = &self.transaction;
+        // A challenge that the remaining records do not cover can get other terms.
+        let last = HEADERS.open_mut(transaction)?.iter_rows(..index)?.next_back().transpose()?;
+        let challenge_count = last.map_or(0, |(_, header)| header.checkpoint.challenge_count);
+        EXTENTS.open_mut(transaction)?.remove_rows_from((challenge_count, 0))?;
         let first = HEADERS.open_mut(transaction)?.iter_rows(index..)?.next().transpose()?;
         let Some((_, Header { checkpoint, slashes })) = first else { return Ok(()) };
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Debug;
 use std::marker::PhantomData;
-use std::ops::{Range, RangeBounds};
+use std::ops::{Bound, Range, RangeBounds};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::api::{CertificateTiming, Refund};
@@ -65,6 +65,8 @@ pub const EVENT_SUBJECTS: Schema<(u32, u64, u64), Vec<(u64, u64)>> = Schema::new
 pub const SLOT_CHANGES: Schema<(u32, Period), Vec<(u64, SlotChange)>> = Schema::new("slot_changes");
 /// The applied refunds, keyed by the sequence number of their slash.
 pub const REFUNDS: Schema<u64, Refund> = Schema::new("refunds");
+/// The encodings of recent extents, keyed by challenge and by the index of the part.
+pub const EXTENTS: Schema<(u64, u32), Vec<u8>> = Schema::new("extents");
 /// A database of an earlier release can lack these, without being damaged.
 const LATER_TABLE_NAMES: &[&str] = &[
     DETAILS.0,
@@ -76,6 +78,7 @@ const LATER_TABLE_NAMES: &[&str] = &[
     EVENT_SUBJECTS.0,
     SLOT_CHANGES.0,
     REFUNDS.0,
+    EXTENTS.0,
 ];
 
 macro_rules! for_each_table {
@@ -100,6 +103,7 @@ macro_rules! for_each_table {
         EVENT_SUBJECTS.$method($transaction)?;
         SLOT_CHANGES.$method($transaction)?;
         REFUNDS.$method($transaction)?;
+        EXTENTS.$method($transaction)?;
     };
 }
 
@@ -255,6 +259,10 @@ impl<K: Key, V> Schema<K, V> {
     }
 }
 
+fn to_stored_bounds<K: Key>(keys: impl RangeBounds<K>) -> (Bound<K::Stored>, Bound<K::Stored>) {
+    [keys.start_bound(), keys.end_bound()].map(|bound| bound.map(|key| key.to_stored())).into()
+}
+
 fn compute_checksum<K: Key>(key: K, value: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(<K::Stored as redb::Value>::as_bytes(&key.to_stored()).as_ref());
@@ -284,9 +292,7 @@ impl<T: ReadableTable<K::Stored, &'static [u8]>, K: Key, V: BorshDeserialize> Ta
         &self,
         keys: impl RangeBounds<K>,
     ) -> Result<impl DoubleEndedIterator<Item = Result<(K, V)>>> {
-        let [start, end] =
-            [keys.start_bound(), keys.end_bound()].map(|bound| bound.map(|key| key.to_stored()));
-        Ok(self.rows.range((start, end))?.map(|row| {
+        Ok(self.rows.range(to_stored_bounds(keys))?.map(|row| {
             let (key, bytes) = row?;
             let key = K::from_stored(key.value());
             Ok((key, self.decode_value(key, bytes.value())?))
@@ -316,7 +322,11 @@ impl<K: Key, V: BorshSerialize + BorshDeserialize> WritableTable<'_, K, V> {
     }
 
     pub fn remove_rows_from(&mut self, key: K) -> Result<()> {
-        Ok(self.rows.retain_in(key.to_stored().., |_, _| false)?)
+        self.remove_rows(key..)
+    }
+
+    pub fn remove_rows(&mut self, keys: impl RangeBounds<K>) -> Result<()> {
+        Ok(self.rows.retain_in(to_stored_bounds(keys), |_, _| false)?)
     }
 
     pub fn remove_row(&mut self, key: K) -> Result<()> {

@@ -6,7 +6,11 @@ use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
 use super::VerdictInfo;
-use crate::{Chain, Obligation, Slash, SlotId, SlotState, StakeTally, Verdict, VerdictProof};
+use crate::compact::EXTENT_BYTES;
+use crate::{
+    Chain, ChallengedExtent, Obligation, Slash, SlotId, SlotState, StakeTally, Verdict,
+    VerdictProof,
+};
 
 /// `GET /v1/periods/{period}/slots/{slot}/explanation` and
 /// `GET /v1/challenges/{challenge}/explanation`.
@@ -31,6 +35,15 @@ impl VerdictInfo {
             (self.proof.obligation, self.proof.find_slot_state())
         {
             sentences.push(format!("In period {period}, {}.", describe_slot_state(slot, &state)));
+        }
+        if let Some(ChallengedExtent { slot, extent_index, .. }) =
+            self.proof.find_challenged_extent()
+        {
+            sentences.push(format!(
+                "The challenge demanded extent {extent_index} of slot {slot}: up to {EXTENT_BYTES} \
+                 bytes of its file, from byte {} on.",
+                extent_index.saturating_mul(EXTENT_BYTES)
+            ));
         }
         sentences
     }

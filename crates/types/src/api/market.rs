@@ -3,10 +3,11 @@
 use macro_rules_attribute::apply;
 use proofledger_protocol::wire_type;
 
+use crate::compact::ExtentProof;
 use crate::{
-    Amount, CertifiedCheckpoint, CustomerId, Digest, KeyIndex, ListedKey, Offer, OpenChallenge,
-    Period, ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round, SlotContent, SlotId,
-    StatusProof, VerificationError, hash_offers,
+    Amount, CertifiedCheckpoint, ChallengeId, CustomerId, Digest, KeyIndex, ListedKey, Offer,
+    OpenChallenge, Period, ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round,
+    SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
@@ -85,6 +86,10 @@ pub struct CustomerAccount {
     #[borsh(skip)]
     #[serde(default)]
     pub extent_quota: u32,
+    /// Those that it can still challenge in `period`. Only in JSON.
+    #[borsh(skip)]
+    #[serde(default)]
+    pub remaining_extent_count: u32,
     /// Both quotas in the next period. Only in JSON.
     #[borsh(skip)]
     #[serde(default)]
@@ -150,6 +155,17 @@ pub struct ChallengeInfo {
     /// Known once the challenge is announced.
     pub deadline_round: Option<Round>,
     pub is_answered: bool,
+}
+
+/// `GET /v1/challenges/{challenge}/extent`: the counted response to an extent challenge. A client
+/// verifies `proof` against the content and the extent that it has challenged.
+#[apply(wire_type)]
+pub struct PublishedExtent {
+    pub challenge: ChallengeId,
+    pub slot: SlotId,
+    pub content: SlotContent,
+    pub extent_index: u64,
+    pub proof: ExtentProof,
 }
 
 /// `GET /v1/certified-status?providers=1,2`: statuses at the newest certified checkpoint.

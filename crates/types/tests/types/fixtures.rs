@@ -33,6 +33,7 @@ pub fn build_genesis(signatures: SignatureMode, stakes: &[Stake]) -> Genesis {
         heartbeat_sample_size: None,
         exit_notice_periods: None,
         unbonding_periods: None,
+        provider_extent_limit: None,
     };
     // The published test vectors are those of a version 1 chain.
     Genesis { version: 1, ..SEED.build_genesis(parameters, stakes, &build_registry()) }
@@ -188,6 +189,7 @@ fn build_status(provider: ProviderId) -> ProviderStatus {
             earliest_deadline_round: Round(1450),
             opening: None,
             timing: None,
+            extent_index: None,
         }],
     }
 }
@@ -200,7 +202,15 @@ pub fn build_shared_challenge() -> (OpenChallenge, MissedChallenge) {
     let (seed, earliest_deadline_round) = (Digest([4; 32]), Round(1450));
     let (provider, first_challenge) = (ProviderId(2), Some(first_challenge));
     (
-        OpenChallenge { challenge, slot, seed, earliest_deadline_round, opening, timing: None },
+        OpenChallenge {
+            challenge,
+            slot,
+            seed,
+            earliest_deadline_round,
+            opening,
+            timing: None,
+            extent_index: None,
+        },
         MissedChallenge { challenge, slot, period: 1, provider, first_challenge },
     )
 }

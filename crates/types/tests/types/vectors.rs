@@ -67,6 +67,30 @@ fn describe_last_extent(size_bytes: usize) -> [Value; 2] {
     })
 }
 
+/// Describes an extent challenge, from its submission to its verdict details.
+fn describe_extent_challenge() -> Value {
+    let (indexed, (terms, _)) = (IndexedFile::new(build_file(10)), build_shared_challenge());
+    let (OpenChallenge { challenge, slot, .. }, extent_index) = (terms, 0);
+    let timing = Some(ChallengeTiming { seeded_round: Some(Round(41)), announcement: None });
+    let terms = OpenChallenge { timing, extent_index: Some(extent_index), ..terms };
+    let statement = terms.to_statement(indexed.statement.content, ProofScheme::Compact);
+    let evidence = indexed.open(&statement, &build_compact_parameters(2)).unwrap();
+    let (customer, nonce, expiry_round) = (CustomerId(1), 7, Round(300));
+    let extents = vec![ChallengedExtent { challenge, slot, extent_index }];
+    json!({
+        "request": describe_value(
+            &SubmissionBody::ExtentChallenge { customer, slot, extent_index, nonce, expiry_round }
+        ),
+        "terms": describe_value(&terms),
+        "response": describe_value(
+            &SubmissionBody::Response { provider: ProviderId(2), challenge, evidence }
+        ),
+        "details": describe_value(
+            &DetailChunk::ChallengedExtents { slots_digest: Digest([9; 32]), extents }
+        ),
+    })
+}
+
 /// Describes a version 3 chain with the `compact` scheme, and the submissions that it adds.
 fn describe_compact() -> Value {
     let mut genesis = Genesis { version: 3, ..build_genesis(SignatureMode::Real, &[Stake(1)]) };
@@ -375,6 +399,7 @@ fn build_vectors() -> Value {
         "evidence": ([0, 10, 2500].map(describe_evidence)),
         "compact": describe_compact(),
         "deposit": describe_deposit(&chain),
+        "extent_challenge": describe_extent_challenge(),
         "extents": ([10, 4 * 65_536 + 100].map(describe_last_extent).concat()),
         "keyed_files": ([0, 2500].map(|size_bytes| describe_compact_file(size_bytes, true))),
         "submissions": submissions.collect::<Vec<_>>(),

@@ -53,7 +53,9 @@ impl Change {
                     terms.map_or(challenge, |terms| terms.get_opening().last_challenge);
                 (Self::Response { last_challenge }, borsh::object_length(body))
             }
-            SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
+            | SubmissionBody::ExtentChallenge { .. } => {
                 let request = body.get_challenge(item_index).expect("an admissible item exists");
                 (Self::Challenge(request), borsh::object_length(&request.slot))
             }
@@ -84,9 +86,8 @@ impl Change {
                 ledger.get_challenge(last_challenge).is_some_and(|info| info.is_answered),
                 last_challenge.0 >= ledger.get_status().closed_challenge_count,
             ),
-            Self::Challenge(ChallengeRequest { customer, slot, nonce, expiry_round }) => {
-                let body = SubmissionBody::Challenge { customer, slot, nonce, expiry_round };
-                let check = ledger.recheck_item(&body, 0);
+            Self::Challenge(request) => {
+                let check = ledger.recheck_item(&request.into(), 0);
                 (
                     matches!(check, ItemCheck::Decided(ItemResult::Filed { .. })),
                     check.is_admissible(),

@@ -130,7 +130,7 @@ fn count_openings(request: &SubmitRequest) -> usize {
     let evidence = request.submissions.iter().flat_map(|signed| signed.body.iter_evidence());
     let counts = evidence.map(|evidence| match evidence {
         Evidence::Merkle(openings) => openings.len(),
-        Evidence::Token(_) | Evidence::Compact(_) => 0,
+        Evidence::Token(_) | Evidence::Compact(_) | Evidence::Extent(_) => 0,
     });
     counts.sum()
 }

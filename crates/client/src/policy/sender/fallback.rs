@@ -11,6 +11,7 @@ use std::time::Duration;
 use proofledger_types::api::{ItemResult, LoadTable};
 use proofledger_types::{Round, ValidatorId};
 
+use super::copies::RETRY_TARGET_COUNT;
 use super::report::{KnownDeadline, Report};
 use super::{BatchId, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
@@ -151,6 +152,20 @@ impl Sender {
     ) -> Duration {
         let rounds = context.view.clock.refine_estimate(self.rounds);
         rounds.get_time_before(&context.view.timing, transfer.deadline.round, margin_rounds)
+    }
+
+    /// Returns how many more validators may get the batch now. Copies of an extent would fill a slow
+    /// link, so few are in flight until half of the window has passed, or the deadline is near.
+    pub(super) fn count_allowed_sends(&self, context: Context, transfer: &Transfer) -> usize {
+        let (Context { now, view }, statement) = (context, &transfer.batch.jobs[0].statement);
+        let margin_rounds = MARGIN_ROUNDS.max(view.config().parameters.response_window_rounds / 2);
+        if statement.extent_index.is_none()
+            || now >= self.get_time_before(context, transfer, margin_rounds)
+        {
+            return usize::MAX;
+        }
+        let holders = transfer.delivery.iter_in_flight().filter(|&it| !view.is_failing(it));
+        RETRY_TARGET_COUNT.saturating_sub(holders.count())
     }
 
     pub(super) fn get_urgent_time(&self, context: Context, transfer: &Transfer) -> Duration {

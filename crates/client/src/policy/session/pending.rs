@@ -58,6 +58,7 @@ pub(super) struct Pending {
     pub is_proof: bool,
     /// It is the response to a shared opening.
     pub is_shared: bool,
+    pub extent_index: Option<u64>,
     pub content: Option<SlotContent>,
     /// Present while its terms are only the claim of a validator's stream: the deadline that retries
     /// assume. If the stream was late, a status shows the true one.
@@ -96,6 +97,7 @@ impl Pending {
             seed,
             is_proof: false,
             is_shared: false,
+            extent_index: None,
             content: None,
             streamed_round: None,
             stream_source: None,
@@ -122,6 +124,7 @@ impl Pending {
     /// Returns whether its evidence answers a challenge with `terms`.
     pub fn has_terms(&self, terms: &OpenChallenge) -> bool {
         (self.slot, self.seed, self.is_shared) == (terms.slot, terms.seed, terms.opening.is_some())
+            && self.extent_index == terms.extent_index
     }
 
     /// Returns whether `promise` rules out a miss of valid evidence: the fragment can be ordered only

@@ -18,6 +18,7 @@ fn build_terms(challenge: u64, slot: u32) -> OpenChallenge {
         earliest_deadline_round: FIRST_ROUND + 310,
         opening: None,
         timing: Some(ChallengeTiming { seeded_round: Some(FIRST_ROUND), announcement: None }),
+        extent_index: None,
     }
 }
 

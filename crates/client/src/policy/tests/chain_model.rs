@@ -112,6 +112,7 @@ impl ChainModel {
             earliest_deadline_round,
             opening: None,
             timing: Some(ChallengeTiming { seeded_round: Some(round), announcement: None }),
+            extent_index: None,
         };
         Some(OpenChallenge { opening: Some(terms.get_opening()), ..terms })
     }

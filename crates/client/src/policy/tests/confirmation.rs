@@ -20,6 +20,7 @@ fn build_terms(seed_byte: u8) -> OpenChallenge {
         earliest_deadline_round: FIRST_ROUND + 300,
         opening: None,
         timing: Some(ChallengeTiming { seeded_round: Some(FIRST_ROUND - 1), announcement: None }),
+        extent_index: None,
     }
 }
 

@@ -39,6 +39,7 @@ fn stream_challenge(script: &mut Script) -> Attempt {
         earliest_deadline_round: script.get_round() + 300,
         opening: None,
         timing: None,
+        extent_index: None,
     };
     script.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
     script.take_attempts().remove(0)

@@ -179,6 +179,7 @@ impl Model {
                     last_challenge: members.next_back().unwrap().miss.challenge,
                     sequence: entry.seed.map(|(_, sequence, _)| sequence),
                 }),
+                extent_index: None,
             }
         };
         self.challenges.iter().filter(is_listed).map(build_terms).collect()

@@ -1,0 +1,144 @@
+//! Gets an extent through the ledger, when its provider does not deliver it.
+
+use proofledger_types::api::{ItemResult, PublishedExtent, Rejection};
+use proofledger_types::compact::ExtentProof;
+use proofledger_types::{
+    ChallengeId, ChallengeRequest, CustomerId, Obligation, SigningKey, SlotContent, SlotId, Verdict,
+};
+use tokio::time::{Instant, sleep};
+
+use crate::{Client, ClientError};
+
+impl Client {
+    /// Files a challenge that only extent `extent_index` of `slot` answers, like
+    /// [`Self::file_challenge`]. `customer` must be the slot's, and have an `extent_quota`.
+    ///
+    /// While the provider or the network is at its limit of extents, it waits for room, which opens as
+    /// earlier ones close. After two response windows and `retry_timeout`, the result is
+    /// [`ClientError::UnknownResult`].
+    pub async fn file_extent_challenge(
+        &self,
+        customer: CustomerId,
+        key: &SigningKey,
+        slot: SlotId,
+        extent_index: u64,
+    ) -> Result<ChallengeId, ClientError> {
+        let (timing, parameters) = (self.shared.timing, self.chain().latest_epoch().parameters());
+        let max_wait = timing.get_min_duration(2 * parameters.response_window_rounds);
+        let deadline = Instant::now() + max_wait + self.shared.config.retry_timeout;
+        let deliver = |expiry_round| async move {
+            let (nonce, extent_index) = (rand::random(), Some(extent_index));
+            let request = ChallengeRequest { customer, slot, nonce, expiry_round, extent_index };
+            // The same request is sent until it expires, because a validator may be holding it.
+            loop {
+                let outcomes = self.deliver_agreed(request.into(), key).await;
+                let result = outcomes.map(|outcomes| outcomes[0].result);
+                let is_limited = matches!(
+                    result,
+                    Ok(ItemResult::Rejected {
+                        reason: Rejection::Overloaded | Rejection::Undecided
+                    })
+                );
+                if !is_limited || Instant::now() >= deadline {
+                    return (result, expiry_round);
+                }
+                sleep((timing.poll_interval / 8).mul_f64(rand::random_range(0.5..1.5))).await;
+            }
+        };
+        self.file_until_final(customer, key, (deadline, true), deliver).await
+    }
+
+    /// Returns the extent that has answered `challenge`, verified as extent `extent_index` of `content`.
+    /// A validator that lacks it answers `not_found`.
+    pub async fn get_extent(
+        &self,
+        challenge: ChallengeId,
+        content: SlotContent,
+        extent_index: u64,
+    ) -> Result<ExtentProof, ClientError> {
+        let path = &format!("/v1/challenges/{challenge}/extent");
+        self.fetch_from_any(|endpoint| async move {
+            let PublishedExtent { proof, .. } = endpoint.fetch_binary(path).await?;
+            match proof.verify(content, extent_index) {
+                Some(_) => Ok(proof),
+                None => Err(endpoint.to_invalid_response(format!(
+                    "the answer to challenge {challenge} is not extent {extent_index} of {}",
+                    content.commitment
+                ))),
+            }
+        })
+        .await
+    }
+
+    /// Waits for the verified answer to the extent challenge `challenge`, however long that takes.
+    /// Returns `None` once a certificate shows that it was missed.
+    ///
+    /// # Errors
+    /// If no validator gives a valid answer for `retry_timeout`, or the challenge is not for
+    /// `extent_index`. If it was answered, but no validator still has the extent, the error
+    /// [`ClientError::is_not_found`], and a new challenge gets the extent again.
+    pub async fn wait_for_extent(
+        &self,
+        challenge: ChallengeId,
+        content: SlotContent,
+        extent_index: u64,
+    ) -> Result<Option<ExtentProof>, ClientError> {
+        let (started_at, timing) = (Instant::now(), self.shared.timing);
+        let (mut answered_at, mut validators) = (started_at, Vec::new().into_iter());
+        loop {
+            // Each poll asks the next validator, so that a faulty one costs one interval.
+            let Some(validator) = validators.next() else {
+                validators = self.list_candidates().into_iter();
+                continue;
+            };
+            let pinned = self.with_validator(validator);
+            let error = match pinned.get_extent(challenge, content, extent_index).await {
+                Ok(proof) => return Ok(Some(proof)),
+                Err(error) => error,
+            };
+            let verdict = match error {
+                ClientError::Transport { .. } => Err(error),
+                _ => pinned.fetch_verdict(Obligation::Response { challenge }).await,
+            };
+            match verdict {
+                Ok(info) => {
+                    let actual = info.proof.find_challenged_extent().map(|it| it.extent_index);
+                    if actual != Some(extent_index) {
+                        let message =
+                            format!("challenge {challenge} is not for extent {extent_index}");
+                        return Err(ClientError::InvalidArgument(message));
+                    } else if info.verdict == Verdict::Missing {
+                        return Ok(None);
+                    }
+                    return self.search_extent(challenge, content, extent_index).await.map(Some);
+                }
+                Err(error) if error.is_not_found() => answered_at = Instant::now(),
+                Err(error) if answered_at.elapsed() >= self.shared.config.retry_timeout => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+            let max_interval = timing.checkpoint_interval.max(timing.query_interval) * 2;
+            sleep((started_at.elapsed() / 8).clamp(timing.query_interval, max_interval)).await;
+        }
+    }
+
+    /// Asks every validator, because any number of honest ones can have skipped the extent's commit.
+    async fn search_extent(
+        &self,
+        challenge: ChallengeId,
+        content: SlotContent,
+        extent_index: u64,
+    ) -> Result<ExtentProof, ClientError> {
+        let mut result = self.get_extent(challenge, content, extent_index).await;
+        let mut validators = self.list_candidates().into_iter();
+        while let (Err(error), Some(validator)) = (&result, validators.next()) {
+            let next =
+                self.with_validator(validator).get_extent(challenge, content, extent_index).await;
+            if next.is_ok() || !error.is_not_found() {
+                result = next;
+            }
+        }
+        result
+    }
+}
