@@ -28,7 +28,10 @@ describe("after every slot is evicted", () => {
 
   test("a customer sees its quota", async () => {
     await openView("customer/0");
-    await getPanel("Challenges filed").getByText("0", { exact: true }).waitFor();
+    await page
+      .getByRole("region", { name: /^Challenges filed in period [1-9]/ })
+      .getByText("0", { exact: true })
+      .waitFor();
   });
 
   test("a provider's page marks its evictions, debt and pending deposit", async () => {
@@ -104,7 +107,11 @@ describe("after every slot is evicted", () => {
       const rows = getPanel("Validators").locator("tbody tr");
       devnet.signalValidator(3, signal);
       await rows.first().getByText("validator-3").waitFor();
-      assert.equal(await page.locator("#alert").innerText(), "");
+      await page
+        .getByRole("alert")
+        .getByText("One more failure can halt the chain. Without validator-3, 75% of stake")
+        .waitFor();
+      assert.doesNotMatch(await page.locator("#alert").innerText(), /quorum is lost/);
 
       devnet.signalValidator(2, signal);
       const alert = page
@@ -141,6 +148,34 @@ describe("after every slot is evicted", () => {
     for (const index of [2, 3]) peers[index].is_connected = false;
     await page.route("**/v1/validators", (route) => route.fulfill({ json: peers }));
     await page.getByRole("alert").getByText("The quorum is lost").waitFor();
+  });
+
+  test("an alert stays on screen at the end of a long view", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    json.consensus.phase = "catching_up";
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.setViewportSize({ width: 390, height: 600 });
+    const alert = page.getByRole("alert").getByText("may be out of date");
+    await alert.waitFor();
+    await page.locator("footer").scrollIntoViewIfNeeded();
+    assert.ok((await page.evaluate(() => scrollY)) > 600);
+    assert.ok(((await alert.boundingBox())?.y ?? -1) >= 0);
+  });
+
+  test("the first answers of a restarted validator claim no lost quorum", async () => {
+    const json = await (await devnet.waitForResponse("v1/status")).json();
+    const peers = await (await devnet.waitForResponse("v1/validators")).json();
+    for (const index of [1, 2, 3]) peers[index].is_connected = false;
+    await page.clock.install();
+    await page.clock.pauseAt(Date.now() + 60_000);
+    await page.route("**/v1/status", (route) => route.fulfill({ json }));
+    await page.route("**/v1/validators", (route) => route.fulfill({ json: peers }));
+    for (const phase of ["starting", "catching_up", "isolated", "ready"]) {
+      json.consensus.phase = phase;
+      await page.reload();
+      await page.locator("header").getByText(phase.replace("_", " "), { exact: true }).waitFor();
+      assert.doesNotMatch(await page.locator("#alert").innerText(), /quorum is lost|can halt/);
+    }
   });
 
   test("each view recovers from an error page of a proxy", async () => {

@@ -39,6 +39,7 @@ import {
 } from "./lifecycle.js";
 import { renderPagedPanel } from "./paging.js";
 import { fetchRefund, renderEvents } from "./records.js";
+import { renderSlashTotal } from "./slash-total.js";
 
 const VERDICTS_PER_PAGE = 3;
 
@@ -104,7 +105,8 @@ export async function renderProvider(network, provider) {
   const { status } = network;
   /** @type {ProviderAccount} */
   const account = await fetchJson(`providers/${provider}`);
-  const [releases, offers, slashes, slots, challenges, events] = await Promise.all([
+  const [total, releases, offers, slashes, slots, challenges, events] = await Promise.all([
+    renderSlashTotal(network, provider),
     renderReleases(account),
     account.offer_count
       ? renderPagedPanel({
@@ -112,6 +114,7 @@ export async function renderProvider(network, provider) {
           title: "Offers",
           path: `offers?provider=${provider}&`,
           columns: OFFER_COLUMNS,
+          rowCount: account.offer_count,
         })
       : "",
     renderPagedPanel({
@@ -131,12 +134,14 @@ export async function renderProvider(network, provider) {
       path: `providers/${provider}/slots?`,
       columns: SLOT_COLUMNS,
       fetchRow: fetchSlotState,
+      rowCount: account.owed_count,
     }),
     renderPagedPanel({
       name: "challenges",
       title: "Open challenges",
       path: `providers/${provider}/challenges?`,
       columns: CHALLENGE_COLUMNS,
+      rowCount: account.open_challenge_count,
     }),
     renderEvents(`provider=${provider}&`),
   ]);
@@ -158,6 +163,7 @@ export async function renderProvider(network, provider) {
         ? createBadge("bad", `debt of ${formatNumber(account.debt)}, which covers no slot`)
         : "",
     ),
+    total,
     renderWithdrawals(account),
     createStatistic(
       "Proofs counted",
@@ -200,6 +206,23 @@ async function hasCausedEviction({ epoch }, { slot, period, provider }) {
   return misses.length === missCount && misses[0].period === period;
 }
 
+/**
+ * @param {Network} network
+ * @param {string} filter a query parameter
+ */
+function renderOpenChallenges(network, filter) {
+  /** @type {Columns<ChallengeInfo>} */
+  const columns = {
+    Challenge: CHALLENGE_COLUMNS.Challenge,
+    Slot: CHALLENGE_COLUMNS.Slot,
+    Provider: (info) => createLink("provider", info.provider),
+    Response: (info) => renderResponseState(network, info),
+    Deadline: formatChallengeDeadline,
+  };
+  const path = `open-challenges?${filter}&`;
+  return renderPagedPanel({ name: "open", title: "Open challenges", path, columns });
+}
+
 /** @param {string} filter a query parameter */
 function renderClosedChallenges(filter) {
   return renderPagedPanel({
@@ -211,10 +234,10 @@ function renderClosedChallenges(filter) {
 }
 
 /**
- * @param {Network} _network
+ * @param {Network} network
  * @param {number} customer
  */
-export async function renderCustomer(_network, customer) {
+export async function renderCustomer(network, customer) {
   /** @type {CustomerAccount} */
   const account = await fetchJson(`customers/${customer}`);
   const nextQuota = account.next_quota?.challenge_quota ?? account.challenge_quota;
@@ -224,10 +247,14 @@ export async function renderCustomer(_network, customer) {
     createProgressBar(account.remaining_count, account.challenge_quota),
     nextQuota === account.challenge_quota ? "" : `${formatNumber(nextQuota)} from the next period`,
   );
-  const filed = createStatistic("Challenges filed", formatNumber(account.filed_count));
+  const filed = createStatistic(
+    `Challenges filed in period ${account.period}`,
+    formatNumber(account.filed_count),
+  );
   return [
     renderPublicKey(account.public_key, account.key_index),
     createBlock("statistics", quota, filed),
+    await renderOpenChallenges(network, `customer=${customer}`),
     await renderClosedChallenges(`customer=${customer}`),
     await renderEvents(`customer=${customer}&`),
   ];
@@ -271,6 +298,7 @@ export async function renderSlot(network, slot, lastPeriod) {
     ...(await Promise.all(verdicts)),
     olderPeriod < 0 ? "" : createVerdictLink(slot, olderPeriod, "Earlier periods"),
     await history,
+    await renderOpenChallenges(network, `slot=${slot}`),
     await renderClosedChallenges(`slot=${slot}`),
     await renderEvents(`slot=${slot}&`),
   ];
@@ -322,6 +350,8 @@ export async function renderChallenge(network, challenge) {
  */
 export async function renderPeriod(network, period) {
   const certificate = await renderCertificate(network, `periods/${period}/certificate`);
+  /** @type {PeriodSummary} */
+  const summary = await fetchJson(`periods/${period}`);
   /** @type {Columns<number>} */
   const columns = {
     Slot: (slot) => createLink("slot", slot),
@@ -334,6 +364,7 @@ export async function renderPeriod(network, period) {
       title: "Missing proofs",
       path: `periods/${period}/missing?`,
       columns,
+      rowCount: summary.missing_count,
     }),
   ];
 }

@@ -13,6 +13,11 @@ const MAX_LAG_ROUNDS = 10;
 const QUEUE_DELAY_UNIT_MS = 10;
 const SATURATED_QUEUE_DELAY = 30;
 const MAX_NAMED_VALIDATORS = 8;
+/** A validator that has just restarted lacks its peers for about a second, which says nothing about them. */
+const QUORUM_ALERT_DELAY_MS = 3000;
+
+/** @type {Map<string, number>} the time since which each condition has held at every refresh */
+const conditionStartTimesMs = new Map();
 
 /** @satisfies {Record<string, Tone>} in descending order of severity */
 const HEALTH_TONES = /** @type {const} */ ({
@@ -103,21 +108,72 @@ export function renderIdentity({ genesis, epoch, status: { validator, consensus,
   );
 }
 
+/** Forgets how long each condition has held, because the validator may be restarting. */
+export function resetAlerts() {
+  conditionStartTimesMs.clear();
+}
+
 /**
- * Returns the messages that say why the page is not current, unless the validator is ready.
+ * Records whether the condition `name` holds, and returns whether it has for `QUORUM_ALERT_DELAY_MS`.
+ * @param {string} name
+ * @param {boolean} isTrue
+ */
+function confirmCondition(name, isTrue) {
+  const startTimeMs = conditionStartTimesMs.get(name) ?? performance.now();
+  if (isTrue) conditionStartTimesMs.set(name, startTimeMs);
+  else conditionStartTimesMs.delete(name);
+  return isTrue && performance.now() - startTimeMs >= QUORUM_ALERT_DELAY_MS;
+}
+
+/**
+ * Returns the messages that stay at the top of every view.
  * @param {Network} network
  */
-export function renderPhaseAlerts(network) {
+export function renderAlerts(network) {
   const { phase } = network.status.consensus;
-  if (phase === "ready") return [];
-  const quorumAlert = createBlock("message bad", describeLostQuorum(network));
-  if (phase === "isolated") return [quorumAlert];
-  const cause = network.status.stale_reason ?? `this validator is ${formatName(phase)}`;
-  const phaseAlert = createBlock(
-    "message warning",
-    `${cause}, so its figures may be out of date. Ask another validator.`,
+  const isReady = phase === "ready";
+  const lacksQuorum = phase === "isolated" || (!isReady && !isQuorumConnected(network));
+  const isQuorumLost = confirmCondition("lost", lacksQuorum);
+  const risk = isReady ? describeQuorumRisk(network) : "";
+  const state = phase === "isolated" ? "waiting for a quorum" : formatName(phase);
+  const cause = network.status.stale_reason ?? `this validator is ${state}`;
+  const alerts = [
+    isQuorumLost && createBlock("message bad", describeLostQuorum(network)),
+    !isReady &&
+      !(isQuorumLost && phase === "isolated") &&
+      createBlock(
+        "message warning",
+        `${cause}, so its figures may be out of date. Ask another validator.`,
+      ),
+    confirmCondition("risk", risk !== "") && createBlock("message warning", risk),
+    renderSaturation(network),
+  ];
+  return alerts.filter((alert) => alert instanceof Element);
+}
+
+/** @param {{ name: string }[]} validators */
+function formatNames(validators) {
+  const names = validators.slice(0, MAX_NAMED_VALIDATORS).map(({ name }) => name);
+  if (validators.length > names.length) names.push(`${validators.length - names.length} more`);
+  return new Intl.ListFormat("en-GB").format(names);
+}
+
+/**
+ * Returns a text if some validators are absent, and the others are no quorum without their largest.
+ * @param {Network} network
+ */
+function describeQuorumRisk(network) {
+  const { absent = [], present = [] } = Object.groupBy(rankValidators(network), ({ health }) =>
+    health === "disconnected" || health === "lagging" ? "absent" : "present",
   );
-  return isQuorumConnected(network) ? [phaseAlert] : [quorumAlert, phaseAlert];
+  const stakes = present.map(({ stake }) => stake);
+  const presentStake = stakes.reduce((sum, stake) => sum + stake, 0);
+  const totalStake = sumStake(network.epoch);
+  if (absent.length === 0 || 3 * (presentStake - Math.max(...stakes)) > 2 * totalStake) return "";
+  return (
+    `One more failure can halt the chain. Without ${formatNames(absent)}, ` +
+    `${formatPercentage(presentStake, totalStake)} of stake is left, and a quorum is more than 2/3.`
+  );
 }
 
 /** @param {Network} network */
@@ -125,8 +181,6 @@ function describeLostQuorum(network) {
   const absent = rankValidators(network).filter(
     ({ health }) => health === "disconnected" || health === "unresponsive",
   );
-  const names = absent.slice(0, MAX_NAMED_VALIDATORS).map(({ name }) => name);
-  if (absent.length > names.length) names.push(`${absent.length - names.length} more`);
   const absentStake = formatPercentage(
     absent.reduce((sum, { stake }) => sum + stake, 0),
     sumStake(network.epoch),
@@ -134,7 +188,7 @@ function describeLostQuorum(network) {
   const cause =
     absent.length === 0
       ? "this validator sees no new round"
-      : `this validator receives no blocks from ${new Intl.ListFormat("en-GB").format(names)} (${absentStake} of stake)`;
+      : `this validator receives no blocks from ${formatNames(absent)} (${absentStake} of stake)`;
   return (
     `The quorum is lost: ${cause}. No deadline passes and nobody is slashed until more than 2/3 of ` +
     "stake is connected. If only this validator is cut off, the others continue and this page is out of date."
@@ -150,7 +204,7 @@ export function renderUnknownDeadline({ status: { consensus, ledger } }) {
     `Deadline of period ${ledger.period}`,
     "Unknown",
     consensus.phase === "isolated"
-      ? "no quorum"
+      ? "waiting for a quorum"
       : `this validator is ${formatName(consensus.phase)}`,
     `closes at round ${formatNumber(ledger.deadline_round)}`,
   );
@@ -167,7 +221,7 @@ export function renderQueueDelay(queueDelay) {
  * Explains why deadlines move, while they are paused or more than 1/3 of stake is saturated.
  * @param {Network} network
  */
-export function renderSaturation({ epoch, peers, status }) {
+function renderSaturation({ epoch, peers, status }) {
   const totalStake = sumStake(epoch);
   const stake = sumStake(
     epoch,

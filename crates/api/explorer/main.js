@@ -12,9 +12,10 @@ import { ApiError, fetchJson } from "./api.js";
 import { createBadge, createBlock, createElement, createErrorMessage } from "./components.js";
 import * as details from "./details.js";
 import { formatTime } from "./format.js";
-import { renderIdentity, renderPhaseAlerts } from "./health.js";
+import { renderAlerts, renderIdentity, resetAlerts } from "./health.js";
 import { renderMarket } from "./lifecycle.js";
 import { renderOverview } from "./overview.js";
+import { handleListForms } from "./paging.js";
 import { renderRecords } from "./records.js";
 import { buildSearchFragment, isIdentifier, parseRoute } from "./route.js";
 import { isRefreshPaused, trackPointer, updateChildren } from "./update.js";
@@ -109,7 +110,7 @@ async function renderRoute(network) {
 function showView(network, content) {
   if (isRefreshPaused() && !isNavigating) return;
   updateChildren(identityArea, [renderIdentity(network)]);
-  updateChildren(alertArea, renderPhaseAlerts(network));
+  updateChildren(alertArea, renderAlerts(network));
   updateChildren(main, [createBlock("view", ...content)]);
   main.removeAttribute("data-outdated");
   if (isNavigating && history.state) scrollTo(0, history.state.scrollY);
@@ -118,6 +119,7 @@ function showView(network, content) {
 
 /** @param {unknown} error */
 function showFailure(error) {
+  resetAlerts();
   const message = createErrorMessage(error);
   if (!isNavigating) message.append(`. The figures below are from ${formatTime(lastUpdateTimeMs)}`);
   message.append(". Retrying each second.");
@@ -171,4 +173,5 @@ addEventListener("hashchange", handleNavigation);
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 history.scrollRestoration = "manual";
 trackPointer();
+handleListForms(main);
 handleNavigation();

@@ -25,12 +25,7 @@ import {
   formatTime,
   sumStake,
 } from "./format.js";
-import {
-  rankValidators,
-  renderQueueDelay,
-  renderSaturation,
-  renderUnknownDeadline,
-} from "./health.js";
+import { rankValidators, renderQueueDelay, renderUnknownDeadline } from "./health.js";
 import { renderUpgrade } from "./upgrade.js";
 
 const RECENT_ROW_COUNT = 8;
@@ -55,7 +50,6 @@ export async function renderOverview(network) {
     createBlock("owed", "owed"),
   );
   return [
-    renderSaturation(network),
     renderStatistics(network),
     ...renderUpgrade(network),
     createPanel("Proofs received", legend, chart),

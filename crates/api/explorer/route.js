@@ -16,11 +16,18 @@ export function isIdentifier(text) {
 
 /**
  * Removes separators only between groups of three digits, so that "1,5" stays invalid.
+ * @param {string} input
+ */
+export function normalizeIdentifier(input) {
+  const text = input.trim();
+  const isGrouped = /^[1-9]\d{0,2}([,\s])\d{3}(\1\d{3})*$/.test(text);
+  return isGrouped ? text.replace(/\D/g, "") : text;
+}
+
+/**
  * @param {string} view
  * @param {string} searchText
  */
 export function buildSearchFragment(view, searchText) {
-  const text = searchText.trim();
-  const isGrouped = /^[1-9]\d{0,2}([,\s])\d{3}(\1\d{3})*$/.test(text);
-  return `#/${view}/${encodeURIComponent(isGrouped ? text.replace(/\D/g, "") : text)}`;
+  return `#/${view}/${encodeURIComponent(normalizeIdentifier(searchText))}`;
 }

@@ -11,6 +11,7 @@ mod lifecycle;
 mod market;
 mod node;
 mod offers;
+mod open_challenges;
 mod outcomes;
 mod records;
 mod streams;
@@ -128,6 +129,7 @@ fn build_router(state: SharedState) -> Router {
         .merge(deposits::build_routes())
         .merge(lifecycle::build_routes())
         .merge(offers::build_routes())
+        .merge(open_challenges::build_routes())
         .merge(history::build_routes())
         .merge(extents::build_routes())
         .merge(records::build_routes())

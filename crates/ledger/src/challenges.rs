@@ -229,6 +229,15 @@ impl ChallengeQueue {
         })
     }
 
+    /// Iterates from `from` over the slot and customer of each challenge that is not closed.
+    pub fn iter_unclosed(
+        &self,
+        from: ChallengeId,
+    ) -> impl Iterator<Item = (ChallengeId, SlotId, Option<CustomerId>)> {
+        let ids = (from.max(self.closed_end).0..self.get_next_id().0).map(ChallengeId);
+        ids.map(|id| (id, self.get_slot(id), self.get_member(id).customer))
+    }
+
     /// Loads the index of the openings that `provider` owes into the cache.
     pub fn prefetch_provider(&self, provider: ProviderId) {
         self.openings.prefetch_provider(provider);

@@ -143,6 +143,14 @@ impl Ledger {
         self.state.challenges.iter_open(provider, from).filter_map(|id| self.get_challenge(id))
     }
 
+    /// Iterates from `from` over the slot and customer of each challenge whose deadline has not passed.
+    pub fn iter_unclosed_challenges(
+        &self,
+        from: ChallengeId,
+    ) -> impl Iterator<Item = (ChallengeId, SlotId, Option<CustomerId>)> {
+        self.state.challenges.iter_unclosed(from)
+    }
+
     /// Iterates by `sequence` over those of [`Self::iter_open_challenges`] that have their seed.
     pub fn iter_seeded_challenges(
         &self,

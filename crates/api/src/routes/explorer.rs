@@ -31,6 +31,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("chart.js", JAVASCRIPT),
     embed_asset!("components.js", JAVASCRIPT),
     embed_asset!("details.js", JAVASCRIPT),
+    embed_asset!("export.js", JAVASCRIPT),
     embed_asset!("format.js", JAVASCRIPT),
     embed_asset!("health.js", JAVASCRIPT),
     embed_asset!("lifecycle.js", JAVASCRIPT),
@@ -40,6 +41,7 @@ const ASSETS: &[(&str, &str, &str)] = &[
     embed_asset!("upgrade.js", JAVASCRIPT),
     embed_asset!("paging.js", JAVASCRIPT),
     embed_asset!("route.js", JAVASCRIPT),
+    embed_asset!("slash-total.js", JAVASCRIPT),
     embed_asset!("update.js", JAVASCRIPT),
 ];
 

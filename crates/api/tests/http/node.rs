@@ -118,7 +118,7 @@ impl TestNode {
             ..Parameters::default()
         };
         let slot_providers = (0..SLOT_COUNT).map(|slot| ProviderId(slot % PROVIDER_COUNT));
-        let registry = SEED.build_registry(PROVIDER_COUNT, 1, slot_providers);
+        let registry = SEED.build_registry(PROVIDER_COUNT, 2, slot_providers);
         let genesis = Genesis { version, ..SEED.build_genesis(parameters, &[Stake(5)], &registry) };
         let chain = Arc::new(Chain::new(genesis).unwrap());
         let executor = Executor::new(chain.genesis_epoch().clone(), Arc::new(registry));

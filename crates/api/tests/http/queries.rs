@@ -53,6 +53,7 @@ async fn a_validator_that_is_behind_is_live_but_serves_no_ledger_state() {
             "/v1/providers/0",
             "/v1/providers/0/slots",
             "/v1/providers/0/challenges",
+            "/v1/open-challenges",
             "/v1/slots/0",
             "/v1/challenges/0",
             "/v1/challenges/stream?providers=0",
@@ -110,12 +111,27 @@ async fn open_challenges_are_listed_and_certified() {
         connection.list_items("/v1/providers/1/challenges?limit=1").await;
     assert_eq!(open.iter().map(|info| info.terms.slot.0).collect::<Vec<_>>(), [1, 7]);
     assert!(connection.get_value::<ChallengeInfo>("/v1/challenges/1").await.is_answered);
+    for (filter, expected) in [
+        ("", &[(1, false), (4, true), (7, false)][..]),
+        ("&customer=0", &[(1, false), (4, true), (7, false)]),
+        ("&slot=4&customer=0", &[(4, true)]),
+        ("&slot=5", &[]),
+        ("&customer=1", &[]),
+    ] {
+        let unclosed: Vec<ChallengeInfo> =
+            connection.list_items(&format!("/v1/open-challenges?limit=1{filter}")).await;
+        let states = unclosed.iter().map(|info| (info.terms.slot.0, info.is_answered));
+        assert_eq!(states.collect::<Vec<_>>(), expected, "{filter}");
+    }
 
     let CertifiedStatus { certified, statuses } = connection.get_value(path).await;
     certified.verify(&node.chain).unwrap();
     statuses.iter().for_each(|proof| proof.verify(&certified.checkpoint).unwrap());
     assert_eq!(statuses.iter().map(|proof| proof.status.provider.0).collect::<Vec<_>>(), [1, 0]);
     assert_eq!(statuses[0].status.open_challenges, [open[0].terms, open[1].terms]);
+
+    node.advance_to_round(Round(400));
+    assert_eq!(connection.list_items::<ChallengeInfo>("/v1/open-challenges?limit=9").await, []);
 }
 
 #[tokio::test]
