@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 use std::fmt;
-use std::time::Duration;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::http::StatusCode;
 use prometheus_client::encoding::text::{encode, encode_registry};
@@ -18,6 +19,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::isolation::ConnectionMetrics;
 use crate::state::ApiState;
+use crate::tls::ServerCertificate;
 
 const RECEIPT_BUCKETS_SECONDS: [f64; 12] =
     [0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.6, 0.8, 1.0, 2.0, 4.0, 8.0];
@@ -54,6 +56,8 @@ pub struct Metrics {
     item_counts: Family<[(&'static str, ResultLabel); 1], Counter>,
     receipt_latencies: Histogram,
     pub connections: ConnectionMetrics,
+    /// The server sets it if it uses TLS.
+    pub certificate: OnceLock<Arc<ServerCertificate>>,
 }
 
 impl Metrics {
@@ -100,7 +104,15 @@ impl Metrics {
             "Connections closed to keep a client, or all of them, within a limit",
             connections.displaced_connections.clone(),
         );
-        Self { registry, request_durations, item_counts, receipt_latencies, connections }
+        let certificate = OnceLock::new();
+        Self {
+            registry,
+            request_durations,
+            item_counts,
+            receipt_latencies,
+            connections,
+            certificate,
+        }
     }
 
     pub fn record_request(&self, route: Cow<'static, str>, status: StatusCode, duration: Duration) {
@@ -131,6 +143,13 @@ pub fn render_metrics(state: &ApiState) -> String {
     let mut readings = Registry::default();
     register_process_usage(&mut readings);
     register_status(readings.sub_registry_with_prefix("proofledger"), state);
+    if let Some(expiry) = state.metrics.certificate.get().and_then(|it| it.get_expiry_time()) {
+        readings.register(
+            "proofledger_tls_certificate_expiry_timestamp_seconds",
+            "Unix time at which the TLS certificate in use expires",
+            ConstGauge::new(expiry.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()),
+        );
+    }
     let mut text = String::new();
     encode_registry(&mut text, &state.metrics.registry)
         .and_then(|()| encode(&mut text, &readings))

@@ -131,6 +131,9 @@ struct Server {
 impl Server {
     fn new(api: Api, config: &ApiConfig) -> io::Result<Self> {
         let certificate = config.tls.as_ref().map(ServerCertificate::load).transpose()?;
+        if let Some(certificate) = &certificate {
+            api.state.metrics.certificate.get_or_init(|| certificate.clone());
+        }
         let reloads = serve_reloads(certificate.clone(), api.tls_reload_requests.clone());
         let shutdown = CancellationToken::new();
         tokio::spawn(shutdown.clone().run_until_cancelled_owned(reloads));

@@ -4,12 +4,13 @@ use std::fmt::Display;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::RwLock;
-use rustls::client::verify_server_cert_signed_by_trust_anchor;
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::default_provider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, RootCertStore};
@@ -45,6 +46,11 @@ impl ServerCertificate {
         Arc::new(config)
     }
 
+    /// Returns `None` if the certificate cannot be parsed.
+    pub fn get_expiry_time(&self) -> Option<SystemTime> {
+        parse_expiry_time(&self.current.read().cert[0])
+    }
+
     fn reload_files(&self) -> io::Result<()> {
         let key = read_certified_key(&self.config)?;
         check_validity_period(&self.config, &key)?;
@@ -57,6 +63,37 @@ impl ResolvesServerCert for ServerCertificate {
     fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
         Some(self.current.read().clone())
     }
+}
+
+/// A server certificate whose dates are valid.
+pub struct CertificateInfo {
+    pub expires_at: SystemTime,
+    certificate: CertificateDer<'static>,
+}
+
+impl CertificateInfo {
+    /// `host` is that of a URL.
+    pub fn is_valid_for_host(&self, host: &str) -> bool {
+        let name = ServerName::try_from(host.trim_matches(['[', ']'])).ok();
+        let parsed = ParsedCertificate::try_from(&self.certificate).ok();
+        parsed.zip(name).is_some_and(|(parsed, name)| verify_server_name(&parsed, &name).is_ok())
+    }
+}
+
+/// Reads the files of `config`, and fails where a reload would.
+pub fn inspect_certificate(config: &TlsConfig) -> io::Result<CertificateInfo> {
+    let key = read_certified_key(config)?;
+    check_validity_period(config, &key)?;
+    let certificate = key.cert[0].clone();
+    let expires_at = parse_expiry_time(&certificate).ok_or_else(|| {
+        describe_failure("certificate_file", &config.certificate_file, "invalid X.509 encoding")
+    })?;
+    Ok(CertificateInfo { expires_at, certificate })
+}
+
+fn parse_expiry_time(certificate: &[u8]) -> Option<SystemTime> {
+    let not_after = x509_parser::parse_x509_certificate(certificate).ok()?.1.validity().not_after;
+    Some(SystemTime::UNIX_EPOCH + Duration::from_secs(not_after.timestamp().max(0) as u64))
 }
 
 /// Reloads `certificate` at each notification of `requests`.
@@ -151,5 +188,10 @@ mod tests {
             assert!(error.contains(expected), "{error}");
             assert_eq!(server.current.read().cert, initial_chain);
         }
+        let get_year_start = |year| Some(date_time_ymd(year, 1, 1).into());
+        assert_eq!(server.get_expiry_time(), get_year_start(3000));
+        write_files(&issue_certificate(2000, 2500));
+        server.reload_files().unwrap();
+        assert_eq!(server.get_expiry_time(), get_year_start(2500));
     }
 }

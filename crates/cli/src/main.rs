@@ -9,6 +9,7 @@ mod certified_log;
 mod challenge;
 mod commitment;
 mod committee;
+mod completions;
 mod connection;
 mod customer;
 mod demo;
@@ -23,6 +24,7 @@ mod listing;
 mod market;
 mod missing;
 mod network;
+mod node;
 mod operation;
 mod parameters;
 mod periods;
@@ -76,9 +78,7 @@ enum Command {
     Commitment(commitment::CommitmentArguments),
     Unmask(unmask::UnmaskArguments),
     Init(init::InitArguments),
-    /// Run a validator until SIGINT or SIGTERM
-    #[command(after_help = "Example:\n  proofledger node --config node.toml")]
-    Node(proofledger_node::NodeArguments),
+    Node(node::NodeArguments),
     Migrate(restart::MigrateArguments),
     Recover(restart::RecoverArguments),
     #[command(subcommand)]
@@ -101,6 +101,7 @@ enum Command {
     #[command(flatten)]
     Customer(customer::CustomerCommand),
     Bench(proofledger_bench::BenchArguments),
+    Completions(completions::CompletionsArguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<ExitCode> {
@@ -131,6 +132,7 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Query(command) => run_async(command.run()),
         Command::Committee(command) => run_async(command.run()),
         Command::Customer(command) => run_async(command.run()),
+        Command::Completions(arguments) => arguments.run(),
         Command::Bench(arguments) => return Ok(arguments.run()),
     }?;
     Ok(ExitCode::SUCCESS)

@@ -37,7 +37,7 @@ pub enum ProviderCommand {
     Run(run::RunArguments),
     Status(status::StatusArguments),
     Index(index::IndexArguments),
-    Scrub(scrub::ScrubArguments),
+    Scrub(scrub::ScrubCommand),
     Drain(drain::DrainArguments),
     Release(operations::ReleaseArguments),
     Withdraw(operations::WithdrawArguments),

@@ -25,6 +25,9 @@ pub struct NodeConfig {
     pub genesis_file: PathBuf,
     pub registry_file: PathBuf,
     pub key_file: PathBuf,
+    /// Holds the records of what the key has signed. The default is the directory of `key_file`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key_record_directory: Option<PathBuf>,
     /// The record of `proofledger validator set-address`. A founder that has not moved needs none.
     #[serde(skip_serializing_if = "is_default_address_file")]
     pub address_file: PathBuf,
@@ -68,6 +71,7 @@ impl Default for NodeConfig {
             genesis_file: "genesis.json".into(),
             registry_file: "registry.bin".into(),
             key_file: "validator.key".into(),
+            key_record_directory: None,
             address_file: DEFAULT_ADDRESS_FILE.into(),
             data_directory: "data".into(),
             peer_listen_address: (Ipv4Addr::LOCALHOST, 7100).into(),
@@ -105,7 +109,14 @@ impl NodeConfig {
         let text = std::fs::read_to_string(path).with_context(describe_failure)?;
         let mut config: Self = toml::from_str(&text).with_context(describe_failure)?;
         let Self {
-            genesis_file, registry_file, key_file, address_file, data_directory, api, ..
+            genesis_file,
+            registry_file,
+            key_file,
+            key_record_directory,
+            address_file,
+            data_directory,
+            api,
+            ..
         } = &mut config;
         let tls_files = api.tls.iter_mut().flat_map(|TlsConfig { certificate_file, key_file }| {
             [("api.tls.certificate_file", certificate_file), ("api.tls.key_file", key_file)]
@@ -117,7 +128,8 @@ impl NodeConfig {
             ("address_file", address_file),
             ("data_directory", data_directory),
         ];
-        for (key, file) in files.into_iter().chain(tls_files) {
+        let record_directory = key_record_directory.as_mut().map(|it| ("key_record_directory", it));
+        for (key, file) in files.into_iter().chain(record_directory).chain(tls_files) {
             let is_blank = file.to_string_lossy().trim().is_empty();
             ensure!(!is_blank, "{}: {key} is empty, expected a path", path.display());
             *file = path.with_file_name(&file);
@@ -139,6 +151,7 @@ impl NodeConfig {
             path.display()
         );
         config.api.validate().map_err(anyhow::Error::msg).with_context(describe_failure)?;
+        config.validate_key_record_directory().with_context(describe_failure)?;
         Ok(config)
     }
 }

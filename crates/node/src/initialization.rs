@@ -32,6 +32,7 @@ pub fn initialize(config: &NodeConfig) -> anyhow::Result<Initialization> {
          a new `proofledger genesis`. To join one that has run `proofledger migrate`, skip `init`",
         config.genesis_file.display()
     );
+    config.check_key_record_access()?;
     let marker_file = get_marker_file(config, &chain);
     if marker_file.exists() && !Storage::exists(&config.data_directory) {
         return Ok(Initialization::Repeated { marker_file });
@@ -46,8 +47,8 @@ pub fn read_directory_owner(config: &NodeConfig) -> anyhow::Result<ValidatorId> 
     Ok(Storage::read_owner(&config.data_directory)?)
 }
 
-/// Creates the marker beside the key file, where it outlives the data directory. A read-only key
-/// directory is no error: the peers also detect a repeated initialization.
+/// Creates the marker, which outlives the data directory. A failure is no error, because the peers also
+/// detect a repeated initialization.
 pub(crate) fn mark_key_as_used(marker_file: &Path) {
     let directory = marker_file.with_file_name(".");
     let _ = File::create_new(marker_file).and_then(|_| File::open(directory)?.sync_all());
@@ -55,11 +56,10 @@ pub(crate) fn mark_key_as_used(marker_file: &Path) {
 
 /// Returns where validator `id` keeps its data, and the record of its last restart manifest.
 pub fn get_validator_files(config: &NodeConfig, chain: &Chain, id: ValidatorId) -> ValidatorFiles {
-    let extension = format!("{:.16}.restart", chain.id().to_string());
-    let record_file = config.key_file.with_added_extension(extension);
+    let record_file = config.get_key_record_file(chain, "restart");
     ValidatorFiles { id, data_directory: config.data_directory.clone(), record_file }
 }
 
 pub(crate) fn get_marker_file(config: &NodeConfig, chain: &Chain) -> PathBuf {
-    config.key_file.with_added_extension(format!("{:.16}.initialized", chain.id().to_string()))
+    config.get_key_record_file(chain, "initialized")
 }

@@ -15,6 +15,7 @@
 mod api_monitor;
 mod archive_queue;
 mod arguments;
+mod check;
 mod committee_watch;
 mod config;
 mod control;
@@ -24,6 +25,7 @@ mod frames;
 mod handle;
 mod history_archive;
 mod initialization;
+mod key_records;
 mod logging;
 mod metrics;
 mod node;
@@ -35,6 +37,7 @@ mod watchdog;
 mod workers;
 
 pub use arguments::NodeArguments;
+pub use check::{CheckReport, check_config};
 pub use config::{LogFormat, NodeConfig};
 pub use control::Control;
 pub use extension::{Extension, NoExtension};

@@ -30,10 +30,15 @@ pub(crate) fn track_disk_usage(
 ) -> anyhow::Result<()> {
     let gauge: Gauge = Gauge::default();
     registry.register("proofledger_disk_used_bytes", "Size of the data directory", gauge.clone());
+    let free: Gauge = Gauge::default();
+    registry.register("proofledger_disk_free_bytes", "Free space of its volume", free.clone());
     supervisor.spawn_thread("disk-usage", move || {
         loop {
             if let Ok(byte_count) = storage.measure_used_bytes() {
                 gauge.set(byte_count as i64);
+            }
+            if let Ok(byte_count) = storage.measure_free_bytes() {
+                free.set(byte_count as i64);
             }
             std::thread::sleep(DISK_USAGE_INTERVAL);
         }

@@ -68,6 +68,8 @@ pub(crate) fn run<E: Extension>(
         Config { max_protocol_version: E::MAX_PROTOCOL_VERSION, ..load_identity(config)? };
     if is_observer {
         identity.keys = derive_observer_keys(config, &identity)?;
+    } else {
+        config.check_key_record_access()?;
     }
     let (chain, public_key) = (identity.chain.clone(), identity.keys.signing_key.public_key());
     let owner = find_directory_owner(config, &identity)?;
@@ -251,7 +253,10 @@ pub(crate) fn load_identity(config: &NodeConfig) -> anyhow::Result<Config> {
 
 /// Returns the transport key of `identity` with signing keys that nobody can propose, so that the process
 /// signs nothing even if a later committee lists its key file.
-fn derive_observer_keys(config: &NodeConfig, identity: &Config) -> anyhow::Result<ValidatorKeys> {
+pub(crate) fn derive_observer_keys(
+    config: &NodeConfig,
+    identity: &Config,
+) -> anyhow::Result<ValidatorKeys> {
     let (genesis, public_key) = (identity.chain.genesis(), identity.keys.signing_key.public_key());
     let joined = genesis.handovers.iter().flat_map(|handover| &handover.next_epoch.validators);
     let mut entries = genesis.validators.iter().chain(joined.map(|member| &member.entry));

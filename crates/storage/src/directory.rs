@@ -90,6 +90,28 @@ impl Identity {
         }
         Ok(Self { format_version: actual, ..file.read_record(offset)?.0 })
     }
+
+    fn read_expected(directory: &Path, chain_id: Digest, validator: ValidatorId) -> Result<Self> {
+        let path = resolve_display_path(directory);
+        match Self::read_file(directory)? {
+            Self { chain_id: actual, .. } if actual != chain_id => {
+                Err(StorageError::WrongChain { path, expected: chain_id, actual })
+            }
+            Self { validator: actual, .. } if actual != validator => {
+                Err(StorageError::WrongValidator { path, expected: validator, actual })
+            }
+            identity => Ok(identity),
+        }
+    }
+
+    /// Also refuses the format of an earlier release.
+    fn read_current(directory: &Path, chain_id: Digest, validator: ValidatorId) -> Result<Self> {
+        let identity = Self::read_expected(directory, chain_id, validator)?;
+        if identity.format_version < FORMAT_VERSION {
+            return Err(StorageError::EarlierRelease(resolve_display_path(directory)));
+        }
+        Ok(identity)
+    }
 }
 
 fn lock_directory(location: &Path) -> Result<LockedDirectory> {
@@ -152,10 +174,7 @@ impl Directory {
                 checksum_seed,
             })?;
         }
-        let identity = directory.read_identity(chain_id, validator)?;
-        if identity.format_version < FORMAT_VERSION {
-            return Err(StorageError::EarlierRelease(resolve_display_path(directory.path())));
-        }
+        let identity = Identity::read_current(directory.path(), chain_id, validator)?;
         directory.checksum_seed = identity.checksum_seed;
         for path in directory.list_paths(PARTIAL_EXTENSION)? {
             access_path(&path, || fs::remove_file(&path))?;
@@ -255,6 +274,13 @@ impl Directory {
     /// Returns the validator that the directory at `path` belongs to.
     pub fn read_owner(path: &Path) -> Result<ValidatorId> {
         Ok(Identity::read_file(path)?.validator)
+    }
+
+    pub fn check_identity(path: &Path, chain_id: Digest, validator: ValidatorId) -> Result<bool> {
+        if !access_path(path, || path.join(IDENTITY_FILE).try_exists())? {
+            return Ok(false);
+        }
+        Identity::read_current(path, chain_id, validator).map(|_| true)
     }
 
     /// Names the owner of a directory that was created before its validator had an identifier.
@@ -398,15 +424,6 @@ impl Directory {
     }
 
     fn read_identity(&self, chain_id: Digest, validator: ValidatorId) -> Result<Identity> {
-        let path = resolve_display_path(self.path());
-        match Identity::read_file(self.path())? {
-            Identity { chain_id: actual, .. } if actual != chain_id => {
-                Err(StorageError::WrongChain { path, expected: chain_id, actual })
-            }
-            Identity { validator: actual, .. } if actual != validator => {
-                Err(StorageError::WrongValidator { path, expected: validator, actual })
-            }
-            identity => Ok(identity),
-        }
+        Identity::read_expected(self.path(), chain_id, validator)
     }
 }

@@ -118,6 +118,12 @@ impl Storage {
         }
     }
 
+    /// Returns whether `directory` has an identity, and fails if [`Self::open`] would refuse that. It
+    /// takes no lock.
+    pub fn check_identity(directory: &Path, chain: &Chain, validator: ValidatorId) -> Result<bool> {
+        Directory::check_identity(directory, chain.id(), validator)
+    }
+
     /// Replaces the owner [`ValidatorId::NONE`] with `validator`.
     pub fn assign_owner(&self, validator: ValidatorId) -> Result<()> {
         self.directory.assign_owner(validator)
@@ -152,6 +158,11 @@ impl Storage {
     /// Returns the total length of the files in the directory.
     pub fn measure_used_bytes(&self) -> Result<u64> {
         self.directory.measure_used_bytes()
+    }
+
+    /// Returns the bytes that the directory's volume has free for an unprivileged user.
+    pub fn measure_free_bytes(&self) -> Result<u64> {
+        self.directory.measure_free_bytes()
     }
 
     /// Carries out `commands`, then prunes the log. With a snapshot, this can take seconds.

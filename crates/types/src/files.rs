@@ -88,13 +88,16 @@ pub fn write_registry(path: &Path, registry: &Registry) -> Result<(), FileError>
     })
 }
 
-/// Reads a key file, and refuses one that other users can access.
+/// Reads a key file. Besides its owner, only its group may read it, as with a mounted secret.
 pub fn read_key_file(path: &Path) -> Result<SecretSeed, FileError> {
     let KeyFile { version, secret_seed, .. } = read_json(path)?;
     access_file(path, || {
         let mode = fs::metadata(path)?.permissions().mode() & 0o777;
-        let message = if mode & 0o077 != 0 {
-            format!("the key file has mode {mode:o}, so other users can access it; run chmod 600")
+        let message = if mode & 0o037 != 0 {
+            format!(
+                "the key file has mode {mode:o}, so other users can read or change it; run chmod 600, \
+                 or chmod 640 if its group must read it"
+            )
         } else if version != KEY_FILE_VERSION {
             format!("the key file has format version {version}, expected {KEY_FILE_VERSION}")
         } else {

@@ -2,10 +2,12 @@
 
 use std::collections::HashSet;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
 use proofledger_client::Client;
 use proofledger_provider::{FileSource, ProviderNeeds, SlotFault, scrub_slots};
 use proofledger_types::{OwedSlot, ProviderId, Round};
@@ -19,10 +21,47 @@ const MAX_PASS_COUNT: usize = 8;
 /// Read the file of every owed, accepted or challenged slot in full, and check its commitment
 ///
 /// Prints each slot that has no intact file, and then exits with code 1. Only files below the
-/// given directories count. It writes nothing, and may run beside the daemon.
+/// given directories count. It writes nothing but --metrics-file, and may run beside the daemon.
 #[derive(Args)]
 #[command(after_help = "Example:
   proofledger provider scrub --provider 2 --slot-directory /srv/slots --state-directory provider-state")]
+pub struct ScrubCommand {
+    /// After a complete check, replace this file with the result in Prometheus's text format, for
+    /// the textfile collector of node_exporter
+    #[arg(long, value_name = "FILE")]
+    metrics_file: Option<PathBuf>,
+    #[command(flatten)]
+    scrub: ScrubArguments,
+}
+
+impl ScrubCommand {
+    pub async fn run(self) -> Result<()> {
+        let fault_count = self.scrub.check_slots(None).await?;
+        if let Some(path) = &self.metrics_file {
+            write_metrics(path, self.scrub.provider, fault_count)
+                .with_context(|| format!("cannot write --metrics-file {}", path.display()))?;
+        }
+        ensure!(fault_count == 0, "{fault_count} slots have no intact file");
+        Ok(())
+    }
+}
+
+fn write_metrics(path: &Path, provider: ProviderId, fault_count: usize) -> Result<()> {
+    let labels = [("provider".into(), provider.to_string().into())].into_iter();
+    let mut registry = Registry::with_prefix_and_labels("proofledger_provider_scrub", labels);
+    for (name, help, value) in [
+        ("faulty_slots", "Slots for which the last scrub found no intact file", fault_count as u64),
+        ("timestamp_seconds", "Unix time at which it ended", UNIX_EPOCH.elapsed()?.as_secs()),
+    ] {
+        registry.register(name, help, ConstGauge::new(value));
+    }
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry)?;
+    Ok(proofledger_directory::replace_file(path, text.as_bytes())?)
+}
+
+// The options that `scrub` and `drain` share.
+#[derive(Args)]
 pub struct ScrubArguments {
     /// The provider's identifier
     #[arg(long)]
@@ -42,12 +81,6 @@ pub struct ScrubArguments {
 }
 
 impl ScrubArguments {
-    pub async fn run(self) -> Result<()> {
-        let fault_count = self.check_slots(None).await?;
-        ensure!(fault_count == 0, "{fault_count} slots have no intact file");
-        Ok(())
-    }
-
     fn build_source<'a>(&'a self, directories: &'a [PathBuf]) -> FileSource<'a> {
         FileSource {
             directories,

@@ -3,6 +3,7 @@
 mod challenges;
 mod committee;
 mod customer;
+mod deployment;
 mod founding;
 mod harness;
 mod history_archive;

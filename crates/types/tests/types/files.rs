@@ -36,6 +36,12 @@ fn key_file_is_private_and_never_overwritten() {
     assert!(write_key_file(&path, &derive_keys(0).transport_seed).is_err());
     assert_eq!(read_key_file(&path).unwrap().0, seed.0);
 
-    fs::set_permissions(&path, fs::Permissions::from_mode(0o640)).unwrap();
-    assert!(read_key_file(&path).err().unwrap().to_string().contains("chmod 600"));
+    for mode in [0o400, 0o440, 0o640] {
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        assert_eq!(read_key_file(&path).unwrap().0, seed.0);
+    }
+    for mode in [0o444, 0o604, 0o602, 0o601, 0o620, 0o660, 0o650] {
+        fs::set_permissions(&path, fs::Permissions::from_mode(mode)).unwrap();
+        assert!(read_key_file(&path).err().unwrap().to_string().contains("chmod 600"));
+    }
 }

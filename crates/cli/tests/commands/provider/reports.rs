@@ -169,10 +169,6 @@ fn genesis_of_another_chain_is_reported_and_every_alert_has_its_metric() {
     let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis other.json"));
     agent.wait_for_output(expected);
     assert_eq!(["wrong_chain", "status_stale"].map(|name| fetch_metric(&agent, name)), [1, 1]);
-    let alerts = include_str!("../../../../../examples/provider-alerts.yml");
-    for text in alerts.split("proofledger_provider_").skip(1) {
-        fetch_metric(&agent, text.split([' ', '[']).next().unwrap());
-    }
     for command in [STATUS_COMMAND, "provider slots --provider 0", "provider list"] {
         network.directory.assert_error(&format!("{command} --genesis other.json"), expected);
     }

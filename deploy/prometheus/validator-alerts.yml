@@ -54,3 +54,17 @@ groups:
         for: 10m
         annotations:
           summary: "Some validators lack the protocol version that is scheduled for period {{ $value }}"
+      - alert: DeadlinesPaused
+        expr: proofledger_paused == 1
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} reports that an overload or an outage has paused deadlines"
+      - alert: TlsCertificateExpiring
+        expr: proofledger_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} has less than 14 days left; renew it and send SIGHUP"
+      - alert: DiskAlmostFull
+        expr: proofledger_disk_free_bytes < 4 * 2^30
+        for: 5m
+        annotations:
+          summary: "{{ $labels.instance }} has less than 4 GiB of free disk space, and stops when it has none"

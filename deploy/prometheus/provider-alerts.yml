@@ -71,3 +71,12 @@ groups:
         expr: proofledger_provider_unsupported_version > 0
         annotations:
           summary: "{{ $labels.instance }} needs a release with protocol version {{ $value }}"
+      # These two read the file of `provider scrub --metrics-file`, which node_exporter serves.
+      - alert: ProviderScrubFoundFaults
+        expr: proofledger_provider_scrub_faulty_slots > 0
+        annotations:
+          summary: "Provider {{ $labels.provider }} has {{ $value }} slots without an intact file; the log of the scrub names them"
+      - alert: ProviderScrubOverdue
+        expr: time() - proofledger_provider_scrub_timestamp_seconds > 16 * 86400
+        annotations:
+          summary: "Provider {{ $labels.provider }} has completed no scrub for 16 days"
