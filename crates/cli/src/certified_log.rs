@@ -6,8 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{FutureExt, StreamExt, stream};
-use proofledger_client::{CertifiedEntries, Client, Pager, ServedEntry};
-use proofledger_types::{CertifiedCheckpoint, Chain, Checkpoint, LogEntry, RestartKind};
+use proofledger_client::{CertifiedEntries, Client, Pager};
+use proofledger_query::find_replaced_entries;
+pub use proofledger_query::{LogReader, ProofReader};
+use proofledger_types::{CertifiedCheckpoint, Chain, Checkpoint, LogEntry};
 use rand::seq::SliceRandom;
 
 use crate::connection::{Connection, open_connection, warn_stale};
@@ -42,14 +44,6 @@ pub struct LogOptions {
     pub list: ListOptions,
 }
 
-/// Iterates over the generation and the closing checkpoint of each recovery that `chain` knows.
-pub fn iter_recoveries(chain: &Chain) -> impl Iterator<Item = (u32, &Checkpoint)> {
-    chain.iter_handovers().filter_map(|handover| {
-        let restart = handover.get_restart().filter(|it| it.kind == RestartKind::Recovery)?;
-        Some((restart.incarnation.generation, &handover.certified.checkpoint))
-    })
-}
-
 #[derive(Debug, thiserror::Error)]
 #[error(
     "--cursor {cursor} may skip rows, because the recovery to generation {generation} has given the \
@@ -61,48 +55,6 @@ struct AmbiguousCursor {
     cursor: u64,
     generation: u32,
     first_sequence: u64,
-}
-
-/// Reads a log without trusting the validator that serves it.
-pub trait LogReader {
-    type Entry: LogEntry;
-
-    /// Returns the next entries, or `None` after all those through the authenticated `head`. It may be
-    /// called again after an error.
-    async fn read_entries(
-        &mut self,
-        head: &Checkpoint,
-    ) -> Result<Option<CertifiedEntries<Self::Entry>>>;
-}
-
-/// Reads the entries that checkpoints of protocol version 5 list.
-pub struct ProofReader<'a, T> {
-    connection: &'a Connection,
-    /// The sequence number of the next entry to return.
-    cursor: u64,
-    entry_type: std::marker::PhantomData<T>,
-}
-
-impl<'a, T> ProofReader<'a, T> {
-    pub fn new(connection: &'a Connection, cursor: u64) -> Self {
-        Self { connection, cursor, entry_type: Default::default() }
-    }
-}
-
-impl<T: ServedEntry> LogReader for ProofReader<'_, T> {
-    type Entry = T;
-
-    async fn read_entries(&mut self, head: &Checkpoint) -> Result<Option<CertifiedEntries<T>>> {
-        let sequences = self.cursor..T::count_entries(head);
-        if sequences.is_empty() {
-            return Ok(None);
-        }
-        let fetch =
-            async |client: Client| Ok(client.get_certified_entries(sequences.clone()).await?);
-        let batch = self.connection.fetch_verified(fetch).await?;
-        self.cursor += batch.entries.len() as u64;
-        Ok(Some(batch))
-    }
 }
 
 /// The part of a log that can hold selected entries.
@@ -173,12 +125,10 @@ impl LogOptions {
     /// know the epoch of the newest certificate.
     fn check_cursor<L: LogListing>(&self, chain: &Chain) -> Result<(), AmbiguousCursor> {
         let cursor = self.list.cursor;
-        iter_recoveries(chain).try_for_each(|(generation, closing)| {
-            let first_sequence = L::find_first_sequence(closing);
-            match generation > self.generation && cursor > first_sequence {
-                true => Err(AmbiguousCursor { cursor, generation, first_sequence }),
-                false => Ok(()),
-            }
+        let replaced =
+            find_replaced_entries(chain, (cursor, self.generation), L::find_first_sequence);
+        replaced.map_or(Ok(()), |(generation, first_sequence)| {
+            Err(AmbiguousCursor { cursor, generation, first_sequence })
         })
     }
 

@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use proofledger_bench::{Outcome, Progress, RunOptions, Workload, run_workload};
+use proofledger_evidence::verify_checkpoint;
 use proofledger_types::{Amount, Slash};
-
-use crate::verify::verify_checkpoint;
 
 const MAX_LISTED_SLOTS: usize = 3;
 

@@ -60,7 +60,9 @@ impl ErrorCode {
         if let Some(CodedError { code, .. }) = cause.downcast_ref() {
             return Some(*code);
         }
-        if cause.is::<crate::certified_log::Fork>() {
+        if cause.is::<crate::certified_log::Fork>()
+            || cause.is::<proofledger_query::UnlinkedCheckpoint>()
+        {
             return Some(Self::Fork);
         }
         if cause.is::<proofledger_query::Unavailable>() {

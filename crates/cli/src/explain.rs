@@ -1,11 +1,14 @@
 //! `proofledger explain`.
 
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
+use proofledger_evidence::{
+    EvidenceFile, Finding, Verifier, check_slash, find_broken_receipts, read_receipt,
+};
+use proofledger_query::wait_for_verdict;
 use proofledger_types::api::{Refund, VerdictInfo};
 use proofledger_types::{
     Chain, ChallengeId, EpochIdentity, Obligation, Period, Receipt, Slash, SlotId, Verdict,
@@ -19,11 +22,6 @@ use crate::query::QueryOptions;
 use crate::refunds::RefundFinder;
 use crate::rows::read_slots;
 use crate::slashes::{fetch_slashes, wait_for_slashes};
-use crate::verify::{
-    EvidenceFile, Finding, Verifier, check_slash, find_broken_receipts, read_receipt,
-};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Explain why a proof or a challenge was or was not penalized, and write the evidence
 ///
@@ -89,21 +87,12 @@ impl ExplainArguments {
         };
         let obligation = self.resolve_obligation(connection.as_ref()).await?;
         let receipts = self.read_receipt_files(client.chain())?;
-        let absence_message =
-            format!("{obligation} has no verdict: the slot did not exist in that period");
         let result = match &connection {
-            None => tokio::select! {
-                result = client.wait_for_verdict(obligation) => result.map_err(Into::into),
-                () = wait_for_absent_slot(&client, obligation) => bail!(absence_message),
-            },
-            Some(connection) => {
-                let fetch = async |client: Client| Ok(client.get_verdict(obligation).await?);
-                connection.fetch_verified(fetch).await
-            }
+            None => wait_for_verdict(&client, obligation).await,
+            Some(connection) => connection.fetch_verdict(obligation).await,
         };
         let info = match result {
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_not_found) => {
-                ensure!(!is_slot_absent(&client, obligation).await, absence_message);
                 bail!("{obligation} has no verdict ({error}); if it is still open, add --wait")
             }
             result => result?,
@@ -190,19 +179,6 @@ impl ExplainArguments {
     }
 }
 
-/// Returns whether a certificate closes the period of `obligation` without deciding it.
-async fn is_slot_absent(client: &Client, obligation: Obligation) -> bool {
-    let Obligation::Proof { period, .. } = obligation else { return false };
-    let certified = client.get_period_certificate(period).await;
-    certified.is_ok_and(|certified| certified.checkpoint.find_chunk_index(obligation).is_none())
-}
-
-async fn wait_for_absent_slot(client: &Client, obligation: Obligation) {
-    while !is_slot_absent(client, obligation).await {
-        tokio::time::sleep(POLL_INTERVAL).await;
-    }
-}
-
 /// Prints the explanation of a verdict, and writes its evidence to `evidence_path`, if any.
 pub async fn report_verdict(
     mut connection: Connection,
@@ -221,7 +197,7 @@ pub async fn report_verdict(
         None => None,
     };
     let content_proof = match evidence_path {
-        Some(_) => fetch_content_proof(&connection, &info.proof).await,
+        Some(_) => connection.fetch_content_proof(&info.proof).await,
         None => None,
     };
     let chain = connection.client.chain();
@@ -256,21 +232,6 @@ pub async fn report_verdict(
         print_line!("Check the verdict offline: proofledger verify {}", path.display())?;
     }
     Ok(())
-}
-
-/// Returns the state of the slot of `proof` in the last closed period, if `proof` does not show the
-/// slot's file and that period does.
-async fn fetch_content_proof(
-    connection: &Connection,
-    proof: &VerdictProof,
-) -> Option<VerdictProof> {
-    let slot = match proof.obligation {
-        Obligation::Proof { slot, .. } => proof.find_slot_state().is_none().then_some(slot),
-        Obligation::Response { .. } => proof.find_challenged_slot(),
-    }?;
-    let period = connection.fetch_head().await.ok()?.period.checked_sub(1)?;
-    let info = connection.client.get_verdict(Obligation::Proof { slot, period }).await.ok()?;
-    Some(info.proof).filter(|proof| proof.find_slot_state().is_some())
 }
 
 /// Returns the certified slash for the slot and period of `info`, or its confirmed absence.

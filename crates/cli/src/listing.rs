@@ -195,6 +195,8 @@ pub(crate) use list_fields;
 
 list_fields!(ClosedChallenge: challenge, slot, customer, verdict, checkpoint;
     time = |entry: &Self| format_time(entry.time_ms));
+list_fields!(proofledger_evidence::SlotSummary: slot, proved_count, missing_count, not_owed_count, not_missing_count,
+    size_bytes, commitment);
 list_fields!(MissedChallenge: challenge, period, slot, provider);
 list_fields!(SlotInfo: slot, period, is_proved, provider, next_provider, customer,
     next_customer);

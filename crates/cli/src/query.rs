@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
+use proofledger_evidence::verify_checkpoint;
 use proofledger_types::api::{HeartbeatStatus, NodePhase, NodeStatus, RecoveryWait, SlotInfo};
 use proofledger_types::{CheckpointIndex, Offer, OfferOrigin, Period, QueueDelay, SlotId};
 
@@ -18,7 +19,6 @@ use crate::network::NetworkOptions;
 use crate::output::{format_duration, print_fields, print_json};
 use crate::rows::read_slots;
 use crate::validators::{ValidatorsArguments, print_restart_votes};
-use crate::verify::verify_checkpoint;
 
 #[derive(Args)]
 pub struct QueryOptions {

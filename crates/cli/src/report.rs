@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
+use proofledger_evidence::{ReportHeader, SlotSummary, list_needed_handovers};
 use proofledger_types::api::{MAX_SLOTS_PER_REQUEST, PeriodEvidence};
 use proofledger_types::{Digest, Period, SlotId};
 use tempfile::NamedTempFile;
@@ -23,7 +24,6 @@ use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_closing_checkpoint};
 use crate::rows::parse_hex;
 use crate::table::Table;
-use crate::verify::{ReportHeader, SlotSummary, list_needed_handovers};
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 

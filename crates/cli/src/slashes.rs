@@ -1,6 +1,5 @@
 //! `proofledger slashes`.
 
-mod certified;
 mod settlement;
 
 use anyhow::Result;
@@ -10,7 +9,6 @@ use proofledger_types::api::{Refund, format_time};
 use proofledger_types::{Checkpoint, ProviderId, Slash};
 use serde::Serialize;
 
-pub use self::certified::{CertifiedSlashReader, fetch_slashes};
 pub use self::settlement::{
     find_last_miss_index, settle_misses, wait_for_period, wait_for_slashes,
 };
@@ -19,6 +17,7 @@ use crate::connection::Connection;
 use crate::listing::list_fields;
 use crate::network::NetworkOptions;
 use crate::refunds::RefundFinder;
+pub use proofledger_query::{CertifiedSlashReader, fetch_slashes};
 
 /// List, export or follow slashes
 ///

@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::Args;
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::Client;
+use proofledger_evidence::EquivocationFile;
 use proofledger_types::api::PeerStatus;
 use proofledger_types::{Chain, ValidatorEntry, ValidatorId};
 use serde_json::json;
@@ -11,7 +12,6 @@ use serde_json::json;
 use crate::connection::fetch_own_status;
 use crate::output::print_json;
 use crate::query::QueryOptions;
-use crate::verify::EquivocationFile;
 
 #[derive(Args)]
 pub struct ValidatorsArguments {

@@ -5,8 +5,11 @@
 
 mod agreement;
 mod certificates;
+mod log_reader;
+mod slash_reader;
 mod survey;
 mod transfers;
+mod verdicts;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -23,8 +26,11 @@ use proofledger_types::{
 use rand::seq::SliceRandom;
 
 pub use self::certificates::check_checkpoint_index;
+pub use self::log_reader::{LogReader, ProofReader, find_replaced_entries, iter_recoveries};
+pub use self::slash_reader::{CertifiedSlashReader, UnlinkedCheckpoint, fetch_slashes};
 use self::survey::{ReadBarrier, Survey};
 pub use self::survey::{SurveyTimeouts, compute_poll_delay, fetch_status, select_error};
+pub use self::verdicts::{AbsentSlot, wait_for_verdict};
 
 /// A commit is stale after this long, plus four checkpoint intervals. It allows for clock skew.
 const MAX_COMMIT_AGE: Duration = Duration::from_secs(30);

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use clap::Args;
+use proofledger_query::iter_recoveries;
 use proofledger_types::{
     Amount, Chain, Checkpoint, MAX_REASON_BYTES, MarketOperation, Period, ProviderId, Slash, SlotId,
 };
 
 use super::OperationOptions;
 use super::request::{Request, RequestRow};
-use crate::certified_log::iter_recoveries;
 use crate::connection::Connection;
 use crate::refunds::RefundFinder;
 use crate::slashes::fetch_slashes;

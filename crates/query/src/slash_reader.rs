@@ -10,11 +10,14 @@ use proofledger_client::{CertifiedEntries, Client};
 use proofledger_types::api::MAX_PAGE_ITEMS;
 use proofledger_types::{Checkpoint, CheckpointIndex, Slash, VerificationError};
 
-use crate::certified_log::{LogReader, ProofReader};
-use crate::connection::Connection;
+use crate::{Connection, LogReader, ProofReader};
 
 /// Pages of checkpoints double from this length, so that a short list needs a short download.
 const MIN_CHECKPOINT_PAGE_ITEMS: usize = 16;
+
+#[derive(Debug, thiserror::Error)]
+#[error("FORK: certified checkpoint {0} does not follow the certified one before it")]
+pub struct UnlinkedCheckpoint(CheckpointIndex);
 
 pub struct CertifiedSlashReader<'a> {
     connection: &'a Connection,
@@ -185,11 +188,10 @@ impl<'a> CertifiedSlashReader<'a> {
                 VerificationError::BrokenHashChain(checkpoint.index)
             );
         }
-        ensure_coded!(
+        ensure!(
             first_index == 1
                 || checkpoints[0].previous_digest == self.last_checkpoint.compute_digest(),
-            Fork,
-            "FORK: certified checkpoint {first_index} does not follow the certified one before it"
+            UnlinkedCheckpoint(first_index)
         );
         self.checkpoints = checkpoints.into();
         self.checkpoint_page_items = MAX_PAGE_ITEMS.min(2 * self.checkpoint_page_items);

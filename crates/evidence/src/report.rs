@@ -12,7 +12,6 @@ use proofledger_types::{Checkpoint, Digest, Handover, Obligation, Period, SlotId
 use serde::{Deserialize, Serialize};
 
 use super::{Finding, Verifier};
-use crate::listing::list_fields;
 
 /// The first field of a report, which tells it from other files.
 pub const REPORT_FIELD: &str = "report_version";
@@ -47,9 +46,6 @@ pub struct SlotSummary {
     pub size_bytes: Option<u64>,
     pub commitment: Option<Digest>,
 }
-
-list_fields!(SlotSummary: slot, proved_count, missing_count, not_owed_count, not_missing_count,
-    size_bytes, commitment);
 
 impl SlotSummary {
     pub fn new(slot: SlotId) -> Self {

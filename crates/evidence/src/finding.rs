@@ -125,6 +125,14 @@ pub enum Finding {
 }
 
 impl Finding {
+    /// Returns whether this says what the files do not prove, instead of what they do.
+    pub fn limits_proof(&self) -> bool {
+        matches!(
+            self,
+            Self::Unproved { .. } | Self::Unverified { .. } | Self::ReplacedCommittee { .. }
+        )
+    }
+
     pub fn describe(&self, chain: &Chain) -> String {
         let format_validator = |validator: &ValidatorId| {
             let mut members =

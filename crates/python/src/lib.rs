@@ -1,0 +1,13 @@
+//! The module `proofledger._native`. `proofledger/_native.pyi` documents it.
+
+mod client;
+mod errors;
+mod offline;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use super::client::Client;
+    #[pymodule_export]
+    use super::offline::{compute_commitment, create_key_file, read_public_key, verify_files};
+}
