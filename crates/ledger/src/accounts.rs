@@ -1,7 +1,6 @@
 //! Dense indexes by provider and by slot. Except for collateral, they are derived from the
 //! replicated state, so snapshots omit them.
 
-use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use proofledger_types::{Amount, Bitmap, Digest, ProviderId, SlotId};
@@ -141,17 +140,17 @@ impl Accounts {
     /// proportional to the slots of the providers involved, not to `slot_count`.
     pub fn reassign_slots(&mut self, owners: &SlotOwners, slot_count: u32) {
         self.placements.resize(slot_count as usize, UNOWNED);
-        let mut gained_slots = BTreeMap::<ProviderId, Vec<SlotId>>::new();
+        // Each provider that is involved, with a slot that it gains.
+        let mut changes = Vec::with_capacity(owners.len());
         for (&slot, &owner) in owners {
-            if let Some(previous_owner) = self.get_owner(slot) {
-                gained_slots.entry(previous_owner).or_default();
-            }
-            if let Some(owner) = owner {
-                gained_slots.entry(owner).or_default().push(slot);
-            }
+            changes.extend(self.get_owner(slot).map(|previous_owner| (previous_owner, None)));
+            changes.extend(owner.map(|owner| (owner, Some(slot))));
             self.placements[slot.to_usize()] = UNOWNED;
         }
-        for (owner, mut slots) in gained_slots {
+        changes.sort_unstable_by_key(|&(provider, _)| provider);
+        for own_changes in changes.chunk_by(|first, second| first.0 == second.0) {
+            let owner = own_changes[0].0;
+            let mut slots = Vec::from_iter(own_changes.iter().filter_map(|&(_, slot)| slot));
             let previous_slots = self.accounts[owner.to_usize()].owed_slots.iter();
             slots.extend(previous_slots.filter(|&&slot| self.get_owner(slot) == Some(owner)));
             slots.sort();

@@ -51,25 +51,21 @@ impl Ledger {
     pub(crate) fn schedule_accepted_offers(&mut self) {
         let provider_count = self.state.market.count_providers();
         let providers = self.state.market.offers.iter_providers(0..provider_count);
-        let (mut miss_counts, mut outcomes) = (None, Vec::new());
+        let (mut miss_counts, mut lapsed_slots) = (None, Vec::new());
         for (&provider, own) in providers.filter(|(_, own)| own.accepted_count > 0) {
             let miss_counts = miss_counts
                 .get_or_insert_with(|| self.state.slasher.count_unslashed_misses(provider_count));
             let (covered_count, owed_slots) = self.get_acceptance_coverage(provider, Amount(0));
             let used_count = owed_slots.len() as u64 + miss_counts[provider.to_usize()];
             let accepted = own.offers.values().filter(|offer| offer.is_accepted).zip(used_count..);
-            outcomes.extend(
-                accepted.map(|(offer, index)| (offer.slot, provider, index < covered_count)),
-            );
+            let lapsed = accepted.filter(|&(_, index)| index >= covered_count);
+            lapsed_slots.extend(lapsed.map(|(offer, _)| offer.slot));
         }
         let (market, accounts) = (&mut self.state.market, &mut self.accounts);
-        for (slot, provider, is_covered) in outcomes {
-            if is_covered {
-                market.schedule_owner(accounts, slot, Some(provider));
-            } else {
-                market.offers.set_accepted(accounts, slot, false);
-            }
+        for slot in lapsed_slots {
+            market.offers.set_accepted(accounts, slot, false);
         }
+        market.schedule_accepted_owners(accounts);
     }
 
     pub(crate) fn enforce_collateral(&mut self) {

@@ -408,6 +408,11 @@ impl Market {
         self.pending_owners.insert(slot, owner);
     }
 
+    /// Is [`Self::schedule_owner`] for the provider of each accepted offer.
+    pub fn schedule_accepted_owners(&mut self, accounts: &mut Accounts) {
+        self.pending_owners.append(&mut self.offers.take_accepted(accounts));
+    }
+
     /// Releases `slot` with the next period, unless it has a pending owner. Its offer stays.
     pub fn schedule_release(&mut self, slot: SlotId) {
         self.pending_owners.entry(slot).or_insert(None);
@@ -480,8 +485,11 @@ impl Market {
 
     fn set_owners(&mut self, accounts: &mut Accounts, owners: SlotOwners) {
         self.reassigned_slots.0.resize((self.count_slots() as usize).div_ceil(8), 0);
+        let mut earlier_entries = take(&mut self.previous_owners);
+        self.previous_owners =
+            owners.keys().map(|&slot| (slot, accounts.get_owner(slot))).collect();
+        self.previous_owners.append(&mut earlier_entries);
         for &slot in owners.keys() {
-            self.previous_owners.entry(slot).or_insert(accounts.get_owner(slot));
             self.reassigned_slots.insert(slot.to_usize());
             self.parts.owners.invalidate(slot.0);
             self.parts.previous_owners.invalidate(slot.0);

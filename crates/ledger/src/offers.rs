@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
+use std::mem::take;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
@@ -11,6 +12,7 @@ use proofledger_types::{
 };
 
 use crate::accounts::Accounts;
+use crate::market::SlotOwners;
 use crate::packing::{append_records, read_records};
 use crate::segment_writer::{PartCache, SegmentWriter, split_range};
 
@@ -181,6 +183,29 @@ impl OfferTable {
         if own.offers.is_empty() {
             self.by_provider.remove(&provider);
         }
+    }
+
+    /// Removes the accepted offers, and returns their providers. It traverses each index in its own order,
+    /// because a search per offer would miss the cache at every level.
+    pub fn take_accepted(&mut self, accounts: &mut Accounts) -> SlotOwners {
+        let mut owners = Vec::new();
+        self.by_provider.retain(|&provider, own| {
+            if take(&mut own.accepted_count) > 0 {
+                accounts.edit_account(provider);
+                own.hashed_list.take();
+                let accepted = own.offers.values().filter(|offer| offer.is_accepted);
+                owners.extend(accepted.map(|offer| (offer.slot, Some(provider))));
+                own.offers =
+                    take(&mut own.offers).into_iter().filter(|(_, it)| !it.is_accepted).collect();
+            }
+            !own.offers.is_empty()
+        });
+        owners.sort_unstable_by_key(|&(slot, _)| slot);
+        for (slot, _) in &owners {
+            self.by_slot.remove(slot);
+            self.parts.invalidate(slot.0);
+        }
+        SlotOwners::from_iter(owners)
     }
 
     /// `slot` must have an offer.
