@@ -41,6 +41,10 @@ newer snapshots lack.
 `market.added_slot_fraction` adds slots by real offers and acceptances, in periods before the load. The ledger takes about 100 slots per round that way, so 18 million would take five hours, and
 `possession-tenfold.toml` does not set it. `measure_execution --added-slots` grows a ledger without a network instead.
 
+Three ways to grow faster were rejected on paper. Admitting a market operation before its predecessor is applied would pipeline the requests, but lets anyone who has seen an operation behind a gap fill the market's queue with it.
+An operation with many assignments is a new format that only the benchmark needs. Starting the network from a restart manifest of a ledger that was grown offline costs each of 100 machines about ten minutes of CPU time,
+and `bench` checks every history from checkpoint 0.
+
 ## Gain
 
 On an idle 32-core machine, in three alternating runs, with an executor of four threads. The market has 400,000 providers and adds 3.5 million slots in each period of 1,000 commits, which is 35 times the rate of a live network:
@@ -61,7 +65,9 @@ measure_execution --token --providers 400000 --slots 20000000 --added-slots 1800
 
 Offers were first encoded by provider, which read 400,000 small trees and took 0.5 to 1.1 s on a busy machine. They are now encoded by slot, from one index that repeats two fields.
 
-The last row is a cost that nothing had measured: about 3 µs for each slot that changes its owner. A profile of that period is led by searches in B-trees. It is not fixed.
+The last row is a cost that nothing had measured: about 3 µs for each slot that changes its owner. In a profile of that one commit, 60% removed the accepted offers one by one, in the order of their providers,
+which searched the index by slot and the pending owners at random. Another 10% searched a tree of providers for each slot. Both now sort first and traverse each tree in its own order.
+With 2 million acceptances and one thread on a busy machine, the close took 1.3 s instead of 5.1, of which 0.3 is that of any period. What remains is mostly building and hashing one event per slot.
 
 Those runs were stopped there. One run to the end had three threads, on a busy machine. The goals were 100 ms for a snapshot and 3 GiB for a validator. In its last period, with 18 million added slots and 300,000 items a second:
 
