@@ -126,6 +126,9 @@ Rejection: TypeAlias = Literal[
     'no_pending_proposal',
     'invalid_url',
     'unknown_key',
+    'invalid_extent',
+    'wrong_customer',
+    'extents_disabled',
     'unknown',
 ]
 
@@ -274,6 +277,7 @@ class CustomerAccount(TypedDict):
     period: U32
     public_key: PublicKey
     remaining_count: int
+    remaining_extent_count: NotRequired[int]
 
 
 class CustomerRecord(TypedDict):
@@ -421,6 +425,7 @@ class Offer(TypedDict):
 class OpenChallenge(TypedDict):
     challenge: ChallengeId
     earliest_deadline_round: U64
+    extent_index: NotRequired[int | None]
     opening: NotRequired[Opening | None]
     seed: Digest
     slot: SlotId
@@ -430,6 +435,7 @@ class OpenChallenge(TypedDict):
 class ParameterProposal(TypedDict):
     committee_digest: Digest
     eviction_miss_count: NotRequired[int | None]
+    provider_extent_limit: NotRequired[int | None]
     slash_amount: NotRequired[U64 | None]
 
 
