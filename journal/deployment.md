@@ -38,5 +38,5 @@ No systemd, Docker engine or Grafana ran on the development machine.
 
 - The guide's production commands ran once in a mount namespace, up to `systemctl`. A validator, a daemon and a scrub then ran as the user `proofledger` with a read-only `/etc/proofledger`, under `strace`.
   They made 85 different system calls, all in `@system-service` and none in `@privileged`, used only `AF_INET` and `AF_UNIX`, and mapped no writable and executable memory.
-- The Dockerfile's build context passed `cargo check --locked --release` for the one package, and its `RUN` step ran in a mount namespace. No image was built.
+- The Dockerfile's build context passed `cargo check --locked --release` for the one package, and its second `RUN` step ran in a mount namespace, where a validator then became ready as user 10001. No image was built.
 - The dashboards' queries were evaluated by a real Prometheus. Their layout has never been rendered.

@@ -14,6 +14,6 @@ No single answer tells a restart from a halt. So the page states a lost or endan
 
 **Open challenges.** The list of a provider's openings cannot serve a customer: it has one challenge per opening, and no customer. `/v1/open-challenges` scans the ledger's unclosed challenges in steps, like the other filtered lists. An index would cost every filing, for a page that few people open.
 
-**A provider's total.** A stored total would change the history's schema, and a sum in the API would scan at every request. The page sums the list once, 10,000 rows a refresh, and afterwards asks only for new rows.
+**A provider's total.** A stored total would change the history's schema, and a sum in the API would scan at every request. The page sums the list once, 10,000 rows a refresh, and afterwards asks only for new rows. With 80,000 slashes, on two cores of a busy machine, the total took 9 s and their export 1.8 s.
 
 **Position and jump.** Cursors are identifiers, not offsets, so the page can jump to an identifier but not to a page number. It shows "of N" only where an account or a summary has the count.
