@@ -35,7 +35,7 @@ pub use emulated_outage::{EmulatedOutage, OUTAGE_BYPASS_TTL};
 pub use feeds::{Feeds, Stall};
 pub use routes::{Api, SUBMIT_PATH};
 pub use server::serve;
-pub use tls::{CertificateInfo, inspect_certificate};
+pub use tls::{CertificateInfo, ServerCertificate, TlsFileError, inspect_certificate};
 
 /// The API's view of the sequencer. The methods run on the server's thread and must not block.
 pub trait Sequencing: Send + Sync {

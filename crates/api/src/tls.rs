@@ -51,7 +51,7 @@ impl ServerCertificate {
         parse_expiry_time(&self.current.read().cert[0])
     }
 
-    fn reload_files(&self) -> io::Result<()> {
+    pub fn reload_files(&self) -> io::Result<()> {
         let key = read_certified_key(&self.config)?;
         check_validity_period(&self.config, &key)?;
         *self.current.write() = key.into();
@@ -144,8 +144,20 @@ fn check_validity_period(config: &TlsConfig, key: &CertifiedKey) -> io::Result<(
     }
 }
 
-fn describe_failure(setting: &str, path: &Path, cause: impl Display) -> io::Error {
-    io::Error::other(format!("cannot use api.tls.{setting} {}: {cause}", path.display()))
+/// The cause of every error about the files of a [`TlsConfig`].
+#[derive(Debug, derive_more::Display)]
+#[display("cannot use api.tls.{setting} {details}")]
+pub struct TlsFileError {
+    /// The name of the field.
+    pub setting: &'static str,
+    /// The path, and what is wrong.
+    pub details: String,
+}
+
+impl std::error::Error for TlsFileError {}
+
+fn describe_failure(setting: &'static str, path: &Path, cause: impl Display) -> io::Error {
+    io::Error::other(TlsFileError { setting, details: format!("{}: {cause}", path.display()) })
 }
 
 #[cfg(test)]

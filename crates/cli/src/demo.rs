@@ -1,11 +1,15 @@
 //! `proofledger demo`.
 
+mod retrieval;
+
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use proofledger_bench::{Outcome, Progress, RunOptions, Workload, run_workload};
 use proofledger_evidence::verify_checkpoint;
 use proofledger_types::{Amount, Slash};
+
+use crate::network::run_async;
 
 const MAX_LISTED_SLOTS: usize = 3;
 
@@ -30,9 +34,10 @@ pub fn run_demo() -> Result<()> {
         }
     }
     ensure!(outcome.report.passed, "the demo's checks failed:\n{}", outcome.report);
+    print_line!("\nEvery cheater was slashed, no honest provider was, and all validators agree.")?;
+    run_async(retrieval::run_retrieval())?;
     Ok(print_line!(
-        "\nEvery cheater was slashed, no honest provider was, and all validators agree.\n\
-         The network is stopped and its files are removed. Next, try `proofledger devnet`."
+        "The networks are stopped and their files are removed. Next, try `proofledger devnet`."
     )?)
 }
 

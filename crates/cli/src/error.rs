@@ -24,6 +24,8 @@ pub enum ErrorCode {
     AmbiguousRepetition,
     AdoptionPending,
     Fork,
+    OutputExists,
+    Incomplete,
     Failed,
 }
 

@@ -235,7 +235,7 @@ pub async fn report_verdict(
 }
 
 /// Returns the certified slash for the slot and period of `info`, or its confirmed absence.
-async fn fetch_slash(connection: &mut Connection, info: &VerdictInfo) -> Result<Option<Slash>> {
+pub async fn fetch_slash(connection: &mut Connection, info: &VerdictInfo) -> Result<Option<Slash>> {
     let VerdictInfo { proof, verdict, .. } = info;
     let index = proof.certified.checkpoint.index;
     connection.require_checkpoint(index);

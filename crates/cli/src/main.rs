@@ -28,11 +28,13 @@ mod node;
 mod operation;
 mod parameters;
 mod periods;
+mod permit;
 mod provider;
 mod query;
 mod refunds;
 mod report;
 mod restart;
+mod retrieve;
 mod rows;
 mod slashes;
 mod slots;
@@ -68,7 +70,7 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a small market on a local network, and show who is slashed and why (about 25 seconds)
+    /// Run a small market on a local network, and show who is slashed and why (about 40 seconds)
     Demo,
     Devnet(devnet::DevnetArguments),
     Keygen(keygen::KeygenArguments),
@@ -88,6 +90,8 @@ enum Command {
     Operation(operation::OperationCommand),
     Withdrawals(withdrawals::WithdrawalsArguments),
     Challenge(challenge::ChallengeArguments),
+    Retrieve(retrieve::RetrieveArguments),
+    Permit(permit::PermitArguments),
     Explain(explain::ExplainArguments),
     History(history::HistoryArguments),
     Report(report::ReportArguments),
@@ -123,6 +127,8 @@ fn run_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Operation(command) => run_async(command.run()),
         Command::Withdrawals(arguments) => run_async(arguments.run()),
         Command::Challenge(arguments) => run_async(arguments.run()),
+        Command::Retrieve(arguments) => retrieve::run_download_command(arguments.run()),
+        Command::Permit(arguments) => run_async(arguments.run()),
         Command::Explain(arguments) => run_async(arguments.run()),
         Command::History(arguments) => run_async(arguments.run()),
         Command::Report(arguments) => run_async(arguments.run()),

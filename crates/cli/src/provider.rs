@@ -1,10 +1,12 @@
 //! `proofledger provider`.
 
 mod drain;
+mod fetch;
 mod index;
 mod maintenance;
 mod offers;
 mod operations;
+mod retrieval;
 mod run;
 mod scrub;
 mod status;
@@ -39,6 +41,8 @@ pub enum ProviderCommand {
     Index(index::IndexArguments),
     Scrub(scrub::ScrubCommand),
     Drain(drain::DrainArguments),
+    Fetch(fetch::FetchArguments),
+    SetUrl(retrieval::SetUrlArguments),
     Release(operations::ReleaseArguments),
     Withdraw(operations::WithdrawArguments),
     Exit(operations::ExitArguments),
@@ -82,6 +86,8 @@ impl ProviderCommand {
             Self::Index(arguments) => run_disk_command(arguments.run()),
             Self::Scrub(arguments) => run_disk_command(arguments.run()),
             Self::Drain(arguments) => run_disk_command(arguments.run()),
+            Self::Fetch(arguments) => crate::retrieve::run_download_command(arguments.run()),
+            Self::SetUrl(arguments) => run_async(arguments.run()),
             Self::Release(arguments) => run_async(arguments.run()),
             Self::Withdraw(arguments) => run_async(arguments.run()),
             Self::Exit(arguments) => run_async(arguments.run()),

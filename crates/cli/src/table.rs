@@ -54,6 +54,10 @@ impl Table {
         Ok(Self { path: path.to_owned(), text })
     }
 
+    pub fn get_text(&self) -> &str {
+        &self.text
+    }
+
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_bytes(self.text.as_bytes())
     }

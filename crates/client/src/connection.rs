@@ -6,6 +6,7 @@
 mod dial;
 mod established;
 mod probe;
+mod provider;
 mod target;
 
 use std::error::Error;
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 pub(crate) use self::dial::ConnectionSettings;
 use self::established::{Connection, Lease, SendError};
 pub use self::probe::ApiProbe;
+pub(crate) use self::provider::{ProviderConnection, ProviderTarget};
 use self::target::Target;
 use crate::credentials::Credentials;
 use crate::policy::Backoff;

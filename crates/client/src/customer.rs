@@ -121,7 +121,7 @@ impl Client {
     }
 
     /// Returns a certified round, which no validator can inflate.
-    async fn wait_for_recent_round(
+    pub(crate) async fn wait_for_recent_round(
         &self,
         min_round: Round,
         deadline: Instant,

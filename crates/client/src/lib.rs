@@ -42,6 +42,7 @@ mod record_queries;
 mod request_budget;
 mod resolver;
 mod response_limits;
+mod retrieval;
 mod session;
 mod submit;
 mod submit_outcomes;
@@ -64,6 +65,10 @@ pub use pager::Pager;
 pub use policy::{Backoff, OfferState, PendingOffer, SessionEvent, SessionProgress};
 pub use proofledger_resolver::NameService;
 pub use record_queries::{CertifiedEntries, ServedEntry};
+pub use retrieval::{
+    ChallengeResult, ExtentChallenge, FileRequest, PermissionFault, RetrievalConfig,
+    RetrievalError, RetrievalEvent, RetrievalReport, Retriever, SlotTerms,
+};
 pub use session::{
     EvidenceError, EvidenceRequest, EvidenceScheduler, EvidenceSource, ProviderSession,
     SessionConfig, SessionObserver, TokenEvidence,

@@ -82,6 +82,11 @@ impl AddressBook {
         self.0.read().revision
     }
 
+    /// Returns whether an address that a validator or a provider has published may be a private one.
+    pub fn allows_private_addresses(&self) -> bool {
+        self.0.read().allows_private_addresses
+    }
+
     /// Returns the addresses of the validator with `transport_key`, which are empty if unknown.
     pub fn get_addresses(&self, transport_key: &PublicKey) -> Addresses {
         let entries = self.0.read();

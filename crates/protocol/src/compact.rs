@@ -5,6 +5,7 @@
 //! compression. docs/reference/formats.md specifies the tree.
 
 mod extent;
+mod extent_run;
 mod index;
 mod keyed;
 mod root_link;
@@ -16,6 +17,7 @@ use std::io::{self, BufRead, BufReader, Read};
 use blake3::Hasher;
 
 pub use extent::*;
+pub use extent_run::*;
 pub use index::{IndexHeader, index_file, write_index};
 use keyed::KeyProof;
 pub use keyed::KeySignature;

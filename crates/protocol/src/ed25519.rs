@@ -62,6 +62,8 @@ pub enum Domain {
     VotedPeriod,
     Approval,
     Address,
+    RetrievalRequest,
+    RetrievalPermission,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
@@ -77,6 +79,8 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> Vec<Vec<u8>> {
         "proofledger/v5/voted-period",
         "proofledger/v5/approval",
         "proofledger/v5/address",
+        "proofledger/v5/retrieval-request",
+        "proofledger/v5/retrieval-permission",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
     .into()

@@ -1,6 +1,7 @@
 //! The blocking work that runs in worker processes.
 
 mod hash;
+mod leaves;
 mod sample;
 
 use std::fs::{self, File};
@@ -15,6 +16,7 @@ use proofledger_types::{Digest, ProofScheme, SlotId, Statement, encode};
 use rustix::fs::{Mode, OFlags};
 
 pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile, RebuildTree};
+pub use self::leaves::ReadLeaves;
 pub use self::sample::{FindTree, SampleFile, TreeSource};
 use crate::catalog::{Catalog, CatalogCursor, FileRecord, FileVersion};
 use crate::cleanup::{CheckExistence, ListState, RemoveState};
@@ -44,7 +46,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
         ($($job:ty),*) => { try_jobs!($(InDirectory<$job>),*) };
     }
     try_jobs!(SampleFile, HashFile, IndexFile, ReadPath, ReadFingerprint, OpenDirectory);
-    try_jobs!(CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
+    try_jobs!(ReadLeaves, CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
     try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees, ListEntry, ReadIdentity);
     try_state_jobs!(FindTree, RebuildTree, LoadSummary, StoreSummary, FindSlotTrees);
     try_state_jobs!(ReadCatalog, AppendRecord, AppendReceipts, ReadStateFile, WriteStateFile);

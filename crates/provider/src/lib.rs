@@ -27,6 +27,7 @@ mod outboard;
 mod poll_timer;
 mod prover;
 mod receipts;
+mod retrieval;
 mod risk;
 mod scrub;
 mod slashes;
@@ -73,6 +74,8 @@ use crate::poll_timer::create_report_backoff;
 use crate::prover::Prover;
 pub use crate::receipts::find_receipts;
 use crate::receipts::{CERTIFIED_RECEIPT_DIRECTORY, RECEIPT_DIRECTORY, start_receipt_writer};
+use crate::retrieval::serve_retrievals;
+pub use crate::retrieval::{DEFAULT_RETRIEVAL_BYTES_PER_SECOND, RetrievalConfig};
 pub use crate::risk::{Funds, describe_collateral_risk, is_challenge_at_risk};
 pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
@@ -108,6 +111,8 @@ pub struct AgentConfig {
     pub spread_proofs: bool,
     /// Where to serve `GET /metrics`.
     pub metrics_address: Option<SocketAddr>,
+    /// Where and how to serve downloads.
+    pub retrieval: Option<RetrievalConfig>,
     /// Returns the command of a process that calls [`serve_workers`].
     pub build_launcher_command: fn() -> Command,
 }
@@ -182,6 +187,8 @@ pub async fn run_agent(
     };
     let (public_key, periods) = (key.public_key(), observer.watch_periods());
     let next_public_key = next_key.as_ref().map(SigningKey::public_key);
+    let signer =
+        (client, provider, Vec::from_iter([key.clone()].into_iter().chain(next_key.clone())));
     let (gate, acceptances) = AcceptanceGate::new(config.slot_limits, prover.clone());
     let session = client.start_session(SessionConfig {
         next_key,
@@ -224,6 +231,7 @@ pub async fn run_agent(
         never = upgrade_warning::monitor_migration(client) => match never {},
         never = upgrade_warning::monitor_versions(client, &metrics) => match never {},
         never = prover.monitor_disks() => match never {},
+        result = serve_retrievals(config.retrieval, signer, &prover, observer.watch_periods(), &metrics) => result,
         result = serve_metrics(metrics.build_registry(), config.metrics_address) => result,
     };
     observer.close_receipt_queues();

@@ -2,6 +2,7 @@
 
 mod admission;
 mod coarse_summaries;
+mod download;
 mod hashing;
 mod identify;
 mod missing;
@@ -26,6 +27,7 @@ use tokio::sync::{OnceCell, Semaphore, mpsc};
 
 use self::admission::{Admission, WindowPermit};
 use self::coarse_summaries::CoarseSummaries;
+pub use self::download::{DownloadFailure, DownloadReader};
 use self::hashing::HashHistory;
 use self::missing::Deadlines;
 use self::request::Request;

@@ -3,9 +3,11 @@
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Args;
+use proofledger_api::ServerCertificate;
 use proofledger_client::{Client, escape_foreign_text};
 use proofledger_node::LogFormat;
 use proofledger_provider::{AgentConfig, SlotLimits, TASK_LIMIT_HINT, run_agent};
@@ -14,6 +16,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tracing::{error, info};
 
+use super::retrieval::{RetrievalOptions, reload_certificate};
 use crate::network::{GenesisOption, NetworkOptions, listen_for_shutdown};
 
 /// Prove slots and answer challenges until stopped
@@ -67,6 +70,8 @@ pub struct RunArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
+    retrieval: RetrievalOptions,
+    #[command(flatten)]
     network: NetworkOptions,
 }
 
@@ -85,6 +90,7 @@ impl RunArguments {
 
     async fn run_daemon(self, hangups: Signal) -> Result<()> {
         let next_seed = self.next_key.as_deref().map(files::read_key_file).transpose()?;
+        let certificate = self.retrieval.load_certificate()?;
         let config = AgentConfig {
             provider: self.provider,
             key: files::read_key_file(&self.key)?.to_signing_key(),
@@ -99,19 +105,28 @@ impl RunArguments {
             max_certified_receipt_bytes: u64::from(self.max_certified_receipt_mib) << 20,
             spread_proofs: !self.prove_at_once,
             metrics_address: self.metrics_address,
+            retrieval: self.retrieval.build_config(certificate.clone()),
             build_launcher_command: super::build_launcher_command,
         };
         let client = self.network.create_client()?;
         tokio::select! {
             result = run_agent(&client, config, listen_for_shutdown()?) => result,
-            () = reload_addresses(&client, self.network.genesis, hangups) => Ok(()),
+            () = reload_files(&client, self.network.genesis, certificate, hangups) => Ok(()),
         }
     }
 }
 
-/// Reads the genesis file again at each SIGHUP. After an error the previous addresses stay in use.
-async fn reload_addresses(client: &Client, genesis: GenesisOption, mut hangups: Signal) {
+/// Reads the genesis file and the certificate again at each SIGHUP. After an error the previous ones stay in use.
+async fn reload_files(
+    client: &Client,
+    genesis: GenesisOption,
+    certificate: Option<Arc<ServerCertificate>>,
+    mut hangups: Signal,
+) {
     while hangups.recv().await.is_some() {
+        if let Some(certificate) = &certificate {
+            reload_certificate(certificate.clone()).await;
+        }
         let genesis = genesis.clone();
         let reload = async {
             let chain = spawn_blocking(move || genesis.read_chain()).await??;

@@ -12,9 +12,15 @@ fn count_files(directory: &WorkingDirectory) -> usize {
 fn demo_slashes_the_cheaters_and_removes_its_files() {
     let directory = WorkingDirectory::new();
     let output = directory.run_command("demo");
-    for expected in
-        ["and 47 more", "closes period 0", "closes period 1", "Every cheater was slashed"]
-    {
+    for expected in [
+        "and 47 more",
+        "closes period 0",
+        "closes period 1",
+        "Every cheater was slashed",
+        "first/survey.enc",
+        "extent 100 of slot 0 was MISSED",
+        "Provider 0 was slashed",
+    ] {
         assert_contains(&output, expected);
     }
     assert_eq!(count_files(&directory), 0);

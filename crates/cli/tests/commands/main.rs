@@ -20,6 +20,7 @@ mod queries;
 mod records;
 mod recover;
 mod restart;
+mod retrieval;
 mod rewriting_proxy;
 mod slashes;
 mod slow_link;

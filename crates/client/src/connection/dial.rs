@@ -47,7 +47,7 @@ pub(crate) struct ConnectionSettings {
     busy_dial_interval: Duration,
     next_busy_dial_at: Arc<Mutex<Instant>>,
     source_address: Option<IpAddr>,
-    tls: Arc<rustls::ClientConfig>,
+    pub(super) tls: Arc<rustls::ClientConfig>,
 }
 
 impl ConnectionSettings {
@@ -142,7 +142,7 @@ impl ConnectionSettings {
 
     /// Returns the first connection that succeeds. A failure, or [`NEXT_ADDRESS_DELAY`] without a
     /// result, starts the attempt at the next of `addresses`.
-    async fn race_addresses(
+    pub(super) async fn race_addresses(
         &self,
         addresses: Vec<SocketAddr>,
     ) -> io::Result<(SocketAddr, TcpStream)> {

@@ -436,6 +436,10 @@ pub struct Lease {
 }
 
 impl Lease {
+    pub fn get_path(&self) -> &Arc<Path> {
+        &self.path
+    }
+
     /// Fails with `TimedOut` if a system call hangs, and then for every further job too.
     pub async fn call<J: Job>(&mut self, path: &Arc<Path>, job: &J) -> Result<J::Output> {
         let worker = self.worker.as_mut().filter(|worker| !worker.is_busy);

@@ -59,6 +59,8 @@ pub enum Class {
     Background,
     /// Reads all of a large file.
     Hash,
+    /// Reads for a customer. None starts beside a response, and only one runs beside proofs.
+    Download,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +74,7 @@ pub enum Lane {
     HashRetry,
     /// The jobs on paths that hold a worker that cannot exit. The disk may have lost only that call.
     Probe,
+    Download,
 }
 
 impl Lane {
@@ -82,6 +85,7 @@ impl Lane {
             (Class::Background, 0) => Self::Background,
             (Class::Hash, 0) => Self::Hash,
             (Class::Hash, _) => Self::HashRetry,
+            (Class::Download, _) => Self::Download,
             _ => Self::Retry(timeout_count),
         }
     }
@@ -97,7 +101,7 @@ impl Lane {
             Self::Response => 32,
             Self::Background | Self::Retry(1) => 16,
             Self::Hash | Self::Retry(2) => 8,
-            Self::Retry(_) | Self::HashRetry => 4,
+            Self::Retry(_) | Self::HashRetry | Self::Download => 4,
             Self::Probe => 1,
         }
     }
@@ -162,6 +166,10 @@ impl Volume {
 
     pub fn has_running_proofs(&self) -> bool {
         self.lanes.get(&Lane::Proof).is_some_and(|lane| lane.running_count > 0)
+    }
+
+    fn has_jobs(&self, lane: Lane) -> bool {
+        self.lanes.get(&lane).is_some_and(|lane| lane.running_count > 0 || !lane.queue.is_empty())
     }
 
     fn count_workers(&self) -> usize {
@@ -253,6 +261,8 @@ impl Volumes {
                     }
                     Lane::Retry(_) => lane.get_max_workers() + volume.retry_credit,
                     Lane::Proof | Lane::Background if is_proving && volume.is_hung() => 1,
+                    Lane::Download if volume.has_jobs(Lane::Response) => 0,
+                    Lane::Download if volume.has_jobs(Lane::Proof) => 1,
                     _ => lane.get_max_workers(),
                 };
                 if state.running_count < max_count.div_ceil(divisor) {
@@ -262,5 +272,23 @@ impl Volumes {
         }
         lanes.sort_unstable();
         lanes.into_iter().map(|(_, lane, id)| (id, lane)).collect()
+    }
+}
+
+#[test]
+fn downloads_wait_for_responses_and_keep_one_worker_beside_proofs() {
+    let id = VolumeId { area: Area::Slots(0), mount_id: 0 };
+    for (other_lane, expected) in [(Lane::Response, 0), (Lane::Proof, 1), (Lane::Background, 4)] {
+        let mut volumes = Volumes::default();
+        volumes.get_volume(id).get_lane(other_lane).running_count = 1;
+        volumes
+            .get_volume(id)
+            .get_lane(Lane::Download)
+            .queue
+            .insert((Round::MAX, 0), oneshot::channel().0);
+        while volumes.list_ready_lanes(Instant::now()).contains(&(id, Lane::Download)) {
+            volumes.get_volume(id).get_lane(Lane::Download).running_count += 1;
+        }
+        assert_eq!(volumes.get_volume(id).get_lane(Lane::Download).running_count, expected);
     }
 }

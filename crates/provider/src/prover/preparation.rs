@@ -25,6 +25,7 @@ impl Prover {
                 key: ContentKey::from_commitment(scheme, content.commitment),
                 deadline_round: Round::MAX,
                 is_acceptance: false,
+                is_download: false,
             };
             if request.is_large() && self.load_summary(&request).await.is_none() {
                 // The next period's proof takes over, and reports a failure.

@@ -35,6 +35,8 @@ use crate::trees::{MAX_SMALL_FILE_BYTES, TREE_DIRECTORY};
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same, if no file is known yet and a scan is in progress.
 const SCAN_TIMEOUT: Duration = Duration::from_secs(10);
+/// A timeout marks the path as hung for evidence too, so a long read of a download must not cause one.
+const MIN_DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
 pub(super) struct Request {
@@ -45,6 +47,8 @@ pub(super) struct Request {
     /// Then the whole file must have been hashed since its last change, because a tree also opens
     /// the intact parts of a damaged file. It must also be in the slot directories.
     pub is_acceptance: bool,
+    /// The evidence goes to a customer, and not to the validators.
+    pub is_download: bool,
 }
 
 impl From<&EvidenceRequest> for Request {
@@ -56,6 +60,7 @@ impl From<&EvidenceRequest> for Request {
             key: ContentKey::from_commitment(statement.scheme, statement.content.commitment),
             deadline_round: request.deadline_round(),
             is_acceptance: request.is_acceptance(),
+            is_download: false,
         }
     }
 }
@@ -70,6 +75,9 @@ impl Request {
     }
 
     pub fn build_demand(&self) -> Demand {
+        if self.is_download {
+            return Demand::new(Class::Download, Round::MAX).with_min_timeout(MIN_DOWNLOAD_TIMEOUT);
+        }
         let is_response = matches!(self.statement.obligation, Obligation::Response { .. });
         let class = match self.deadline_round {
             Round::MAX if !self.is_acceptance => Class::Background,

@@ -104,6 +104,7 @@ impl Fixture {
             key: self.get_key(),
             deadline_round: Round(1),
             is_acceptance,
+            is_download: false,
         };
         let (evidence, _) = self.prover.build_evidence(request, &Mutex::default()).await?;
         assert!(statement.verify_evidence(&self.parameters, &evidence));
@@ -399,8 +400,14 @@ async fn moved_file_is_tried_before_any_file_of_its_size_is_read() {
         let obligation = Obligation::Proof { slot: SlotId(0), period: 0 };
         let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Merkle);
         let (key, deadline_round) = (ContentKey(content.commitment), Round(1));
-        let request =
-            Request { slot: SlotId(0), statement, key, deadline_round, is_acceptance: false };
+        let request = Request {
+            slot: SlotId(0),
+            statement,
+            key,
+            deadline_round,
+            is_acceptance: false,
+            is_download: false,
+        };
         fixture.prover.record_missing(&request, false);
         let list_candidates =
             || fixture.prover.index.lock().list_candidates(SLOT, fixture.get_key());
@@ -742,7 +749,14 @@ async fn content_without_a_summary_costs_no_job_per_slot_directory() {
         let obligation = Obligation::Proof { slot: SLOT, period: 0 };
         let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Merkle);
         let (key, deadline_round) = (ContentKey(content.commitment), Round(1));
-        let request = Request { slot: SLOT, statement, key, deadline_round, is_acceptance: false };
+        let request = Request {
+            slot: SLOT,
+            statement,
+            key,
+            deadline_round,
+            is_acceptance: false,
+            is_download: false,
+        };
         assert!(prover.load_summary(&request).await.is_none());
     }
     assert!(scheduler.count_queued_jobs() <= 100 + 36, "{} jobs", scheduler.count_queued_jobs());

@@ -13,6 +13,7 @@ mod histories;
 mod limits;
 mod records;
 mod restarts;
+mod retrieval;
 mod signatures;
 mod trees;
 mod vectors;

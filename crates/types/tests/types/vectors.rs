@@ -295,6 +295,7 @@ fn describe_version_5() -> Value {
         "certified_checkpoint": describe_value(&histories::certify_index(&epoch, 11)),
         "receipt": describe_value(&restarts::sign_receipt(&epoch)),
         "address_record": describe_value(&crate::addresses::sign_record(&chain, 1, 1_800_000_000_000, "north.example")),
+        "retrieval_header": crate::retrieval::sign_request(&chain).format_header(),
         "certified_receipt": describe_value(&certified_receipt),
         "fragment_digest": certified_receipt.header.compute_digest(),
         "reveal_message_of_round_7": hash_reveal(&epoch, Round(7)),

@@ -37,11 +37,20 @@ impl Link {
 
     /// Returns a loopback address that leads to `server` over this link, until the runtime ends.
     pub async fn start_proxy(self: Arc<Self>, server: SocketAddr) -> SocketAddr {
+        self.listen_for(server, false).await
+    }
+
+    /// The same for a `server` behind the link, whose answers are uploads.
+    pub async fn start_inbound_proxy(self: Arc<Self>, server: SocketAddr) -> SocketAddr {
+        self.listen_for(server, true).await
+    }
+
+    async fn listen_for(self: Arc<Self>, server: SocketAddr, is_inbound: bool) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(async move {
             while let Ok((client, _)) = listener.accept().await {
-                tokio::spawn(self.clone().forward_connection(client, server));
+                tokio::spawn(self.clone().forward_connection(client, server, is_inbound));
             }
         });
         address
@@ -51,8 +60,12 @@ impl Link {
         self: Arc<Self>,
         mut client: TcpStream,
         server: SocketAddr,
+        is_inbound: bool,
     ) -> io::Result<()> {
         let mut server = TcpStream::connect(server).await?;
+        if is_inbound {
+            std::mem::swap(&mut client, &mut server);
+        }
         client.set_nodelay(true).and(server.set_nodelay(true))?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());

@@ -13,7 +13,7 @@ fn build_request(slot: u8, is_acceptance: bool) -> Request {
         (Obligation::Proof { slot, period: 0 }, SlotContent { commitment, size_bytes: 1 });
     let statement = Statement::new(obligation, Digest::default(), content, ProofScheme::Merkle);
     let key = ContentKey(commitment);
-    Request { slot, statement, key, deadline_round: Round(1), is_acceptance }
+    Request { slot, statement, key, deadline_round: Round(1), is_acceptance, is_download: false }
 }
 
 #[test]

@@ -1,0 +1,147 @@
+//! A provider's URL and answers are foreign input. Every server here belongs to the test.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
+
+use proofledger_client::{FileRequest, NameService, RetrievalConfig, Retriever};
+
+use super::*;
+use crate::harness::assert_contains;
+
+/// Calls `answer` with the head of each connection's first request, and returns the server's URL.
+pub fn start_mock(
+    answer: impl Fn(String, TcpStream) -> std::io::Result<()> + Clone + Send + 'static,
+) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    std::thread::spawn(move || {
+        for (stream, answer) in listener.incoming().flatten().zip(std::iter::repeat(answer)) {
+            std::thread::spawn(move || {
+                let lines = BufReader::new(&stream)
+                    .lines()
+                    .map_while(Result::ok)
+                    .take_while(|it| !it.is_empty());
+                answer(lines.map(|line| line + "\r\n").collect(), stream)
+            });
+        }
+    });
+    url
+}
+
+/// Forwards each request to the daemon at `address`, and lets `edit` change its answer.
+pub fn start_proxy(address: String, edit: fn(&str, &mut Vec<u8>)) -> String {
+    start_mock(move |head, mut client| {
+        let (mut daemon, mut response) = (TcpStream::connect(&address)?, Vec::new());
+        write!(daemon, "{head}connection: close\r\n\r\n")?;
+        daemon.read_to_end(&mut response)?;
+        edit(&head, &mut response);
+        client.write_all(&response)
+    })
+}
+
+fn create_unused_listener() -> TcpListener {
+    TcpListener::bind("127.0.0.1:0").inspect(|it| it.set_nonblocking(true).unwrap()).unwrap()
+}
+
+#[test]
+fn lying_provider_puts_no_wrong_byte_into_the_output() {
+    let market = Market::start(&[40 * EXTENT + 1], 0, |_| {});
+    let (_daemon, address) = market.start_server(FAST_SERVER);
+    let get_error = |url: String| {
+        let row = market.retrieve_slot(0, "file", &format!("--url {url} --timeout 1s"));
+        assert_eq!(row["error"]["code"], "incomplete", "{row}");
+        row["error"]["message"].as_str().unwrap().to_owned()
+    };
+
+    let target = create_unused_listener();
+    let location = target.local_addr().unwrap();
+    let redirect = move |_, mut it: TcpStream| {
+        write!(
+            it,
+            "HTTP/1.1 302 Found\r\nlocation: http://{location}/\r\ncontent-length: 0\r\n\r\n"
+        )
+    };
+    assert_contains(&get_error(start_mock(redirect)), "it answered 302");
+    assert!(target.accept().is_err(), "the redirect was followed");
+    for (head, expected) in [
+        ("200 OK\r\n\r\n", "its answer exceeds"),
+        ("500 No\r\n\r\n", "it answered 500"),
+        ("200 OK\r\na: ", "too large"),
+    ] {
+        let send_endlessly = move |_, mut it: TcpStream| {
+            write!(it, "HTTP/1.1 {head}")?;
+            std::io::copy(&mut std::io::repeat(b'a'), &mut it).map(drop)
+        };
+        assert_contains(&get_error(start_mock(send_endlessly)), expected);
+    }
+    let drip = |_, mut it: TcpStream| {
+        write!(it, "HTTP/1.1 200 OK\r\n\r\n")?;
+        std::iter::repeat(b"a").try_for_each(|byte| {
+            it.write_all(byte).map(|()| std::thread::sleep(Duration::from_millis(50)))
+        })
+    };
+    assert_contains(&get_error(start_mock(drip)), "no answer within the timeout");
+    let escape = |_, mut it: TcpStream| {
+        write!(it, "HTTP/1.1 403 No\r\n\r\n{{\"code\":\"a\",\"message\":\"\\u001b[2J\\nok\"}}")
+    };
+    assert!(!get_error(start_mock(escape)).contains(char::is_control));
+    assert!(market.list_partial_files().is_empty());
+
+    // The last extent of every answer is damaged, so each extent but those of the shortest runs arrives.
+    let damage_end = |_: &str, response: &mut Vec<u8>| *response.last_mut().unwrap() ^= 1;
+    assert_contains(
+        &get_error(start_proxy(address.clone(), damage_end)),
+        "does not match the commitment",
+    );
+    let damage_long_runs = |head: &str, response: &mut Vec<u8>| {
+        *response.last_mut().unwrap() ^= u8::from(!head.contains("extent_count=1 "));
+    };
+    let url = start_proxy(address, damage_long_runs);
+    assert_eq!(market.retrieve_slot(0, "file", &format!("--url {url}"))["result"], "retrieved");
+}
+
+#[test]
+fn published_url_does_not_reach_a_private_address_on_a_public_network() {
+    let market = Market::start(&[10], 0, |_| {});
+    let (directory, (_daemon, address)) =
+        (market.get_directory(), market.start_server(FAST_SERVER));
+    // Names make the genesis file that of a public network. The name service leads them back here.
+    let text = String::from_utf8(directory.read_file("genesis.json")).unwrap();
+    let genesis = serde_json::from_str(&text.replace("127.0.0.1", "validator.test")).unwrap();
+    let chain = Arc::new(Chain::new(genesis).unwrap());
+    assert!(!chain.address_book().allows_private_addresses());
+    let name_service = NameService::new(|name| {
+        Ok(vec![([127, 0, 0, 1], name.rsplit(':').next().unwrap().parse().unwrap()).into()])
+    });
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let config = ClientConfig { name_service, ..ClientConfig::default() };
+    let client = runtime.block_on(async { Client::new(chain, config) }).unwrap();
+    let key = market.network.seed.derive_customer_seed(CustomerId(0)).to_signing_key();
+    let mask_key = compact::FileKeys::derive(&market.contents[0][..]).unwrap().0.mask_key();
+    let retrieve_file = |url| {
+        let config = RetrievalConfig { url, timeout: Duration::from_secs(10), escalate: false };
+        let retriever = Retriever::new(&client, key.clone(), config);
+        let request = FileRequest::new(SlotId(0), mask_key, directory.get_path("file"));
+        // Spawning shows that the future can move between threads.
+        let task = runtime.spawn(async move {
+            retriever.retrieve_file(Requester::Customer(CustomerId(0)), &request, drop).await
+        });
+        runtime.block_on(task).unwrap()
+    };
+
+    let private = create_unused_listener();
+    let port = private.local_addr().unwrap().port();
+    for host in ["127.0.0.1", "intranet.test", "[::ffff:127.0.0.1]", "user@127.0.0.1"] {
+        let url = format!("http://{host}:{port}/admin");
+        directory.run_command(&format!(
+            "provider set-url --provider 0 --key provider-0.key --url {url}"
+        ));
+        wait_until(|| {
+            let message = retrieve_file(None).unwrap_err().to_string();
+            assert!(private.accept().is_err(), "{url} was dialed");
+            message.contains(&format!("{url}: that is a private address"))
+        });
+    }
+    assert_eq!(retrieve_file(Some(format!("http://{address}"))).unwrap().downloaded_bytes, 10);
+}

@@ -1,0 +1,269 @@
+//! The hidden file in which a download collects its bytes. Every function here blocks.
+//!
+//! It has the output's bytes, and after them one record per stored run, with a hash of that run's
+//! bytes. A resumed download believes only the records whose hash matches. So nothing is synced
+//! before the end, and no crash or damage can put a wrong byte into the output.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use borsh::BorshDeserialize;
+use proofledger_types::compact::{
+    EXTENT_BYTES, ExtentRun, FileKeys, Node, apply_mask, verify_mask_key,
+};
+use proofledger_types::{Digest, SlotContent, encode};
+use tempfile::TempPath;
+
+use super::extent_set::ExtentSet;
+use super::{FileRequest, RetrievalError};
+
+type Record = (ExtentRun, Digest);
+const RECORD_BYTES: u64 = 48;
+
+pub(super) enum OutputState {
+    /// The output exists, and is the requested file.
+    Complete,
+    /// With the extents that it lacks.
+    Partial(Arc<PartialFile>, ExtentSet),
+}
+
+pub(super) struct PartialFile {
+    /// It is locked.
+    file: File,
+    path: PathBuf,
+    request: FileRequest,
+    content: SlotContent,
+    /// The offsets in the slot's file of the output's bytes.
+    byte_range: Range<u64>,
+    /// The key of the records' hashes. It covers everything that determines the output.
+    identity: Digest,
+    next_record_offset: AtomicU64,
+    is_mask_key_checked: AtomicBool,
+    /// Whether `path` names the file, and no record in it is of use.
+    is_disposable: AtomicBool,
+}
+
+impl PartialFile {
+    pub fn open(
+        request: &FileRequest,
+        content: SlotContent,
+        byte_range: Range<u64>,
+    ) -> Result<OutputState, RetrievalError> {
+        let FileRequest { output, mask_key, .. } = request;
+        let to_error = |cause| RetrievalError::Io { path: output.clone(), cause };
+        let is_whole = byte_range == (0..content.size_bytes);
+        let has_content = |path: &Path| {
+            is_whole
+                && fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == content.size_bytes)
+                && File::open(path)
+                    .and_then(|it| has_keys(&it, content, *mask_key))
+                    .unwrap_or(false)
+        };
+        match fs::symlink_metadata(output) {
+            Ok(_) if has_content(output) => return Ok(OutputState::Complete),
+            Ok(it) if request.overwrite && (it.is_file() || it.is_symlink()) => {}
+            Ok(_) if request.overwrite => {
+                return Err(to_error(io::Error::other("not a regular file")));
+            }
+            Ok(_) => return Err(RetrievalError::OutputExists { path: output.clone() }),
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(to_error(error)),
+        }
+        let name = output.file_name().ok_or_else(|| to_error(ErrorKind::InvalidFilename.into()))?;
+        let terms = (content, mask_key, byte_range.start, byte_range.end, name.as_encoded_bytes());
+        let identity = Digest::hash_value("proofledger/partial-file", &terms);
+        let path = output.with_file_name(format!(".proofledger-{identity:.16}.partial"));
+        let partial = Self {
+            file: open_and_lock(&path).map_err(to_error)?,
+            path,
+            request: request.clone(),
+            content,
+            byte_range,
+            identity,
+            next_record_offset: AtomicU64::default(),
+            is_mask_key_checked: false.into(),
+            is_disposable: false.into(),
+        };
+        // `finish` may have been interrupted after it had removed the records.
+        let pending = match has_content(&partial.path) {
+            true => ExtentSet::default(),
+            false => partial.read_records().map_err(to_error)?,
+        };
+        Ok(OutputState::Partial(partial.into(), pending))
+    }
+
+    /// Returns the extents without a valid record.
+    fn read_records(&self) -> io::Result<ExtentSet> {
+        let Range { start, end } = self.byte_range;
+        let extents =
+            start / EXTENT_BYTES..if start == end { 0 } else { end.div_ceil(EXTENT_BYTES) };
+        let (mut pending, mut reader) = (ExtentSet::new(extents), BufReader::new(&self.file));
+        let (mut offset, mut bytes) = (reader.seek(SeekFrom::Start(end - start))?, Vec::new());
+        let mut has_record = false;
+        loop {
+            let (run, expected) = match Record::deserialize_reader(&mut reader) {
+                Ok(record) => record,
+                Err(error) if error.raw_os_error().is_some() => return Err(error),
+                Err(_) => break,
+            };
+            offset += RECORD_BYTES;
+            if run.is_valid(self.content.size_bytes) {
+                let range = self.clip_extents(run.get_extents());
+                bytes.resize((range.end - range.start) as usize, 0);
+                self.file.read_exact_at(&mut bytes, range.start - start)?;
+                if self.hash_run(run, &bytes) == expected {
+                    pending.remove(run.get_extents());
+                    has_record = true;
+                }
+            }
+        }
+        self.next_record_offset.store(offset, Relaxed);
+        self.is_disposable.store(!has_record, Relaxed);
+        Ok(pending)
+    }
+
+    fn hash_run(&self, run: ExtentRun, bytes: &[u8]) -> Digest {
+        // The position goes into the key, which keeps the bytes aligned with BLAKE3's chunks.
+        let key = blake3::keyed_hash(&self.identity.0, &encode(&run));
+        blake3::keyed_hash(key.as_bytes(), bytes).into()
+    }
+
+    /// Returns the offsets in the slot's file of the output's bytes in `extents`.
+    pub fn clip_extents(&self, extents: Range<u64>) -> Range<u64> {
+        let Range { start, end } = self.byte_range;
+        let clip = |extent: u64| extent.saturating_mul(EXTENT_BYTES).clamp(start, end);
+        clip(extents.start)..clip(extents.end)
+    }
+
+    /// Counts the output's bytes in `extents`.
+    pub fn count_bytes(&self, extents: &ExtentSet) -> u64 {
+        extents.iter().map(|it| self.clip_extents(it.clone())).map(|it| it.end - it.start).sum()
+    }
+
+    /// Checks the mask key and the expected commitment, given the verified `root` of the slot's tree.
+    pub fn check_root(&self, root: Node) -> Result<(), RetrievalError> {
+        if self.is_mask_key_checked.load(Relaxed) {
+            return Ok(());
+        }
+        let (FileRequest { slot, mask_key, commitment, .. }, actual) =
+            (&self.request, self.content.commitment);
+        let (slot, mut is_checked) = (*slot, false);
+        for commitment in [actual, commitment.unwrap_or(actual)] {
+            match verify_mask_key(SlotContent { commitment, ..self.content }, root, *mask_key) {
+                Some(true) => is_checked = true,
+                Some(false) if is_checked => {
+                    return Err(RetrievalError::WrongCommitment {
+                        slot,
+                        expected: commitment,
+                        actual,
+                    });
+                }
+                Some(false) => return Err(RetrievalError::WrongMaskKey { slot }),
+                None => {}
+            }
+        }
+        if !is_checked && !self.is_whole() {
+            return Err(RetrievalError::UncheckedMaskKey { slot });
+        }
+        self.is_mask_key_checked.fetch_or(is_checked, Relaxed);
+        Ok(())
+    }
+
+    fn is_whole(&self) -> bool {
+        self.byte_range == (0..self.content.size_bytes)
+    }
+
+    /// Unmasks and stores the verified leaves of `run`, with which `leaves` starts. Returns how many
+    /// bytes of the output they have. [`Self::check_root`] must have succeeded.
+    pub fn store_run(&self, run: ExtentRun, leaves: &mut [u8]) -> Result<u64, RetrievalError> {
+        let range = self.clip_extents(run.get_extents());
+        let skipped_count = (range.start - run.first_extent * EXTENT_BYTES) as usize;
+        let bytes = &mut leaves[skipped_count..][..(range.end - range.start) as usize];
+        let offsets = (range.start..).step_by(EXTENT_BYTES as usize);
+        for (chunk, offset) in bytes.chunks_mut(EXTENT_BYTES as usize).zip(offsets) {
+            apply_mask(self.request.mask_key, offset, chunk);
+        }
+        let record = encode(&(run, self.hash_run(run, bytes)));
+        let record_offset = self.next_record_offset.fetch_add(RECORD_BYTES, Relaxed);
+        self.file
+            .write_all_at(bytes, range.start - self.byte_range.start)
+            .and_then(|()| self.file.write_all_at(&record, record_offset))
+            .map_err(|cause| self.to_io_error(cause))?;
+        self.is_disposable.store(false, Relaxed);
+        Ok(bytes.len() as u64)
+    }
+
+    /// Gives the file its final name. Every extent must be stored.
+    pub fn finish(&self) -> Result<(), RetrievalError> {
+        let (FileRequest { slot, mask_key, output, .. }, to_error) =
+            (&self.request, |cause| self.to_io_error(cause));
+        self.file.set_len(self.byte_range.end - self.byte_range.start).map_err(to_error)?;
+        // The key of an unkeyed commitment is checked as the hash of the file that it is.
+        if self.is_whole()
+            && !self.is_mask_key_checked.load(Relaxed)
+            && !has_keys(&self.file, self.content, *mask_key).map_err(to_error)?
+        {
+            self.is_disposable.store(true, Relaxed);
+            return Err(RetrievalError::WrongMaskKey { slot: *slot });
+        }
+        self.file.sync_all().map_err(to_error)?;
+        let mut path = TempPath::try_from_path(&self.path).map_err(to_error)?;
+        path.disable_cleanup(true);
+        let directory = path.with_file_name("");
+        let result = if self.request.overwrite {
+            path.persist(output)
+        } else {
+            path.persist_noclobber(output)
+        };
+        result.map_err(|failure| match failure.error.kind() {
+            ErrorKind::AlreadyExists => RetrievalError::OutputExists { path: output.clone() },
+            _ => to_error(failure.error),
+        })?;
+        self.is_disposable.store(false, Relaxed);
+        File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)
+    }
+
+    /// Removes the file unless a later download can resume from it.
+    pub fn remove_if_unused(&self) {
+        if self.is_disposable.swap(false, Relaxed) {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+
+    fn to_io_error(&self, cause: io::Error) -> RetrievalError {
+        RetrievalError::Io { path: self.request.output.clone(), cause }
+    }
+}
+
+impl Drop for PartialFile {
+    fn drop(&mut self) {
+        self.remove_if_unused();
+    }
+}
+
+/// Returns whether `file` hashes to the salt of `content` and to `mask_key`.
+fn has_keys(mut file: &File, content: SlotContent, mask_key: Digest) -> io::Result<bool> {
+    file.rewind()?;
+    Ok(FileKeys::derive(file)?.0 == FileKeys::from_parts(content, mask_key))
+}
+
+fn open_and_lock(path: &Path) -> io::Result<File> {
+    let mut options = File::options();
+    let file =
+        options.read(true).write(true).create(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+    let is_locked = match file.try_lock() {
+        Err(fs::TryLockError::Error(error)) => return Err(error),
+        result => result.is_ok(),
+    };
+    // The holder of the lock may have given the file its final name meanwhile.
+    let inode = file.metadata()?.ino();
+    match is_locked && fs::symlink_metadata(path).is_ok_and(|it| it.ino() == inode) {
+        true => Ok(file),
+        false => Err(io::Error::new(ErrorKind::ResourceBusy, "another download is writing it")),
+    }
+}

@@ -1,0 +1,241 @@
+//! Fetches the extents of one file from its provider, and verifies them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use proofledger_types::compact::ExtentRun;
+use proofledger_types::{Account, Requester, RetrievalRequest, Round, SlotContent, SlotId};
+use tokio::time::{Instant, sleep};
+
+use super::error::PermissionFault;
+use super::extent_set::ExtentSet;
+use super::partial_file::PartialFile;
+use super::source::{Failure, FailureKind, ProviderSource};
+use super::{
+    EventHandler, MAX_REQUESTS, RetrievalError, RetrievalEvent, RetrievalReport, Retriever,
+    SlotTerms, run_blocking,
+};
+use crate::Backoff;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A slot that moves, or a URL that changes, restarts the download at most this often.
+const MAX_SOURCES: usize = 3;
+
+pub(super) struct Transfer<'a> {
+    pub retriever: &'a Retriever,
+    pub requester: Requester,
+    pub slot: SlotId,
+    pub content: SlotContent,
+    pub file: Arc<PartialFile>,
+    pub pending: ExtentSet,
+    pub report: RetrievalReport,
+    pub handle_event: EventHandler<'a>,
+}
+
+/// The result of one request.
+struct Attempt {
+    run: ExtentRun,
+    started_at: Instant,
+    stored_runs: Vec<ExtentRun>,
+    stored_bytes: u64,
+    /// Present if nothing was stored.
+    failure: Option<Failure>,
+}
+
+impl Transfer<'_> {
+    /// Stores every pending extent.
+    pub async fn fill_file(&mut self, mut terms: SlotTerms) -> Result<(), RetrievalError> {
+        let (retriever, slot, mut failed) = (self.retriever, self.slot, None);
+        let mut cause = String::new();
+        for _ in 0..MAX_SOURCES {
+            if self.pending.is_empty() {
+                break;
+            }
+            if failed.is_some() {
+                terms = retriever.client.get_slot_terms(slot).await?;
+            }
+            self.check_permission(&terms).await?;
+            let provider = terms.provider.ok_or(RetrievalError::NoProvider { slot })?;
+            let source = retriever.get_source(provider, failed.as_ref()).await?;
+            if failed.is_some_and(|failed| Arc::ptr_eq(&failed, &source)) {
+                break;
+            }
+            cause = match source.find_obstacle(retriever.config.timeout).await {
+                Some(obstacle) => obstacle,
+                None => self.download_extents(&source).await?,
+            };
+            failed = Some(source);
+        }
+        if let Requester::Customer(customer) = self.requester
+            && retriever.config.escalate
+            && !self.pending.is_empty()
+        {
+            let extent_count = self.pending.count_extents();
+            (self.handle_event)(RetrievalEvent::Escalating { extent_count, cause });
+            cause = self.challenge_extents(customer).await?;
+        }
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        let missing_ranges =
+            self.pending.iter().map(|it| self.file.clip_extents(it.clone())).collect();
+        let challenges = std::mem::take(&mut self.report.challenges);
+        Err(RetrievalError::Incomplete { slot, missing_ranges, cause, challenges })
+    }
+
+    /// Fails if an honest provider would refuse every request.
+    async fn check_permission(&self, terms: &SlotTerms) -> Result<(), RetrievalError> {
+        let (client, slot) = (&self.retriever.client, self.slot);
+        let customer = self.requester.get_customer();
+        if terms.customer != Some(customer) {
+            return Err(RetrievalError::WrongCustomer { slot, customer });
+        }
+        let Requester::Grantee(permission) = self.requester else { return Ok(()) };
+        let key = client.get_account_key(Account::Customer(customer)).await?;
+        let cause = if permission.slot != slot {
+            PermissionFault::OtherSlot
+        } else if !permission.verify_signature(client.chain().identity(), key) {
+            PermissionFault::InvalidSignature
+        } else if client.get_recent_round(Round(0)).await? >= permission.expiry_round {
+            PermissionFault::Expired(permission.expiry_round)
+        } else {
+            return Ok(());
+        };
+        Err(RetrievalError::InvalidPermission { slot, cause })
+    }
+
+    /// Requests the pending extents until the provider has delivered or refused each, or has delivered
+    /// nothing for the timeout. Returns its last failure.
+    async fn download_extents(
+        &mut self,
+        source: &ProviderSource,
+    ) -> Result<String, RetrievalError> {
+        let timeout = self.retriever.config.timeout;
+        let initial_backoff = Backoff::new(MIN_RETRY_DELAY.min(timeout / 8), timeout / 8);
+        let (mut unsent, mut attempts) = (self.pending.clone(), FuturesUnordered::new());
+        let (mut backoff, mut delay) = (initial_backoff, Duration::ZERO);
+        // The start of the time without a delivery, and the failure that has ended it so far.
+        let (mut stalled_at, mut last_failure) = (None::<Instant>, None::<Failure>);
+        let mut delivered_at = Instant::now();
+        loop {
+            while attempts.len() < MAX_REQUESTS
+                && stalled_at.is_none_or(|it| it.elapsed() < timeout)
+            {
+                // Random extents keep a damaged part of the file from using up the timeout.
+                let is_random = stalled_at.and(last_failure.as_ref()).is_some_and(|failure| {
+                    matches!(failure.kind, FailureKind::Withheld | FailureKind::Other)
+                });
+                let position = if is_random {
+                    rand::random_range(0..unsent.count_extents().max(1))
+                } else {
+                    0
+                };
+                let max_count = source.get_max_run_extents();
+                let Some(run) = unsent.take_run(position, self.content.size_bytes, max_count)
+                else {
+                    break;
+                };
+                attempts.push(self.attempt_run(source, run, delay));
+            }
+            let Some(attempt) = attempts.next().await else { break };
+            let Attempt { run, started_at, stored_runs, stored_bytes, failure } = attempt?;
+            unsent.insert(run.get_extents());
+            for stored in stored_runs {
+                unsent.remove(stored.get_extents());
+                self.pending.remove(stored.get_extents());
+            }
+            let Some(failure) = failure else {
+                self.report.downloaded_bytes += stored_bytes;
+                (self.handle_event)(RetrievalEvent::Verified { byte_count: stored_bytes });
+                (backoff, delay, stalled_at) = (initial_backoff, Duration::ZERO, None);
+                delivered_at = Instant::now();
+                *source.delivered_at.lock() = Some(delivered_at);
+                continue;
+            };
+            let stalled_at = stalled_at.get_or_insert(started_at.max(delivered_at));
+            match failure.kind {
+                FailureKind::Withheld => unsent.remove(run.first_extent..run.first_extent + 1),
+                _ => delay = backoff.take_delay(),
+            }
+            // The other files of this retriever may have all the connections that the provider allows.
+            if failure.kind == FailureKind::Busy {
+                *stalled_at = source.delivered_at.lock().unwrap_or(*stalled_at).max(*stalled_at);
+            }
+            last_failure = Some(failure);
+        }
+        let Some(Failure { kind, message }) = last_failure else { return Ok(String::new()) };
+        let cause = source.describe_failure(&message);
+        if kind == FailureKind::Unreachable && !self.pending.is_empty() {
+            source.record_outage(timeout, cause.clone());
+        }
+        Ok(cause)
+    }
+}
+
+impl<'a> Transfer<'a> {
+    /// Requests `run` after `delay`, and stores the valid parts of the answer.
+    fn attempt_run<'b>(
+        &self,
+        source: &'b ProviderSource,
+        run: ExtentRun,
+        delay: Duration,
+    ) -> impl Future<Output = Result<Attempt, RetrievalError>> + use<'a, 'b> {
+        let (&Self { retriever, requester, slot, content, .. }, file) = (self, self.file.clone());
+        async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let (client, _permit) = (&retriever.client, retriever.request_permits.acquire().await);
+            let round = client.get_recent_round(Round(0)).await?;
+            let lifetime_rounds = RetrievalRequest::compute_lifetime_rounds(
+                client.chain().latest_epoch().parameters(),
+            );
+            let (provider, expiry_round) = (source.provider, round.saturating_add(lifetime_rounds));
+            let request = RetrievalRequest {
+                requester,
+                provider,
+                slot,
+                run,
+                expiry_round,
+                nonce: rand::random(),
+            };
+            let signed = request.sign(client.chain().identity(), &retriever.key);
+            let mut body = retriever.idle_buffers.lock().pop().unwrap_or_default();
+            let (max_bytes, started_at) =
+                (run.compute_max_body_bytes(content.size_bytes), Instant::now());
+            let fetched =
+                source.fetch_run(&signed, max_bytes, retriever.config.timeout, &mut body).await;
+            if fetched.as_ref().is_err_and(|failure| failure.kind == FailureKind::Expired) {
+                client.shared.request_sync();
+            }
+            let (result, mut body) =
+                run_blocking(move || (store_body(&file, content, run, &mut body), body)).await;
+            body.clear();
+            retriever.idle_buffers.lock().push(body);
+            let (stored_runs, stored_bytes) = result?;
+            let failure = stored_runs.is_empty().then(|| {
+                let message = format!("extent {} does not match the commitment", run.first_extent);
+                fetched.err().unwrap_or(Failure::new(FailureKind::Withheld, message))
+            });
+            Ok(Attempt { run, started_at, stored_runs, stored_bytes, failure })
+        }
+    }
+}
+
+/// Stores the valid parts of `body`, and returns them with their number of output bytes.
+pub(super) fn store_body(
+    file: &PartialFile,
+    content: SlotContent,
+    run: ExtentRun,
+    body: &mut [u8],
+) -> Result<(Vec<ExtentRun>, u64), RetrievalError> {
+    let Some(verified) = run.verify_body(content, body) else { return Ok(Default::default()) };
+    file.check_root(verified.root)?;
+    let mut byte_count = 0;
+    for &(part, offset) in &verified.parts {
+        byte_count += file.store_run(part, &mut body[offset..])?;
+    }
+    Ok((verified.parts.into_iter().map(|(part, _)| part).collect(), byte_count))
+}

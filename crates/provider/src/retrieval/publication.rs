@@ -1,0 +1,56 @@
+//! Publishes the URL of the server on the ledger, where customers look for it.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use proofledger_client::{Backoff, Client, ClientError, escape_foreign_text};
+use proofledger_types::{ProviderAction, ProviderId, SigningKey, is_public_ip};
+use tracing::{info, warn};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+
+type Signer<'a> = (&'a Client, ProviderId, &'a [SigningKey]);
+
+/// Publishes `url`. Without one, it publishes the listener's address if the ledger has no URL, and
+/// customers can dial that address. It repeats that until it succeeds.
+pub(super) async fn publish_url(
+    signer @ (client, ..): Signer<'_>,
+    url: Option<String>,
+    (scheme, address): (&str, SocketAddr),
+) {
+    let allows_private = client.chain().address_book().allows_private_addresses();
+    let is_reachable =
+        is_public_ip(address.ip()) || allows_private && !address.ip().is_unspecified();
+    let default_url = is_reachable.then(|| format!("{scheme}://{address}"));
+    let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+    loop {
+        match try_publication(signer, &url, &default_url).await {
+            Ok(Some(url)) => return info!("the published URL is {}", escape_foreign_text(url)),
+            Ok(None) => {
+                return warn!(
+                    "no URL is published, so customers cannot download; set --retrieval-url"
+                );
+            }
+            Err(error) => warn!("cannot publish the URL yet: {error}"),
+        }
+        tokio::time::sleep(backoff.take_delay()).await;
+    }
+}
+
+/// Returns the URL that the ledger then has.
+async fn try_publication(
+    (client, provider, keys): Signer<'_>,
+    url: &Option<String>,
+    default_url: &Option<String>,
+) -> Result<Option<String>, ClientError> {
+    let published = client.get_provider_url(provider).await?;
+    let url = url.as_ref().or(published.as_ref()).or(default_url.as_ref()).cloned();
+    if url != published {
+        let current = client.get_provider_key(provider).await?;
+        let key = keys.iter().find(|key| key.public_key() == current).unwrap_or(&keys[0]);
+        let action = ProviderAction::SetUrl { url: url.clone() };
+        client.apply_provider_operation(provider, key, action).await?;
+    }
+    Ok(url)
+}
