@@ -11,6 +11,9 @@ use proofledger_types::*;
 const SIZE_BYTES: u64 = 3 * EXTENT_BYTES + 77;
 const RUN: ExtentRun = ExtentRun { first_extent: 0, extent_count: 4 };
 
+/// An offset in a body, and its new byte.
+type Edit = (u32, u8);
+
 fn read_from(bytes: &[u8]) -> impl Fn(u64, &mut [u8]) -> io::Result<()> {
     |offset, buffer| (&bytes[offset as usize..]).read_exact(buffer)
 }
@@ -44,7 +47,7 @@ fn check_header(header: &[u8], size_bytes: u64) {
 }
 
 /// Asserts that an edited body yields no leaves but the file's.
-fn check_edited_body(run: ExtentRun, edits: &[(u32, u8)], length: u32) {
+fn check_edited_body(run: ExtentRun, edits: &[Edit], length: u32) {
     let (content, leaves, mut body) = (FILE.0, &FILE.1, FILE.2.clone());
     for &(offset, byte) in edits {
         let offset = offset as usize % body.len();
@@ -58,7 +61,7 @@ fn check_edited_body(run: ExtentRun, edits: &[(u32, u8)], length: u32) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(|input: (u8, [u64; 3], Vec<(u32, u8)>, &[u8])| {
+libfuzzer_sys::fuzz_target!(|input: (u8, [u64; 3], Vec<Edit>, &[u8])| {
     let (kind, [size_bytes, first_extent, extent_count], edits, bytes) = input;
     let run = ExtentRun { first_extent, extent_count };
     match kind % 5 {
