@@ -135,6 +135,17 @@ impl Cluster {
         }
     }
 
+    /// Starts a node without keys whose identifier no committee has, and returns its index.
+    pub fn start_observer(&mut self) -> usize {
+        let index = self.validators.len();
+        self.keyless_index = Some(index);
+        self.validators.push(None);
+        self.directories.push(TempDir::new().unwrap());
+        self.keys.push(ValidatorKeys::from_seed(&SEED.derive_validator_seed(to_id(index))));
+        self.start_validator(index);
+        index
+    }
+
     pub fn start_validator(&mut self, index: usize) {
         self.try_start_validator(index).unwrap();
     }

@@ -16,6 +16,7 @@ mod follower;
 mod key_proofs;
 mod keys;
 mod late_announcement;
+mod observer;
 mod overload;
 mod peer_budget;
 mod peer_messages;
