@@ -51,7 +51,7 @@ The design's observer takes certified commits from one upstream. The one built i
 ## What the tests found
 
 - The simulator: a leaving validator answered waiting evidence with `undecided`, which tells a client that it may still count. It now answers `not_ready`.
-- Open: members do not push fragments to candidates. In seed 1000000101, with a peer budget of 4 ms/s and a backlog of 3 kB, three candidates keep falling behind and the proposal never takes effect. Raising either limit ends that. No candidate has been measured at the peak load.
+- Candidates [kept falling behind](bugs/consensus/candidate-drops-blocks.md) in some random schedules, because members push no fragments to them.
 - A wrong guess: the first random schedules stalled with the proposal never ordered. Their limit on a request was 1 kB, below the size of a proposal.
 - One run of the test that moves every validator stalled at the last one, and eight more did not. The likely cause is that the node was killed before it had synced any new address, so it knew nobody and nobody knew it. The test now waits for that file, and the manual runs `update-genesis` before a move.
 

@@ -56,6 +56,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 ## consensus
 
+- [A candidate dropped blocks while it fetched fragments, and was never ready](consensus/candidate-drops-blocks.md)
 - [The verdicts that closed an epoch could not be verified](consensus/closing-checkpoint-without-certificate.md)
 - [Empty blocks were not counted against the retained bytes](consensus/empty-blocks-fill-memory.md)
 - [`provider status` reported an eviction that did not happen](consensus/false-eviction.md)

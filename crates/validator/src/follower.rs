@@ -204,7 +204,7 @@ impl Follower {
     pub fn is_backlog_full(&self) -> bool {
         let (epoch, log) = (&self.core.epoch, &self.log);
         let max_bytes = epoch.limits().backlog_bytes;
-        self.evaluation.byte_count() > max_bytes
+        self.count_backlog_bytes() > max_bytes
             || log.count_bytes() > max_bytes && log.count_blocks() > 2 * epoch.committee().size()
     }
 

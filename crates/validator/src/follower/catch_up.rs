@@ -55,6 +55,15 @@ impl Follower {
         self.lost_history_ranges = ranges;
     }
 
+    /// Returns the bytes that await evaluation. A node outside the committee gets no fragment before its
+    /// commit, so a few commits always wait for a round trip. The fetch window bounds what those hold.
+    pub(super) fn count_backlog_bytes(&self) -> usize {
+        match self.core.own_index.is_some() || self.get_local_indexes().is_payload_behind() {
+            true => self.evaluation.byte_count(),
+            false => self.evaluation.evaluating_bytes(),
+        }
+    }
+
     /// Returns whether catch-up has work before the next tick.
     pub fn has_catch_up_work(&self) -> bool {
         self.core.catch_up.has_work()

@@ -192,19 +192,24 @@ impl<'a> Simulation<'a> {
             !targets.contains(&validator) && !self.schedule.is_always_faulty(validator)
         });
         let (recovering, correct): (Vec<_>, Vec<_>) = others.partition(|&validator| {
-            self.is_recovering(validator) || self.is_backfilling(validator)
+            // One that has left has no peer from which it could fetch the rest.
+            self.is_recovering(validator)
+                || self.is_backfilling(validator) && !self.has_left(validator)
         });
         !recovering.is_empty()
             && !committee.is_quorum(StakeTally::from_validators(committee, correct).stake())
     }
 
+    fn has_left(&self, validator: ValidatorId) -> bool {
+        self.chain.find_member(validator).is_some()
+            && !self.chain.latest_epoch().roster().contains(validator)
+    }
+
     /// Returns whether `validator` has lost its disk, or will because it has missed a manifest.
     pub(super) fn is_recovering(&self, validator: ValidatorId) -> bool {
         let disk = &self.hosts[HostId::from(validator).to_usize()].disk;
-        let has_left = self.chain.find_member(validator).is_some()
-            && !self.chain.latest_epoch().roster().contains(validator);
         matches!(disk.read_signing_floor(), Ok(None))
-            && !has_left
+            && !self.has_left(validator)
             && self.chain.find_member(validator).is_some()
             || self
                 .restarts

@@ -5,7 +5,7 @@ use std::time::Duration;
 use proofledger_sim::*;
 use proofledger_types::{Round, Stake, ValidatorId};
 
-use crate::{POWER_CUT, run_in_parallel, sum_counter};
+use crate::{POWER_CUT, run_checked, run_in_parallel, sum_counter};
 
 /// Runs schedules in which validator 4 replaces validator 0 and every other index changes. `build_faults`
 /// gets the seed. Each fault starts at or after the close.
@@ -70,4 +70,17 @@ fn random_committee_changes_keep_every_promise() {
     for counter in [CommitteeChanges, CertifiedBatches, LaterEpochSnapshots, Slashes] {
         assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
     }
+}
+
+/// The load lasts until the last 5 rounds of each period, so the candidate must be ready under it.
+#[test]
+fn candidate_joins_at_the_first_due_boundary_under_the_peak_load() {
+    let mut schedule = crate::latency::build_schedule(0, 5, 1.0);
+    (schedule.parameters.period_rounds, schedule.load.period_count) = (105, 2);
+    schedule.load.slot_count = 8 * schedule.load.proofs_per_second.unwrap();
+    schedule.candidate_count = 1;
+    schedule.later_committees = vec![(0..).map(ValidatorId).zip(schedule.stakes.clone()).collect()];
+    let report = run_checked(&schedule);
+    let mut checkpoints = report.records.iter().map(|record| &record.checkpoint);
+    assert_eq!(checkpoints.find(|it| it.get_next_epoch_digest().is_some()).unwrap().period, 2);
 }

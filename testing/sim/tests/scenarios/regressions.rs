@@ -104,3 +104,15 @@ fn catch_up_on_an_empty_disk_outruns_the_chain_with_small_request_queues() {
         run_checked(&Schedule { seed, ..load_schedule(12_023_931) });
     }
 }
+
+/// The fragments that three candidates have yet to fetch exceed `backlog_bytes` after most commits.
+#[test]
+fn candidate_keeps_up_although_its_missing_fragments_exceed_the_backlog() {
+    for seed in 4..8 {
+        let report = run_checked(&Schedule { seed, ..load_schedule(1_000_000_154) });
+        let mut checkpoints = report.records.iter().map(|record| &record.checkpoint);
+        let period = checkpoints.find(|it| it.get_next_epoch_digest().is_some()).unwrap().period;
+        // The proposal is due with period 3, and a power cut can cost one more.
+        assert!(period <= 4, "seed {seed}: the candidates joined in period {period}");
+    }
+}
