@@ -1,11 +1,14 @@
 //! The arrivals of the proofs of one period.
 
+use std::iter::zip;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use proofledger_client::ProviderSession;
 use proofledger_types::{Obligation, Period, ProviderId, Round, SlotId};
 use rand::seq::SliceRandom;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 
 use super::wait_for_arrival;
 use super::worker::Worker;
@@ -19,6 +22,8 @@ const PROTECTED_MARGIN_ROUNDS: u64 = 20;
 const BYZANTINE_MARGIN_ROUNDS: u64 = 100;
 /// A proof that starts this many rounds before its deadline can be in time or too late.
 const RACE_LEAD_ROUNDS: u64 = 5;
+/// A task is added for each such rate, which takes about a fifth of a core.
+const BATCHES_PER_TASK_SECOND: f64 = 1500.0;
 /// The cooperative budget of a tokio task.
 const PROOFS_PER_YIELD: usize = 128;
 
@@ -80,7 +85,7 @@ impl Worker {
     /// the moves of that deadline, so that some race the close and the others follow it.
     async fn offer_across_deadline(
         self: &Arc<Self>,
-        sessions: &[ProviderSession],
+        sessions: &Arc<[ProviderSession]>,
         period: Period,
         mut batches: &[Batch],
     ) {
@@ -125,22 +130,45 @@ impl Worker {
         batches
     }
 
+    /// A session builds and signs a proof in the task that starts it, so tasks take turns with `batches`.
     async fn offer_batches(
         self: &Arc<Self>,
-        sessions: &[ProviderSession],
+        sessions: &Arc<[ProviderSession]>,
         period: Period,
         batches: &[Batch],
         start: Instant,
         duration: Duration,
     ) {
+        let rate = batches.len() as f64 / duration.as_secs_f64();
+        let thread_count = Handle::current().metrics().num_workers();
+        let task_count = ((rate / BATCHES_PER_TASK_SECOND).ceil() as usize).clamp(1, thread_count);
+        let batches = Arc::<[_]>::from(batches);
+        let offer_share = |task_index| {
+            let (worker, sessions, batches) = (self.clone(), sessions.clone(), batches.clone());
+            let rng = self.create_period_rng("proof arrivals", period);
+            async move {
+                let times = iter_arrival_times(batches.len(), duration, rng);
+                let arrivals = zip(&batches[..], times).skip(task_index).step_by(task_count);
+                worker.start_batches(&sessions, period, start, arrivals).await;
+            }
+        };
+        let mut tasks = JoinSet::from_iter((0..task_count).map(offer_share));
+        while let Some(result) = tasks.join_next().await {
+            // A task is cancelled when the runtime shuts down.
+            assert!(!result.is_err_and(|error| error.is_panic()), "starting a proof has panicked");
+        }
+    }
+
+    async fn start_batches(
+        self: &Arc<Self>,
+        sessions: &[ProviderSession],
+        period: Period,
+        start: Instant,
+        arrivals: impl Iterator<Item = (&Batch, Duration)>,
+    ) {
         let (market, load) = (&self.scenario().market, &self.scenario().workload.load);
-        let arrival_times = iter_arrival_times(
-            batches.len(),
-            duration,
-            self.create_period_rng("proof arrivals", period),
-        );
         let mut slots = Vec::new();
-        for (&Batch { provider, offset }, arrival_time) in batches.iter().zip(arrival_times) {
+        for (&Batch { provider, offset }, arrival_time) in arrivals {
             let due = start + arrival_time;
             wait_for_arrival(due).await;
             slots.clear();
