@@ -12,10 +12,10 @@ const MIN_PARALLEL_HASH_BYTES: usize = 4 << 20;
 
 /// Maps `items` in order. A small workload stays on the calling thread, because waking the current
 /// rayon pool would cost more than it saves.
-pub fn map_items<T: Sync, R: Send>(
-    items: &[T],
+pub fn map_items<'a, T: Sync, R: Send>(
+    items: &'a [T],
     is_large: bool,
-    map: impl Fn(&T) -> R + Send + Sync,
+    map: impl Fn(&'a T) -> R + Send + Sync,
 ) -> Vec<R> {
     if is_large { items.par_iter().map(map).collect() } else { items.iter().map(map).collect() }
 }

@@ -55,7 +55,10 @@ pub fn verify_fragment_signatures(
     lists: &[Vec<Arc<Fragment>>],
 ) -> Vec<Option<bool>> {
     let epoch = ledger.read().epoch.clone();
-    let lists = Vec::from_iter(lists.iter().map(|list| collect_signatures(&epoch, ledger, list)));
+    // An attestation that misses the commit makes every validator verify the lists.
+    let count: usize = lists.iter().flatten().map(|fragment| fragment.submissions.len()).sum();
+    let lists =
+        map_items(lists, count > MAX_BATCH_SIZE, |list| collect_signatures(&epoch, ledger, list));
     let blocks = lists.iter().map(|list| {
         list.as_ref().map_or_else(BlockSignatures::default, |(signatures, key_signatures)| {
             BlockSignatures { signatures, key_signatures, is_isolated: false }
