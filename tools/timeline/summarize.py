@@ -49,6 +49,11 @@ class Run:
     # The least difference between a message's two timestamps, by sender and recipient.
     min_transits: dict[tuple[int, int], float] = field(default_factory=dict)
 
+    # The ticks of all validators in which each limit kept batches in the mempool.
+    limit_counts: Counter[str] = field(default_factory=Counter)
+    # The sums of `fragment_count` and `attested_count` over all validators' commits.
+    commit_counts: Counter[str] = field(default_factory=Counter)
+
     def get_round_trip(self, first: int, second: int) -> float:
         return self.min_transits[first, second] + self.min_transits[second, first]
 
@@ -64,6 +69,10 @@ def read_run(root: Path) -> Run:
             fields = dict(pair.split("=") for pair in text.split())
             if step == "synced":
                 run.syncs[validator].append((time, int(fields["duration_us"]) / 1000))
+            elif step == "blocked":
+                run.limit_counts[fields["limit"]] += 1
+            elif step == "committed":
+                run.commit_counts.update({k: int(v) for k, v in fields.items()})
             elif step == "opened":
                 count, total_wait = (
                     int(fields["batch_count"]),
@@ -281,9 +290,24 @@ def print_resources(run: Run, last_counts: Counter[int]) -> None:
     )
 
 
+def print_limits(run: Run) -> None:
+    print_table(
+        "The limits that kept batches in a mempool",
+        ["Limit", "Ticks per validator"],
+        (
+            [name, f"{count / len(run.directories):.1f}"]
+            for name, count in run.limit_counts.most_common()
+        ),
+    )
+    counts = run.commit_counts
+    fraction = counts["attested_count"] / max(1, counts["fragment_count"])
+    print(f"\n{fraction:.1%} of the fragments were attested before their evaluation.")
+
+
 def main() -> None:
     run = read_run(Path(sys.argv[1]))
     print_receipt_path(run)
+    print_limits(run)
     print_resources(run, print_phases(run))
 
 

@@ -283,6 +283,12 @@ impl Evaluator {
                 (get_earliest_close(commit), &[][..], Some(ignored_blocks.as_slice()))
             }
         };
+        tracing::trace!(
+            target: "timeline",
+            fragment_count = fragments.len(),
+            attested_count = verified_fragments.iter().filter(|&&is_verified| is_verified).count(),
+            "committed"
+        );
         let ordered = OrderedCommit {
             verified_fragments,
             ..self.sequence.build_ordered_commit(commit, first_leader, &payload, fragments)

@@ -13,7 +13,7 @@ use proofledger_types::{
     Bitmap, Committee, Digest, Epoch, Fragment, FragmentBody, FragmentEpoch, FragmentRef,
     MAX_LISTED_FRAGMENTS, QueueDelay, Round, StakeTally, ValidatorIndex,
 };
-use tracing::{debug, error};
+use tracing::{debug, error, trace};
 
 use self::peer::Peer;
 pub use self::promises::CertifiedFragment;
@@ -168,6 +168,9 @@ impl Sender {
                 self.queue_fragments(tick.now);
             }
             self.queue_fragments(tick.now);
+            if mempool.count_queued_evidence_bytes().is_some() {
+                trace!(target: "timeline", limit = %self.find_limit(), "blocked");
+            }
         }
         if mempool.count_queued_evidence_bytes().is_none() {
             self.drained_at = tick.now;
@@ -346,6 +349,23 @@ impl Sender {
             self.epoch.committee().find_threshold(&mut free_bytes, Committee::is_quorum);
         let quorum_bytes = threshold.map_or(0, |Reverse(byte_count)| byte_count as usize);
         quorum_bytes.min(self.evaluation_window.count_free_bytes(self.count_flight_bytes()))
+    }
+
+    /// Returns the name of the limit that keeps batches in the mempool, for `tools/timeline`.
+    fn find_limit(&self) -> &'static str {
+        let limited = self.peers.iter().filter(|(_, peer)| peer.window.is_limited_by_receiver());
+        let committee = self.epoch.committee();
+        let limited_stake = limited.map(|(&index, _)| committee.get_stake(index)).sum();
+        let evaluation_bytes = self.evaluation_window.count_free_bytes(self.count_flight_bytes());
+        [
+            (self.count_unlisted() >= MAX_UNLISTED_FRAGMENTS, "unlisted_fragments"),
+            (self.is_stalled(), "stalled_ordering"),
+            (evaluation_bytes <= self.count_free_bytes(), "evaluation_window"),
+            (committee.exceeds_one_third(limited_stake), "receive_window"),
+        ]
+        .into_iter()
+        .find_map(|(is_reached, name)| is_reached.then_some(name))
+        .unwrap_or("congestion_window")
     }
 
     /// Retries travel apart from first attempts, which can be promised. Delayed evidence travels

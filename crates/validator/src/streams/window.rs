@@ -83,6 +83,11 @@ impl Window {
         end_offset.saturating_sub(self.sent_offset)
     }
 
+    /// Returns whether the receive window ends before the congestion window does.
+    pub fn is_limited_by_receiver(&self) -> bool {
+        self.limit_offset < self.synced_offset + self.congestion_window_bytes
+    }
+
     /// Records the sending of a fragment and returns its offset, unless it must wait. A fragment may
     /// exceed the congestion window, so that a slow link can deliver any submission.
     pub fn try_send(&mut self, now: Duration, sequence: u64, byte_count: u32) -> Option<u64> {
