@@ -16,10 +16,11 @@ mod resolver;
 mod send_queue;
 mod tls;
 mod transport;
+mod waker;
 
 pub use config::{TransportConfig, TransportOptions};
 pub use emulation::LinkConditions;
 pub use frame::{Frame, Priority};
-pub use mio::Waker;
 pub use proofledger_resolver::NameService;
 pub use transport::{PeerEntry, Transport, TransportEvent};
+pub use waker::Waker;

@@ -6,9 +6,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, Sender};
 
-use mio::Waker;
 use proofledger_resolver::{Host, NameService, build_private_address_error};
 use proofledger_types::{Addresses, ValidatorId, is_public_ip};
+
+use crate::Waker;
 
 type Lookup = (ValidatorId, String, io::Result<Vec<SocketAddr>>);
 

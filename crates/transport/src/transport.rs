@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use mio::net::TcpListener;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Interest, Poll, Token};
 use proofledger_types::{MAX_VALIDATORS, Member, ValidatorId};
 use socket2::SockRef;
 use tracing::{debug, warn};
@@ -24,7 +24,7 @@ use crate::emulation::DelayQueue;
 use crate::instance::{InstanceId, KeyStatus};
 use crate::resolver::Resolver;
 use crate::tls::TlsContext;
-use crate::{Frame, LinkConditions, TransportConfig, TransportOptions};
+use crate::{Frame, LinkConditions, TransportConfig, TransportOptions, Waker};
 
 const LISTENER: Token = Token(0);
 const WAKER: Token = Token(1);
@@ -209,7 +209,8 @@ impl Transport {
     }
 
     /// Makes [`Self::poll`] sleep, within its timeout, until `interval` after the previous poll.
-    /// Messages then cause no wake-up each, and are handled together while caches are warm.
+    /// Messages then cause no wake-up each, and are handled together while caches are warm. The
+    /// [`Waker`] ends that sleep.
     pub fn set_min_poll_interval(&mut self, interval: Duration) {
         self.min_poll_interval = interval;
     }
@@ -258,9 +259,7 @@ impl Transport {
         self.write_connections(now);
         let has_input = !self.readable.is_empty() || !self.unreported_disconnects.is_empty();
         let wake_at = self.next_maintenance_at.min(if has_input { now } else { now + timeout });
-        std::thread::sleep(
-            wake_at.min(self.last_wake_at + self.min_poll_interval) - Instant::now(),
-        );
+        self.waker.sleep_until(wake_at.min(self.last_wake_at + self.min_poll_interval));
         self.wait_for_events(
             self.delayed.get_next_due_time().map_or(wake_at, |due_at| due_at.min(wake_at)),
         )?;
@@ -305,6 +304,7 @@ impl Transport {
             result => result?,
         }
         self.last_wake_at = Instant::now();
+        self.waker.reset();
         for event in self.events.iter().filter(|event| event.token() > WAKER) {
             let is_closed = event.is_read_closed() || event.is_error();
             if event.is_readable() || is_closed {

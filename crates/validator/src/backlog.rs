@@ -43,8 +43,6 @@ pub(crate) struct EvaluationBacklog {
     waiting: VecDeque<Unevaluated>,
     evaluating_bytes: usize,
     waiting_bytes: usize,
-    /// A moving average of the time from a commit to the end of its evaluation.
-    mean_delay: Duration,
     /// The leader round of the newest entry that has been added.
     leader_round: Round,
 }
@@ -56,7 +54,6 @@ impl EvaluationBacklog {
             waiting: VecDeque::new(),
             evaluating_bytes: 0,
             waiting_bytes: 0,
-            mean_delay: Duration::ZERO,
             leader_round,
         }
     }
@@ -93,11 +90,10 @@ impl EvaluationBacklog {
         self.evaluating.push_back(entry);
     }
 
-    pub fn pop(&mut self, now: Duration, index: CommitIndex) -> Unevaluated {
+    pub fn pop(&mut self, index: CommitIndex) -> Unevaluated {
         let entry = self.evaluating.pop_front().filter(|entry| entry.index == index);
         let entry = entry.expect("the evaluator reports each input once, in order");
         self.evaluating_bytes -= entry.count_bytes();
-        self.mean_delay = (15 * self.mean_delay + (now - entry.queued_at)) / 16;
         entry
     }
 
@@ -126,10 +122,6 @@ impl EvaluationBacklog {
 
     pub fn evaluating_bytes(&self) -> usize {
         self.evaluating_bytes
-    }
-
-    pub fn mean_delay(&self) -> Duration {
-        self.mean_delay
     }
 
     /// Returns how long the oldest entry has waited.

@@ -339,7 +339,7 @@ impl Follower {
                 Event::Committed(commit) => {
                     let closed_round = self.core.consensus.highest_round();
                     let leader = commit.leader().reference();
-                    let evaluation_delay = self.evaluation.mean_delay();
+                    let evaluation_delay = self.evaluation.get_delay(now);
                     debug!(?leader, closed_round = closed_round.0, ?evaluation_delay, "committed");
                     let source = CommitSource::from_closed_round(closed_round);
                     self.dispatch_commit(now, commit, source, cache);

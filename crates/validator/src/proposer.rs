@@ -32,8 +32,8 @@ use crate::outage_detector::OutageDetector;
 use crate::recovery::Recovery;
 use crate::streams::{Attestations, EvaluatedPayload, Sender, Witness};
 use crate::{
-    Admission, Batch, BatchOutcome, Config, DiskState, Evaluator, EvaluatorReport, FatalError,
-    Store,
+    Admission, Batch, BatchOutcome, Batching, Config, DiskState, Evaluator, EvaluatorReport,
+    FatalError, Store,
 };
 use lag::{LagDetector, LagSample};
 use pacing::Pacing;
@@ -163,6 +163,10 @@ impl<Ticket> Proposer<Ticket> {
 
     pub fn epoch_index(&self) -> EpochIndex {
         self.epoch.index()
+    }
+
+    pub fn batching(&self) -> Batching {
+        self.config.batching
     }
 
     pub fn admission(&self) -> &Admission {

@@ -28,11 +28,6 @@ use crate::{
     EvaluatorReport, FatalError, LogCommand, PeerEnvelope,
 };
 
-/// The evaluation delay at the peak load, with CPU time to spare.
-const HEALTHY_EVALUATION_DELAY: Duration = Duration::from_millis(40);
-const MAX_INPUT_INTERVAL: Duration = Duration::from_millis(4);
-const STARVED_INPUT_INTERVAL: Duration = Duration::from_millis(12);
-
 /// An action for the host. `Ticket` is the host's handle for a waiting client.
 #[derive(Debug)]
 pub enum Effect<Ticket> {
@@ -294,13 +289,9 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
-    /// That trades latency for CPU, so it grows with the evaluation delay and under starvation.
     pub fn get_input_interval(&self) -> Duration {
-        if self.is_starved() {
-            return STARVED_INPUT_INTERVAL.min(self.epoch().parameters().min_round_interval() / 8);
-        }
-        let mean_delay = self.follower.evaluation().mean_delay();
-        (mean_delay.saturating_sub(HEALTHY_EVALUATION_DELAY) / 8).min(MAX_INPUT_INTERVAL)
+        let batching = self.proposer.as_ref().map(Proposer::batching).unwrap_or_default();
+        batching.get_input_interval(self.epoch())
     }
 
     /// Returns whether consensus messages are being dropped.

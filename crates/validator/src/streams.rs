@@ -28,6 +28,7 @@ pub(crate) use assembler::{Assembler, CompleteCommit};
 pub(crate) use attestations::Attestations;
 pub use attestations::{CheckedLists, SignatureCheck};
 pub use batching::Batching;
+pub(crate) use batching::get_tick_interval;
 pub(crate) use evaluation_window::EvaluatorLoad;
 pub use forwarding::{CheckedPromises, PromiseCheck};
 pub use order::{OrderedList, OrderedPayload, PayloadOrder};

@@ -35,7 +35,7 @@ impl Follower {
             settled_round,
             started_at,
             ..
-        } = self.evaluation.pop(now, index);
+        } = self.evaluation.pop(index);
         // The indexes of `ignored_blocks` continue from the blocks into the fragments.
         let first_index = commit.as_ref().map_or(0, |commit| commit.blocks.len() as u32);
         let fragments = fragments.into_iter().zip(first_index..).map(|(fragment, index)| {

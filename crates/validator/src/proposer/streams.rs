@@ -8,13 +8,10 @@ use proofledger_types::{Bitmap, FragmentRef, Round, StreamHeader, ValidatorIndex
 
 use super::Proposer;
 use crate::follower::Follower;
-use crate::streams::{Arrival, Progress, Tick};
+use crate::streams::{Arrival, Progress, Tick, get_tick_interval};
 use crate::{
     EvaluatorInput, LogCommand, PeerMessage, PromiseCheck, StreamMessage, decode_stream_header,
 };
-
-/// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
-const STREAM_TICK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Each tick is at most one sync, and then one write to each peer for which a message is due.
 #[derive(Default)]
@@ -35,15 +32,11 @@ fn get_progress(follower: &Follower) -> Progress {
 }
 
 impl<Ticket> Proposer<Ticket> {
-    fn get_stream_tick_interval(&self) -> Duration {
-        STREAM_TICK_INTERVAL.min(self.epoch.parameters().min_round_interval() / 2)
-    }
-
     pub(super) fn advance_streams(&mut self, follower: &mut Follower, now: Duration) {
         if now < self.stream_clock.next_tick_at {
             return;
         }
-        self.stream_clock.next_tick_at = now + self.get_stream_tick_interval();
+        self.stream_clock.next_tick_at = now + get_tick_interval(&self.epoch);
         self.witness.reopen_windows(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
         if self.witness.needs_sync(self.stream_clock.next_tick_at, follower.log())
@@ -78,7 +71,7 @@ impl<Ticket> Proposer<Ticket> {
         }
         let tick = Tick {
             now,
-            interval: self.get_stream_tick_interval(),
+            interval: get_tick_interval(&self.epoch),
             round_duration: self.pacing.round_duration(),
             progress: get_progress(follower),
             has_block,

@@ -6,8 +6,10 @@
 
 use std::time::Duration;
 
-use proofledger_types::{Committee, ValidatorIndex};
+use proofledger_types::{Committee, Epoch, ValidatorIndex};
 
+/// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
+const MAX_TICK_INTERVAL: Duration = Duration::from_millis(20);
 /// The longest wait at the author, and again at the witness. It is above the usual round, so that a
 /// block normally comes first.
 pub(super) const MAX_DELAY: Duration = Duration::from_millis(150);
@@ -35,6 +37,23 @@ impl Default for Batching {
             delay_per_validator: Duration::from_micros(1500),
         }
     }
+}
+
+impl Batching {
+    fn get_max_delay(&self, committee: &Committee) -> Duration {
+        MAX_DELAY.min(self.delay_per_validator * committee.size() as u32)
+    }
+
+    /// Returns the least time between two reads of the sockets. A wake-up costs more than the
+    /// message that causes it, so a committee of 100 reads four times per tick.
+    pub(crate) fn get_input_interval(&self, epoch: &Epoch) -> Duration {
+        let scale = self.get_max_delay(epoch.committee()).div_duration_f64(MAX_DELAY);
+        get_tick_interval(epoch).mul_f64(scale / 4.0)
+    }
+}
+
+pub(crate) fn get_tick_interval(epoch: &Epoch) -> Duration {
+    MAX_TICK_INTERVAL.min(epoch.parameters().min_round_interval() / 2)
 }
 
 /// The waits that an author allows at one tick.
@@ -71,7 +90,7 @@ impl Plan {
         });
         Self {
             tick_interval,
-            max_delay: MAX_DELAY.min(batching.delay_per_validator * committee.size() as u32),
+            max_delay: batching.get_max_delay(committee),
             // Near witnesses need not hurry for a target that the quorum cannot meet.
             promise_time: (batching.receipt_target.saturating_sub(RECEIPT_MARGIN))
                 .max(quorum_time.unwrap_or_default()),
