@@ -42,6 +42,8 @@ pub struct Consensus {
     intake: Intake,
     pacemaker: Pacemaker,
     unsynced_proposal: Option<ResolvedBlock>,
+    /// The own floor, if it has risen since the last own block. It shares the next block's write.
+    unsent_floor: Option<Round>,
     rebroadcast_at: Duration,
 }
 
@@ -71,6 +73,7 @@ impl Consensus {
             intake: Intake::new(validator_count),
             pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
             unsynced_proposal: None,
+            unsent_floor: None,
             rebroadcast_at: now + REBROADCAST_INTERVAL,
         };
         consensus.handle_commits_synced(consensus.view.state.leader_round());
@@ -299,8 +302,10 @@ impl Consensus {
     /// decision, because a restart could replace it with a different block.
     pub fn handle_proposal_synced(&mut self, now: Duration) {
         let proposal = self.unsynced_proposal.take().expect("a proposal awaits its sync");
+        let floor = self.unsent_floor.take().map(Message::Floor);
         // The envelope has parent digests only if a peer is unlikely to derive them.
-        self.broadcast_messages(now, [Message::Block(proposal.envelope.to_unverified())]);
+        let block = Message::Block(proposal.envelope.to_unverified());
+        self.broadcast_messages(now, floor.into_iter().chain([block]));
         self.view.accept_proposal(now, proposal);
         self.advance(now);
     }
@@ -309,7 +314,7 @@ impl Consensus {
     pub fn handle_commits_synced(&mut self, leader_round: Round) {
         let floor = compute_announced_floor(&self.view.epoch, leader_round);
         if self.view.own_index.is_some_and(|own_index| self.view.record_floor(own_index, floor)) {
-            self.view.events.push_back(Event::Broadcast(Message::Floor(floor)));
+            self.unsent_floor = Some(floor);
         }
     }
 
