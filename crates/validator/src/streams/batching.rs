@@ -4,9 +4,10 @@
 //! peer in each round. So a message waits for that write, unless a receipt would miss its target.
 //! The plan follows the least round trips and no measured delay, so a delay causes no further writes.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
-use proofledger_types::{Committee, Epoch, ValidatorIndex};
+use proofledger_types::{Bitmap, Committee, Epoch, ValidatorIndex};
 
 /// Shorter ticks cost more syncs and messages, and do not lower the p99 of a receipt.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -17,8 +18,10 @@ pub(super) const MAX_DELAY: Duration = Duration::from_millis(150);
 pub(super) const MAX_WAITING_BYTES: usize = 16 << 10;
 /// The part of the receipt target that is left to syncs, jitter, verification and the client.
 const RECEIPT_MARGIN: Duration = Duration::from_millis(40);
-/// A witness that is up to this much farther than the nearest quorum is needed too, as a spare.
+/// A witness that is up to this much farther than the nearest quorum can be needed too.
 const SPARE_DISTANCE: Duration = Duration::from_millis(15);
+/// The share of stake that is needed, if it is near enough. The excess over a quorum covers those that are late.
+const NEEDED_PERCENT: u128 = 80;
 
 /// The local settings that trade the latency of receipts against CPU time.
 #[derive(Clone, Copy, Debug)]
@@ -57,13 +60,15 @@ pub(crate) fn get_tick_interval(epoch: &Epoch) -> Duration {
 }
 
 /// The waits that an author allows at one tick.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub(super) struct Plan {
     tick_interval: Duration,
     max_delay: Duration,
     /// The time from an admission to the arrival of the needed promises.
     promise_time: Duration,
-    /// The round trip of the farthest needed witness. Without a responsive quorum none is needed.
+    /// The witnesses that are hurried. Without a responsive quorum there are none.
+    needed: Bitmap,
+    /// The round trip of the farthest of them.
     needed_round_trip: Option<Duration>,
 }
 
@@ -84,18 +89,32 @@ impl Plan {
         mut round_trips: Vec<(Duration, ValidatorIndex)>,
     ) -> Self {
         let quorum_time = committee.find_threshold(&mut round_trips, Committee::is_quorum);
-        let needed_round_trip = quorum_time.and_then(|quorum_time| {
-            let round_trips = round_trips.iter().map(|&(round_trip, _)| round_trip);
-            round_trips.filter(|&round_trip| round_trip <= quorum_time + SPARE_DISTANCE).max()
+        // Near witnesses need not hurry for a target that the quorum cannot meet.
+        let promise_time = (batching.receipt_target.saturating_sub(RECEIPT_MARGIN))
+            .max(quorum_time.unwrap_or_default());
+        round_trips.retain(|&(time, _)| quorum_time.is_some_and(|it| time <= it + SPARE_DISTANCE));
+        let get_stake = |witness| u128::from(committee.get_stake(witness).0);
+        // A witness costs one write per slack, so this is the stake that each write gains.
+        round_trips.sort_by_cached_key(|&(round_trip, witness)| {
+            let slack = promise_time.saturating_sub(round_trip).max(tick_interval);
+            Reverse(get_stake(witness) * slack.as_millis())
         });
-        Self {
-            tick_interval,
-            max_delay: batching.get_max_delay(committee),
-            // Near witnesses need not hurry for a target that the quorum cannot meet.
-            promise_time: (batching.receipt_target.saturating_sub(RECEIPT_MARGIN))
-                .max(quorum_time.unwrap_or_default()),
-            needed_round_trip,
+        let (mut needed, mut needed_round_trip) = (Bitmap::new(committee.size()), None);
+        let mut missing_stake =
+            (u128::from(committee.total_stake().0) * NEEDED_PERCENT).div_ceil(100);
+        for (round_trip, witness) in round_trips {
+            if missing_stake > 0 {
+                missing_stake = missing_stake.saturating_sub(get_stake(witness));
+                needed.insert(witness.to_usize());
+                needed_round_trip = needed_round_trip.max(Some(round_trip));
+            }
         }
+        let max_delay = batching.get_max_delay(committee);
+        Self { tick_interval, max_delay, promise_time, needed, needed_round_trip }
+    }
+
+    pub fn is_needed(&self, witness: ValidatorIndex) -> bool {
+        self.needed.contains(witness.to_usize())
     }
 
     /// Returns whether the tick at `now` is the last one before `deadline`.
@@ -104,14 +123,13 @@ impl Plan {
     }
 
     /// Returns the deadlines for what was admitted at `admitted_at`. `round_trip` is that of the
-    /// witness, or `None` if no promise is expected of it.
+    /// witness, or `None` if its promise is not needed.
     pub fn compute_deadlines(
         &self,
         admitted_at: Duration,
         round_trip: Option<Duration>,
     ) -> Deadlines {
-        let needed = round_trip.filter(|&time| Some(time) <= self.needed_round_trip);
-        let slack = needed.map_or(2 * MAX_DELAY, |time| self.promise_time.saturating_sub(time));
+        let slack = round_trip.map_or(2 * MAX_DELAY, |time| self.promise_time.saturating_sub(time));
         // The witness needs one tick.
         let author_delay = slack.saturating_sub(self.tick_interval).min(self.max_delay);
         Deadlines { write_at: admitted_at + author_delay, answer_at: admitted_at + slack }
@@ -159,14 +177,32 @@ mod tests {
             (&[0, 13, 91, 233], 300, 233, [7, 20]),
             (&[0, 13, 91], 300, 91, [150, 150]),
             (&tokyo, 300, 143, [97, 20]),
-            (&tokyo, 300, 243, [0, 10]),
+            (&tokyo, 300, 233, [7, 20]),
+            (&tokyo, 300, 243, [150, 150]),
+            (&[0, 143, 164, 243], 300, 243, [0, 10]),
         ] {
             let plan = build_plan(round_trips_ms, target_ms);
-            let round_trip = Some(Duration::from_millis(round_trip_ms));
+            let index = round_trips_ms.iter().position(|&each| each == round_trip_ms).unwrap();
+            let is_needed = plan.is_needed(ValidatorIndex(index as u16));
+            let round_trip = is_needed.then_some(Duration::from_millis(round_trip_ms));
             let Deadlines { write_at, answer_at } =
                 plan.compute_deadlines(Duration::ZERO, round_trip);
             let answer_ms = plan.compute_answer_delay_ms(write_at, answer_at);
             assert_eq!([write_at.as_millis() as u16, answer_ms], expected_ms, "{case:?}");
         }
+    }
+
+    #[test]
+    fn of_the_distant_witnesses_only_the_largest_are_hurried() {
+        let stakes = (1..=100).map(|rank| Stake((1e6 * f64::from(rank).powf(-0.7)) as u64));
+        let committee = Committee::new(stakes.collect());
+        let round_trips = [233, 243, 164, 143, 0].repeat(20).into_iter().map(Duration::from_millis);
+        let round_trips = round_trips.zip((0..).map(ValidatorIndex)).collect();
+        let plan = Plan::new(Batching::default(), &committee, MAX_TICK_INTERVAL, round_trips);
+        let needed = committee.iter_validators().filter(|&witness| plan.is_needed(witness));
+        let stake: Stake = needed.clone().map(|witness| committee.get_stake(witness)).sum();
+        assert!(5 * stake.0 >= 4 * committee.total_stake().0);
+        let distant = Vec::from_iter(needed.map(|witness| witness.0).filter(|index| index % 5 < 2));
+        assert_eq!(distant, [0, 1, 5, 6, 10, 11, 15, 20]);
     }
 }

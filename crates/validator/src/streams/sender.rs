@@ -469,7 +469,8 @@ impl Sender {
     fn queue_fragments(&mut self, now: Duration) {
         for (&index, peer) in &mut self.peers {
             for (&sequence, own) in self.fragments.range_mut(peer.next_sequence..) {
-                if !peer.try_queue(now, &self.plan, (sequence, &own.fragment), own.admitted_at) {
+                let numbered = (sequence, &own.fragment);
+                if !peer.try_queue(now, (&self.plan, index), numbered, own.admitted_at) {
                     break;
                 }
                 if let Some(recipients) = &mut own.recipients {

@@ -54,6 +54,8 @@ pub(super) struct Window {
     transmissions: VecDeque<Transmission>,
     queue_delay: StandingDelay,
     round_trips: VecDeque<Duration>,
+    /// The least of them.
+    round_trip: Option<Duration>,
     ping_sent_at: Option<Duration>,
     next_ping_at: Duration,
 }
@@ -68,13 +70,14 @@ impl Window {
             transmissions: VecDeque::new(),
             queue_delay: StandingDelay::default(),
             round_trips: VecDeque::new(),
+            round_trip: None,
             ping_sent_at: None,
             next_ping_at: Duration::ZERO,
         }
     }
 
     pub fn get_round_trip(&self) -> Option<Duration> {
-        self.round_trips.iter().min().copied()
+        self.round_trip
     }
 
     /// Returns the bytes that fit in both windows.
@@ -184,6 +187,7 @@ impl Window {
             self.round_trips.pop_front();
         }
         self.round_trips.push_back(now - sent_at);
+        self.round_trip = self.round_trips.iter().min().copied();
         if self.round_trips.len() == 1 {
             self.congestion_window_bytes =
                 self.congestion_window_bytes.max(self.get_initial_bytes());

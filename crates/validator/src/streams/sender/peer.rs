@@ -49,13 +49,14 @@ impl Peer {
     pub fn try_queue(
         &mut self,
         now: Duration,
-        plan: &Plan,
+        (plan, index): (&Plan, ValidatorIndex),
         (sequence, fragment): (u64, &Arc<Fragment>),
         admitted_at: Duration,
     ) -> bool {
         let byte_count = fragment.reference().byte_count;
         let Some(offset) = self.window.try_send(now, sequence, byte_count) else { return false };
-        let round_trip = self.get_promise_round_trip(now).filter(|_| asks_for_promise(fragment));
+        let is_needed = plan.is_needed(index) && asks_for_promise(fragment);
+        let round_trip = self.window.get_round_trip().filter(|_| is_needed);
         // A wait would cost throughput if it used up the window.
         let deadlines = match self.window.is_nearly_full() {
             true => Deadlines { write_at: now, answer_at: now },
