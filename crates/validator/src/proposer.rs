@@ -32,8 +32,8 @@ use crate::outage_detector::OutageDetector;
 use crate::recovery::Recovery;
 use crate::streams::{Attestations, EvaluatedPayload, Sender, Witness};
 use crate::{
-    Admission, Batch, BatchOutcome, Batching, Config, DiskState, Evaluator, EvaluatorReport,
-    FatalError, Store,
+    Admission, Batch, BatchOutcome, Config, DiskState, Evaluator, EvaluatorReport, FatalError,
+    Store,
 };
 use lag::{LagDetector, LagSample};
 use pacing::Pacing;
@@ -165,8 +165,8 @@ impl<Ticket> Proposer<Ticket> {
         self.epoch.index()
     }
 
-    pub fn batching(&self) -> Batching {
-        self.config.batching
+    pub fn get_input_interval(&self) -> Duration {
+        self.sender.get_input_interval()
     }
 
     pub fn admission(&self) -> &Admission {

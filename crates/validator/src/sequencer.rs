@@ -290,8 +290,7 @@ impl<Ticket> Sequencer<Ticket> {
 
     /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
     pub fn get_input_interval(&self) -> Duration {
-        let batching = self.proposer.as_ref().map(Proposer::batching).unwrap_or_default();
-        batching.get_input_interval(self.epoch())
+        self.proposer.as_ref().map(Proposer::get_input_interval).unwrap_or_default()
     }
 
     /// Returns whether consensus messages are being dropped.

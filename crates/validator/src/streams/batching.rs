@@ -42,19 +42,6 @@ impl Default for Batching {
     }
 }
 
-impl Batching {
-    fn get_max_delay(&self, committee: &Committee) -> Duration {
-        MAX_DELAY.min(self.delay_per_validator * committee.size() as u32)
-    }
-
-    /// Returns the least time between two reads of the sockets. A wake-up costs more than the
-    /// message that causes it, so a committee of 100 reads four times per tick.
-    pub(crate) fn get_input_interval(&self, epoch: &Epoch) -> Duration {
-        let scale = self.get_max_delay(epoch.committee()).div_duration_f64(MAX_DELAY);
-        get_tick_interval(epoch).mul_f64(scale / 4.0)
-    }
-}
-
 pub(crate) fn get_tick_interval(epoch: &Epoch) -> Duration {
     MAX_TICK_INTERVAL.min(epoch.parameters().min_round_interval() / 2)
 }
@@ -109,8 +96,16 @@ impl Plan {
                 needed_round_trip = needed_round_trip.max(Some(round_trip));
             }
         }
-        let max_delay = batching.get_max_delay(committee);
+        let max_delay = MAX_DELAY.min(batching.delay_per_validator * committee.size() as u32);
         Self { tick_interval, max_delay, promise_time, needed, needed_round_trip }
+    }
+
+    /// Returns the least time between two reads of the sockets, because a wake-up costs more than the
+    /// message that causes it. An author whose receipts have little slack reads twice as often.
+    pub fn get_input_interval(&self) -> Duration {
+        let slack = self.promise_time.saturating_sub(self.needed_round_trip.unwrap_or_default());
+        let interval = (slack / 4).clamp(self.tick_interval / 4, self.tick_interval / 2);
+        interval.mul_f64(self.max_delay.div_duration_f64(MAX_DELAY))
     }
 
     pub fn is_needed(&self, witness: ValidatorIndex) -> bool {
@@ -204,5 +199,15 @@ mod tests {
         assert!(5 * stake.0 >= 4 * committee.total_stake().0);
         let distant = Vec::from_iter(needed.map(|witness| witness.0).filter(|index| index % 5 < 2));
         assert_eq!(distant, [0, 1, 5, 6, 10, 11, 15, 20]);
+    }
+
+    #[test]
+    fn input_interval_follows_the_slack_and_the_size_of_the_committee() {
+        let (frankfurt, tokyo) = ([0, 13, 91, 123, 233], [0, 143, 164, 243]);
+        let plans = [build_plan(&frankfurt, 300), build_plan(&tokyo, 300), build_plan(&tokyo, 350)];
+        assert_eq!(plans.map(|plan| plan.get_input_interval().as_millis()), [10, 5, 10]);
+        let committee = Committee::new(vec![Stake(1); 4]);
+        let plan = Plan::new(Batching::default(), &committee, MAX_TICK_INTERVAL, Vec::new());
+        assert_eq!(plan.get_input_interval(), Duration::from_micros(400));
     }
 }

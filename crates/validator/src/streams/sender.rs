@@ -138,6 +138,10 @@ impl Sender {
         self.fragments.values().any(|own| own.is_stalled(self.evaluated_round))
     }
 
+    pub fn get_input_interval(&self) -> Duration {
+        self.plan.get_input_interval()
+    }
+
     /// Returns how long own fragments have recently waited for a quorum of promises.
     pub fn get_promise_delay(&self, now: Duration) -> QueueDelay {
         QueueDelay::from_duration(self.receipt_timer.get_delay(now))
