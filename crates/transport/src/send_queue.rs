@@ -16,6 +16,9 @@ const FRAME_OVERHEAD_BYTES: usize = 160;
 const RETAINED_FRAME_COUNT: usize = 64;
 /// A chunk with its header fills one TLS record.
 const CHUNK_BYTES: usize = (16 << 10) - HEADER_BYTES;
+/// Queued fragments of up to this size are no backlog, and share one write. Their congestion window
+/// limits how long they delay what follows.
+const MAX_WHOLE_FRAGMENT_BYTES: usize = 64 << 10;
 /// The most urgent bytes in one write.
 const MAX_URGENT_BYTES: usize = 64 << 10;
 
@@ -93,8 +96,8 @@ impl SendQueue {
         Ok(())
     }
 
-    /// Replaces `batch` with the bytes of the next write: urgent frames, and then about one chunk
-    /// of bulk frames. Nothing can overtake the bytes of a batch.
+    /// Replaces `batch` with the bytes of the next write: urgent frames, and then a few fragments
+    /// or about one chunk of bulk frames. Nothing can overtake the bytes of a batch.
     pub fn take_batch(&mut self, batch: &mut Vec<u8>) {
         batch.clear();
         let urgent = &mut self.queues[Priority::Urgent as usize];
@@ -105,7 +108,10 @@ impl SendQueue {
             batch.extend_from_slice(bytes);
             urgent.consume_bytes(bytes.len(), &mut self.keys);
         }
-        let end = batch.len() + CHUNK_BYTES;
+        let [_, fragments, responses] = &self.queues;
+        let has_backlog =
+            !responses.frames.is_empty() || fragments.byte_count > MAX_WHOLE_FRAGMENT_BYTES;
+        let end = if has_backlog { batch.len() + CHUNK_BYTES } else { usize::MAX };
         while batch.len() < end && (self.append_chunk(batch) || self.append_chunk(batch)) {}
     }
 
@@ -119,5 +125,21 @@ impl SendQueue {
         batch.extend_from_slice(chunk);
         queue.consume_bytes(chunk.len(), &mut self.keys);
         true
+    }
+}
+
+#[test]
+fn fragments_share_one_write_unless_they_are_a_backlog() {
+    for (priority, frame_count, expected_write_count) in
+        [(Priority::Fragment, 3, 1), (Priority::Fragment, 6, 3), (Priority::Response, 3, 3)]
+    {
+        let (mut queue, mut batch, mut write_count) = (SendQueue::default(), Vec::new(), 0);
+        let frame = Frame::new(&[0; CHUNK_BYTES - HEADER_BYTES]).with_priority(priority);
+        (0..frame_count).for_each(|_| queue.push_frame(frame.clone()).unwrap());
+        while !queue.is_empty() {
+            queue.take_batch(&mut batch);
+            write_count += 1;
+        }
+        assert_eq!(write_count, expected_write_count, "{frame_count} frames of {priority:?}");
     }
 }
