@@ -219,14 +219,14 @@ fn pause_that_begins_before_the_load_may_last_for_its_hold() {
 }
 
 #[test]
-fn pause_postpones_by_its_rounds_and_the_drain_within_its_limit() {
+fn pause_postpones_by_its_rounds_its_hold_and_the_drain_within_its_limit() {
     let build_run = |last_proof_round, workload| {
         let run = Run { unproved_counts: vec![(last_proof_round, 0)], workload, ..Run::default() };
         run.with_saturation(500, 700)
     };
-    build_run(400, "").assert_max_postponement(100 + 600 / 4);
+    build_run(400, "").assert_max_postponement(290);
     build_run(400, "").with_saturation(590, 600).assert_max_postponement(100);
-    build_run(704, "").assert_max_postponement(100 + 600 / 4);
+    build_run(704, "").assert_max_postponement(340);
     build_run(904, "").assert_max_postponement(304 + 96);
     build_run(704, "protocol.max_pause_rounds = 150").assert_max_postponement(150);
     build_run(400, "").with_saturation(0, 20_000).assert_max_postponement(32 * 300);

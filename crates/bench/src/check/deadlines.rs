@@ -289,7 +289,9 @@ fn compute_latest_deadline(
         // Once a pause has moved the deadline, every proof can extend it.
         let drained = drain_end_round
             .clamp(announced, announced + period_rounds + HOLD_ROUNDS + paused_rounds);
-        let last_cause_round = drain_end_round.max(pause.last + period_rounds.div_ceil(4));
+        // The hold of a short request outlasts its pause.
+        let hold_end_round = pause.last + HOLD_ROUNDS;
+        let last_cause_round = drain_end_round.max(hold_end_round + period_rounds.div_ceil(4));
         return (drained + paused_rounds).min(last_cause_round).clamp(announced, limit);
     }
     let near_round = (open.first + period_rounds).saturating_sub(DELAY_MARGIN_ROUNDS);

@@ -54,8 +54,10 @@ fn idle_validator_limits_challenges_until_the_pause_has_ended() {
 
     let network = Network::with_slot_count(&[2, 1, 1, 1].map(Stake), 20_000);
     let mut cluster = start_with_backlog(&network);
+    // A saturation earns a hold of its own length.
     let withheld =
-        withhold_acknowledgements(&mut cluster, |it| get_congestion(it) == Congestion::Saturated);
+        withhold_acknowledgements(&mut cluster, |it| it.get_ledger_status().saturated_rounds > 60);
+    assert_eq!(get_congestion(&cluster), Congestion::Saturated);
     assert_eq!(cluster.validators[1].sequencer.get_status().queue_delay, QueueDelay(0));
 
     cluster.packets.extend(withheld);
