@@ -159,12 +159,14 @@ class Providers:
             self._enqueue_evidence(provider, Pending(response, attempt, submission))
 
     async def follow_challenges(self, group: list[int]) -> None:
-        """Resumes the stream at another validator every 5 s."""
+        """Resumes one of the two streams at another validator every 5 s."""
         cursor = 0
         while True:
             client = self._monitor.choose_client()
+            streams = [client.stream_challenges, client.stream_openings]
+            stream = self._monitor.random.choice(streams)
             async with self._monitor.guard_request(client, 5):
-                async for terms in client.stream_challenges(group, cursor):
+                async for terms in stream(group, cursor):
                     sequence = terms.get_sequence()
                     if (
                         sequence is None

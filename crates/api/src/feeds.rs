@@ -9,11 +9,14 @@ use std::sync::atomic::AtomicU64;
 
 use parking_lot::{Mutex, RwLock};
 use proofledger_types::api::ChallengeInfo;
-use proofledger_types::{EquivocationEvidence, ValidatorId};
-use proofledger_validator::CertifiedView;
+use proofledger_types::{Digest, EquivocationEvidence, ValidatorId};
+use proofledger_validator::{CertifiedView, EndorsedOpenings};
 use tokio::sync::watch;
 
 use crate::subscriptions::Subscriptions;
+
+/// About 6 s of commits, so that a session that changes its validator can still verify its backlog.
+const MAX_ENDORSED_BATCHES: usize = 64;
 
 /// Threads of the node that make no progress.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -26,7 +29,9 @@ pub struct Stall {
 #[derive(Default)]
 pub struct Feeds {
     pub(crate) subscriptions: Arc<Subscriptions>,
-    certified_view: Mutex<Option<Arc<CertifiedView>>>,
+    certified_view: watch::Sender<Option<Arc<CertifiedView>>>,
+    /// By `first_sequence`.
+    endorsed_batches: Mutex<BTreeMap<u64, Arc<EndorsedOpenings>>>,
     history_changes: watch::Sender<()>,
     stall: RwLock<Option<Arc<Stall>>>,
     /// The latest result of `Chain::compute_committee_tag`.
@@ -41,9 +46,18 @@ impl Feeds {
         self.subscriptions.mark_changed(challenges.iter().map(|challenge| challenge.provider));
     }
 
+    /// Lets the streams of the providers of `openings` prove them.
+    pub fn publish_endorsed(&self, openings: Arc<EndorsedOpenings>) {
+        let mut batches = self.endorsed_batches.lock();
+        batches.insert(openings.endorsed.batch.first_sequence, openings.clone());
+        let _oldest = (batches.len() > MAX_ENDORSED_BATCHES).then(|| batches.pop_first());
+        drop(batches);
+        self.subscriptions.mark_changed(openings.providers.iter().copied());
+    }
+
     /// Replaces the view from which certified statuses are served.
     pub fn publish_certified_view(&self, view: Arc<CertifiedView>) {
-        let previous_view = self.certified_view.lock().replace(view);
+        let previous_view = self.certified_view.send_replace(Some(view));
         // Freeing a tree takes long enough to keep it outside the lock.
         drop(previous_view);
     }
@@ -65,7 +79,21 @@ impl Feeds {
     }
 
     pub(crate) fn get_certified_view(&self) -> Option<Arc<CertifiedView>> {
-        self.certified_view.lock().clone()
+        self.certified_view.borrow().clone()
+    }
+
+    pub(crate) fn watch_certified_view(&self) -> watch::Receiver<Option<Arc<CertifiedView>>> {
+        self.certified_view.subscribe()
+    }
+
+    /// Returns the endorsed batch with the opening `sequence`, and the path of that opening.
+    pub(crate) fn find_endorsed(
+        &self,
+        sequence: u64,
+    ) -> Option<(Arc<EndorsedOpenings>, Vec<Digest>)> {
+        let openings = self.endorsed_batches.lock().range(..=sequence).next_back()?.1.clone();
+        let path = openings.find_path(sequence)?;
+        Some((openings, path))
     }
 
     pub(crate) fn get_stall(&self) -> Option<Arc<Stall>> {

@@ -75,8 +75,6 @@ pub(crate) struct Measurements {
     /// After the start and after each undo, the time until every session had a newer status.
     pub status_wait_seconds: Vec<f64>,
     pub confirmation: LatencyHistogram,
-    /// The receipt latency, if an upheld provisional confirmation replaces a missing honest receipt.
-    pub covering_receipt: LatencyHistogram,
     pub challenge: LatencyHistogram,
     pub commit: LatencyHistogram,
     pub generator_lag: LatencyHistogram,
@@ -99,7 +97,6 @@ impl Measurements {
             *longest = seconds.max(*longest);
         }
         self.confirmation.merge(&other.confirmation);
-        self.covering_receipt.merge(&other.covering_receipt);
         self.challenge.merge(&other.challenge);
         self.commit.merge(&other.commit);
         self.generator_lag.merge(&other.generator_lag);

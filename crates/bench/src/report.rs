@@ -73,7 +73,6 @@ pub struct LoadFigures {
     pub recovery_seconds_max: f64,
     pub status_wait_seconds: Vec<f64>,
     pub confirmation_latency_ms: LatencySummary,
-    pub covering_receipt_latency_ms: LatencySummary,
     pub challenge_latency_ms: LatencySummary,
     pub commit_latency_ms: LatencySummary,
     pub rounds_per_second: f64,
@@ -194,7 +193,6 @@ fn summarize_load(scenario: &Scenario, measurements: &Measurements) -> LoadFigur
             .map(|&seconds| compute_ratio(seconds, 1.0))
             .collect(),
         confirmation_latency_ms: summarize_latency(&measurements.confirmation),
-        covering_receipt_latency_ms: summarize_latency(&measurements.covering_receipt),
         challenge_latency_ms: summarize_latency(&measurements.challenge),
         commit_latency_ms: summarize_latency(&measurements.commit),
         rounds_per_second: compute_ratio(round_count as f64, timeline.end_seconds),

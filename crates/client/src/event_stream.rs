@@ -13,11 +13,12 @@ use tokio_util::codec::{FramedRead, LinesCodec, LinesCodecError};
 use tokio_util::io::StreamReader;
 
 use crate::local_delay::await_answer;
-use crate::policy::Backoff;
+use crate::policy::{Backoff, OpeningVerifier, StreamedOpening};
 use crate::queries::join_providers;
 use crate::{Client, ClientError};
 
-const MAX_LINE_BYTES: usize = 16 << 10;
+/// It holds the endorsements of the largest committee.
+const MAX_LINE_BYTES: usize = 64 << 10;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(4);
 /// A stream without a line, even a comment, for this many times `request_timeout` has failed.
@@ -57,12 +58,20 @@ impl Connection {
     }
 }
 
-/// Events in ascending order of their identifiers. Each is one validator's claim.
+/// Decodes and verifies the data of one event.
+type EventParser<T> = Box<dyn FnMut(&str) -> Result<T, String> + Send + Sync>;
+
+fn parse_json<T: DeserializeOwned>(data: &str) -> Result<T, String> {
+    serde_json::from_str(data).map_err(|error| error.to_string())
+}
+
+/// Events in ascending order of their identifiers, from one validator at a time.
 pub struct EventStream<T> {
     client: Client,
     /// Ends with `?` or `&`.
     path_prefix: String,
     cursor: u64,
+    parse_event: EventParser<T>,
     get_identifier: fn(&T) -> u64,
     /// Identifiers are consecutive, so a gap shows that the validator omitted an event.
     is_dense: bool,
@@ -73,7 +82,7 @@ pub struct EventStream<T> {
 
 impl Client {
     /// Streams the open and new openings of up to 1,024 `providers`, from `sequence` number `cursor`.
-    /// Each event is the first challenge of an opening that has its seed.
+    /// Each event is the first challenge of an opening that has its seed, and is one validator's claim.
     pub fn stream_challenges(
         &self,
         providers: &[ProviderId],
@@ -81,20 +90,42 @@ impl Client {
     ) -> EventStream<ChallengeInfo> {
         let path_prefix = format!("/v1/challenges/stream?providers={}&", join_providers(providers));
         let get_sequence = |info: &ChallengeInfo| info.terms.get_opening().sequence.unwrap_or(0);
-        EventStream::new(self, path_prefix, cursor, get_sequence, false)
+        EventStream::new(self, path_prefix, cursor, Box::new(parse_json), get_sequence, false)
+    }
+
+    /// Streams the same openings about two rounds later, and verifies their endorsements.
+    pub fn stream_openings(
+        &self,
+        providers: &[ProviderId],
+        cursor: u64,
+    ) -> EventStream<StreamedOpening> {
+        let path_prefix = format!("/v1/openings/stream?providers={}&", join_providers(providers));
+        let (chain, mut verifier) = (self.shared.chain.clone(), OpeningVerifier::default());
+        let parse =
+            move |data: &str| verifier.verify_event(chain.latest_epoch(), parse_json(data)?);
+        let get_sequence = |streamed: &StreamedOpening| streamed.opening.get_sequence();
+        EventStream::new(self, path_prefix, cursor, Box::new(parse), get_sequence, false)
     }
 
     /// Streams every slash from `sequence` number `cursor`, without gaps or repetitions.
     pub fn stream_slashes(&self, cursor: u64) -> EventStream<Slash> {
-        EventStream::new(self, "/v1/slashes/stream?".into(), cursor, |slash| slash.sequence, true)
+        EventStream::new(
+            self,
+            "/v1/slashes/stream?".into(),
+            cursor,
+            Box::new(parse_json),
+            |slash: &Slash| slash.sequence,
+            true,
+        )
     }
 }
 
-impl<T: DeserializeOwned> EventStream<T> {
+impl<T> EventStream<T> {
     fn new(
         client: &Client,
         path_prefix: String,
         cursor: u64,
+        parse_event: EventParser<T>,
         get_identifier: fn(&T) -> u64,
         is_dense: bool,
     ) -> Self {
@@ -105,6 +136,7 @@ impl<T: DeserializeOwned> EventStream<T> {
             client,
             path_prefix,
             cursor,
+            parse_event,
             get_identifier,
             is_dense,
             connection,
@@ -142,7 +174,7 @@ impl<T: DeserializeOwned> EventStream<T> {
     }
 
     fn accept_event(&mut self, data: &str) -> Result<T, String> {
-        let event = serde_json::from_str(data).map_err(|error| error.to_string())?;
+        let event = (self.parse_event)(data)?;
         let identifier = (self.get_identifier)(&event);
         if identifier < self.cursor || self.is_dense && identifier > self.cursor {
             return Err(format!("event {identifier} at cursor {}", self.cursor));

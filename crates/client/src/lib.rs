@@ -62,7 +62,9 @@ pub use event_stream::EventStream;
 pub use foreign_text::escape_foreign_text;
 pub use health::ValidatorFailure;
 pub use pager::Pager;
-pub use policy::{Backoff, OfferState, PendingOffer, SessionEvent, SessionProgress};
+pub use policy::{
+    Backoff, OfferState, PendingOffer, SessionEvent, SessionProgress, StreamedOpening,
+};
 pub use proofledger_resolver::NameService;
 pub use record_queries::{CertifiedEntries, ServedEntry};
 pub use retrieval::{

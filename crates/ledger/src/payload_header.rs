@@ -2,9 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    BlsSecretKey, BlsSignature, Certificate, Epoch, Limits, MAX_VALIDATORS, ProtocolConfig,
-    ProtocolVersion, Round, ValidatorId, Vote, encode, hash_reveal, sign_reveal,
+    BlsSecretKey, BlsSignature, Certificate, Endorsement, Epoch, Limits, MAX_BLOCK_ENDORSEMENTS,
+    MAX_VALIDATORS, ProtocolConfig, ProtocolVersion, Round, ValidatorId, Vote, encode, hash_reveal,
+    sign_reveal,
 };
+
+/// Precedes the endorsements of a header that has any. It is no valid count of votes.
+const ENDORSEMENTS_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// What a validator adds to its block on its own behalf.
 ///
@@ -24,6 +28,9 @@ pub struct PayloadHeader {
     pub pause_request: PauseRequest,
     /// The candidates of the pending proposal that have recently shown the author that they are current.
     pub ready_candidates: Vec<ValidatorId>,
+    /// For the commits that the author has evaluated since its last block. The ledger ignores them.
+    #[borsh(skip)]
+    pub endorsements: Vec<Endorsement>,
 }
 
 /// Whether a block's author asks that deadlines stop, and why.
@@ -52,11 +59,19 @@ impl PayloadHeader {
 
     /// Returns the encoding in the protocol version of `config`.
     pub fn encode(&self, config: &ProtocolConfig) -> Vec<u8> {
-        if config.has_header_fields {
+        if !config.has_header_fields {
+            encode(&(&self.votes, &self.certificate))
+        } else if self.endorsements.is_empty() {
             encode(self)
         } else {
-            encode(&(&self.votes, &self.certificate))
+            encode(&(ENDORSEMENTS_MARKER, &self.endorsements, self))
         }
+    }
+
+    /// Returns how many endorsements a header without any can gain within `free_bytes`.
+    pub fn count_fitting_endorsements(free_bytes: usize) -> usize {
+        let prefix_bytes = ENDORSEMENTS_MARKER.len() + size_of::<u32>();
+        free_bytes.saturating_sub(prefix_bytes) / size_of::<Endorsement>()
     }
 
     /// Announces `max_version` if it is later than the active version.
@@ -111,18 +126,39 @@ impl PayloadHeader {
 }
 
 /// Returns the header and the rest of `payload`, or `None` if the header is malformed or has more
-/// than `block_votes` votes or [`MAX_VALIDATORS`] candidates.
+/// than `block_votes` votes, [`MAX_VALIDATORS`] candidates or [`MAX_BLOCK_ENDORSEMENTS`] endorsements.
 pub fn split_payload<'a>(
     mut payload: &'a [u8],
     config: &ProtocolConfig,
 ) -> Option<(PayloadHeader, &'a [u8])> {
     let header = if config.has_header_fields {
-        PayloadHeader::deserialize(&mut payload).ok()?
+        let mut endorsements = Vec::new();
+        if let Some(rest) = payload.strip_prefix(&ENDORSEMENTS_MARKER) {
+            payload = rest;
+            endorsements = Vec::deserialize(&mut payload).ok().filter(|list| !list.is_empty())?;
+        }
+        PayloadHeader { endorsements, ..PayloadHeader::deserialize(&mut payload).ok()? }
     } else {
         let (votes, certificate) = BorshDeserialize::deserialize(&mut payload).ok()?;
         PayloadHeader { votes, certificate, ..PayloadHeader::default() }
     };
     (header.votes.len() <= config.limits.block_votes
-        && header.ready_candidates.len() <= MAX_VALIDATORS)
+        && header.ready_candidates.len() <= MAX_VALIDATORS
+        && header.endorsements.len() <= MAX_BLOCK_ENDORSEMENTS)
         .then_some((header, payload))
+}
+
+#[test]
+fn header_holds_a_limited_number_of_endorsements() {
+    let config = ProtocolConfig::default();
+    let endorsement =
+        Endorsement { first_sequence: 7, signature: proofledger_types::Signature([1; 64]) };
+    let empty_bytes = PayloadHeader::default().encode(&config).len();
+    for count in [0, 1, MAX_BLOCK_ENDORSEMENTS, MAX_BLOCK_ENDORSEMENTS + 1] {
+        let header = PayloadHeader { endorsements: vec![endorsement; count], ..Default::default() };
+        let payload = header.encode(&config);
+        assert_eq!(PayloadHeader::count_fitting_endorsements(payload.len() - empty_bytes), count);
+        let expected = (count <= MAX_BLOCK_ENDORSEMENTS).then_some((header, [].as_slice()));
+        assert_eq!(split_payload(&payload, &config), expected);
+    }
 }

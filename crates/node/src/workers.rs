@@ -76,6 +76,7 @@ impl RoutedEffects {
                 self.archive_commands.push(command)
             }
             EvaluatorEffect::PublishChallenges(challenges) => feeds.publish_challenges(&challenges),
+            EvaluatorEffect::PublishEndorsed(openings) => feeds.publish_endorsed(openings),
             EvaluatorEffect::PublishView(view) => feeds.publish_certified_view(view),
             EvaluatorEffect::ResetStreams => feeds.reset_streams(),
         }

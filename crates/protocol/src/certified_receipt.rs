@@ -5,8 +5,7 @@ use macro_rules_attribute::apply;
 use crate::merkle::{compute_root, hash_leaf};
 use crate::{
     Bitmap, Chain, ChainIdentity, Digest, Domain, Epoch, FragmentHeader, KeyIndex, MAX_VALIDATORS,
-    OrderedSubmission, Signature, SignedMessage, SigningKey, Submission, ValidatorIndex,
-    VerificationError,
+    OrderedSubmission, Signature, SigningKey, Submission, ValidatorIndex, VerificationError,
 };
 
 /// Shows that a submission of the request is in the fragment.
@@ -162,12 +161,6 @@ impl Epoch {
         digest: &Digest,
         promises: impl IntoIterator<Item = (ValidatorIndex, Signature)>,
     ) -> bool {
-        let build_message = |(signer, signature)| SignedMessage {
-            public_key: self.get_member(signer).entry.public_key,
-            message: &digest.0,
-            signature,
-        };
-        let batch: Vec<_> = promises.into_iter().map(build_message).collect();
-        self.identity().verify_signatures(Domain::Promise, &batch)
+        self.verify_member_signatures(Domain::Promise, digest, promises)
     }
 }

@@ -410,6 +410,8 @@ pub enum VerificationError {
     InvalidPromises(Digest),
     #[error("the certified receipt does not show the submission in fragment {0}")]
     InvalidSubmissionPath(Digest),
+    #[error("the batch with first_sequence {0} lacks valid endorsements of more than 1/3 of stake")]
+    InvalidEndorsements(u64),
 }
 
 impl Certificate {
@@ -461,6 +463,18 @@ impl Epoch {
         &self,
         signers: &Bitmap,
     ) -> Result<Vec<ValidatorIndex>, VerificationError> {
+        let (committee, (signers, signed)) = (self.committee(), self.list_signers(signers)?);
+        if !committee.is_quorum(signed) {
+            return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
+        }
+        Ok(signers)
+    }
+
+    /// Returns the validators in the bitmap `signers`, and their stake.
+    pub(crate) fn list_signers(
+        &self,
+        signers: &Bitmap,
+    ) -> Result<(Vec<ValidatorIndex>, Stake), VerificationError> {
         let committee = self.committee();
         let (expected, actual) = (committee.size().div_ceil(8), signers.0.len());
         if expected != actual {
@@ -472,10 +486,7 @@ impl Epoch {
             return Err(VerificationError::UnknownValidator(unknown));
         }
         let signed = signers.iter().map(|&signer| committee.get_stake(signer)).sum();
-        if !committee.is_quorum(signed) {
-            return Err(VerificationError::NoQuorum { signed, total: committee.total_stake() });
-        }
-        Ok(signers)
+        Ok((signers, signed))
     }
 
     /// Checks that a quorum of this epoch signed `certificate`.
@@ -509,7 +520,7 @@ impl Epoch {
     }
 
     /// Checks the incarnation and the committee of `identity`, which has this epoch's index.
-    pub(crate) fn check_identity(&self, identity: &EpochIdentity) -> Result<(), VerificationError> {
+    pub fn check_identity(&self, identity: &EpochIdentity) -> Result<(), VerificationError> {
         let (expected, actual) =
             (self.epoch_identity().get_incarnation(), identity.get_incarnation());
         if expected != actual {

@@ -64,6 +64,7 @@ pub enum Domain {
     Address,
     RetrievalRequest,
     RetrievalPermission,
+    Endorsement,
 }
 
 /// Returns the namespace of each [`Domain`], in declaration order.
@@ -81,6 +82,7 @@ pub(crate) fn build_namespaces(chain_id: Digest) -> Vec<Vec<u8>> {
         "proofledger/v5/address",
         "proofledger/v5/retrieval-request",
         "proofledger/v5/retrieval-permission",
+        "proofledger/v5/endorsement",
     ]
     .map(|tag| [tag.as_bytes(), &chain_id.0].concat())
     .into()

@@ -149,9 +149,6 @@ impl SessionObserver for Observer {
                 }
                 self.store_receipt(receipt);
             }
-            SessionEvent::ProvisionallyConfirmed { obligation } => {
-                debug!("{obligation} has a certified receipt");
-            }
             SessionEvent::Confirmed { obligation: Obligation::Proof { slot, period } } => {
                 self.metrics.confirmed_proofs.inc();
                 debug!(%slot, period, "proof confirmed");

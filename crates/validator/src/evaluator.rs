@@ -10,15 +10,15 @@ use proofledger_ledger::{
 use proofledger_types::api::{CertificateTiming, ChallengeInfo};
 use proofledger_types::{
     BlsPublicKey, BlsSecretKey, Certificate, CertifiedCheckpoint, Chain, Checkpoint,
-    CheckpointIndex, CommitIndex, CommitteeProposal, Epoch, EpochIndex, Fragment, Handover,
-    Registry, Round, ValidatorIndex, Vote,
+    CheckpointIndex, CommitIndex, CommitteeProposal, Endorsement, Epoch, EpochIndex, Fragment,
+    Handover, OpeningBatch, Registry, Round, ValidatorIndex, Vote,
 };
 
 use crate::sequence_state::SequenceState;
 use crate::streams::PayloadOrder;
 use crate::{
-    ArchiveCommand, CheckedLists, CheckedPromises, DeadlineClock, FatalError, PendingRestart,
-    PromiseCheck, SignatureCheck, Snapshot,
+    ArchiveCommand, CheckedLists, CheckedPromises, DeadlineClock, EndorsedOpenings,
+    EndorsementCollector, FatalError, PendingRestart, PromiseCheck, SignatureCheck, Snapshot,
 };
 
 /// A vote with the position of the block that carried it.
@@ -53,6 +53,8 @@ pub enum EvaluatorInput {
     /// A commit and the fragments that it orders.
     Commit(Arc<Commit>, Vec<Arc<Fragment>>, CommitSource),
     Votes(Vec<BlockVote>),
+    /// The endorsements in new blocks, with their authors.
+    Endorsements(Vec<(ValidatorIndex, Endorsement)>),
     /// An authenticated snapshot that is ahead of every earlier input.
     Snapshot(Arc<Snapshot>),
     /// The manifest that the directory has applied. It is the first input.
@@ -74,6 +76,8 @@ pub enum EvaluatorReport {
         /// The highest round of the DAG when the checkpoint's commit was decided.
         closed_round: Round,
     },
+    /// A commit has seeded these openings, which the next own block endorses.
+    Seeded(OpeningBatch),
     Certified(Certificate),
     /// The certificate of this checkpoint has been ordered.
     Settled(CheckpointIndex),
@@ -119,6 +123,8 @@ pub enum EvaluatorEffect {
     Archive(ArchiveCommand),
     /// Notify the providers of these new challenges.
     PublishChallenges(Vec<ChallengeInfo>),
+    /// Stream these openings with their endorsements.
+    PublishEndorsed(Arc<EndorsedOpenings>),
     /// Serve certified statuses from this view.
     PublishView(Arc<CertifiedView>),
     /// The ledger skipped commits, whose challenges were not published.
@@ -140,6 +146,7 @@ pub struct Evaluator {
     bls_key: Option<(BlsSecretKey, BlsPublicKey)>,
     executor: Executor,
     certifier: Certifier,
+    endorsements: EndorsementCollector,
     /// A replica of the sequencer's state that is in step with the ledger, for snapshots.
     sequence: SequenceState,
     unsettled: VecDeque<Unsettled>,
@@ -163,6 +170,7 @@ impl Evaluator {
             bls_key: bls_key.map(|key| (key.clone(), key.public_key())),
             executor: Executor::new(epoch.clone(), registry),
             certifier: Certifier::new(epoch.clone()),
+            endorsements: EndorsementCollector::new(epoch.clone()),
             sequence: SequenceState::new(&epoch, CommitState::new(&epoch)),
             unsettled: VecDeque::new(),
             manifest: None,
@@ -247,6 +255,14 @@ impl Evaluator {
                     self.certifier.add_vote(author, block_round, vote);
                 }
             }
+            EvaluatorInput::Endorsements(endorsements) => {
+                for (author, endorsement) in endorsements {
+                    self.endorsements.add_endorsement(author, endorsement);
+                }
+            }
+        }
+        while let Some(openings) = self.endorsements.poll_endorsed() {
+            self.effects.push(EvaluatorEffect::PublishEndorsed(openings.into()));
         }
         while let Some((certificate, certified_round)) = self.certifier.poll_certificate()? {
             self.attach_certificate(&certificate, Some(certified_round));
@@ -297,6 +313,12 @@ impl Evaluator {
             .executor
             .execute_commit(&ordered, known_ignored, || self.sequence.encode(&self.epoch))?;
 
+        // A replayed commit is old, so the next certified status shows its openings soon enough.
+        if known_ignored.is_none()
+            && let Some(batch) = self.endorsements.add_openings(&output.new_challenges)
+        {
+            self.send_report(EvaluatorReport::Seeded(batch));
+        }
         if !output.new_challenges.is_empty() {
             self.effects.push(EvaluatorEffect::PublishChallenges(output.new_challenges));
         }
@@ -354,6 +376,7 @@ impl Evaluator {
             self.epoch =
                 self.chain.get_epoch(index).ok_or(FatalError::MissingHandover(index))?.clone();
             self.certifier = Certifier::new(self.epoch.clone());
+            self.endorsements = EndorsementCollector::new(self.epoch.clone());
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ use proofledger_consensus::{Block, BlockEnvelope, Consensus, Event, Message};
 use proofledger_ledger::split_payload;
 use proofledger_types::{
     Chain, CheckpointIndex, CommitIndex, CommitteeProposal, Digest, Epoch, EquivocationEvidence,
-    Fragment, ProtocolConfig, PublicKey, Round, SigningKey, ValidatorId, ValidatorIndex,
+    Fragment, ProtocolConfig, PublicKey, Round, SigningKey, ValidatorId, ValidatorIndex, Vote,
 };
 use tracing::{debug, warn};
 
@@ -380,7 +380,11 @@ impl Follower {
 
     fn append_block(&mut self, envelope: BlockEnvelope) -> Arc<Block> {
         let block = envelope.block.clone();
-        self.core.new_votes.extend(extract_votes(&block, self.core.epoch.config()));
+        if let Some((header, _)) = split_payload(block.payload(), self.core.epoch.config()) {
+            let endorsements = header.endorsements.into_iter().map(|it| (block.author(), it));
+            self.core.new_endorsements.extend(endorsements);
+            self.core.new_votes.extend(locate_votes(&block, header.votes));
+        }
         self.log.add_block();
         self.append_to_log(LogCommand::AppendBlock(envelope), block.encoded_len());
         block
@@ -389,8 +393,11 @@ impl Follower {
 
 /// Iterates over the votes that `block` carries.
 pub fn extract_votes(block: &Block, config: &ProtocolConfig) -> impl Iterator<Item = BlockVote> {
+    let votes = split_payload(block.payload(), config).map(|(header, _)| header.votes);
+    locate_votes(block, votes.unwrap_or_default())
+}
+
+fn locate_votes(block: &Block, votes: Vec<Vote>) -> impl Iterator<Item = BlockVote> + use<> {
     let (author, block_round) = (block.author(), block.round());
-    let votes =
-        split_payload(block.payload(), config).into_iter().flat_map(|(header, _)| header.votes);
-    votes.map(move |vote| BlockVote { author, block_round, vote })
+    votes.into_iter().map(move |vote| BlockVote { author, block_round, vote })
 }

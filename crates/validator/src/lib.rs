@@ -19,6 +19,7 @@ mod admission;
 mod backlog;
 mod catch_up;
 mod deadline_clock;
+mod endorsements;
 mod error;
 mod evaluator;
 mod follower;
@@ -38,6 +39,7 @@ mod streams;
 pub use admission::{Admission, Congestion, PendingEvidence, PendingRequest};
 pub use catch_up::{SnapshotPins, serve_request};
 pub use deadline_clock::DeadlineClock;
+pub use endorsements::{EndorsedOpenings, EndorsementCollector};
 pub use error::FatalError;
 pub use evaluator::{
     BlockVote, CertifiedView, CommitSource, Evaluator, EvaluatorEffect, EvaluatorInput,

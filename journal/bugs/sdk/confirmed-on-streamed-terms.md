@@ -14,3 +14,5 @@ interval, and the benchmark measures to the final event (`final_confirmation_of_
 
 **Cost.** `Confirmed` for a response, and the daemon's `confirmed_responses_total`, come 2 to 7.5 s after the challenge instead of one round trip. No signature covers the terms before a checkpoint does. A challenged provider sends up to twice as many status
 queries. `SessionEvent` has a new variant.
+
+**Superseded.** Sessions now answer only [endorsed terms](../../final-receipt.md), which deleted this fix and its tests.

@@ -25,3 +25,5 @@ them, and the liar would return.
 
 **A flapping stream.** A reader suspected that a liar could keep its turn by ending each stream before a certificate refutes it. With 2,000 new invented challenges in streams of 0.2 s, or 300 in streams of 3 s, and no true ones,
 the daemon left it after at most 5 streams and missed 0 of 10.
+
+**Superseded.** Sessions now answer only [endorsed terms](../../final-receipt.md), which deleted this fix and its tests.

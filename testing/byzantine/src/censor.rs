@@ -56,7 +56,9 @@ pub async fn hide_open_challenges(
     mut request: Request,
 ) -> Request {
     let path = request.uri().path();
-    if (path.ends_with("/challenges") || path.ends_with("/challenges/stream"))
+    if ["/challenges", "/challenges/stream", "/openings/stream"]
+        .iter()
+        .any(|end| path.ends_with(end))
         && byzantine.get_behaviors().censor
     {
         let mut pairs = request.uri().query().unwrap_or_default().split('&');

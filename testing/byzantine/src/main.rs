@@ -80,9 +80,9 @@ impl Extension for Byzantine {
                 adversary.rewrite_vote(vote);
                 true
             }
-            EvaluatorEffect::PublishChallenges(_) | EvaluatorEffect::PublishView(_) => {
-                !adversary.behaviors.censor
-            }
+            EvaluatorEffect::PublishChallenges(_)
+            | EvaluatorEffect::PublishEndorsed(_)
+            | EvaluatorEffect::PublishView(_) => !adversary.behaviors.censor,
             _ => true,
         });
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use proofledger_client::policy::*;
 use proofledger_types::api::{
-    CertifiedResponse, ChallengeInfo, LoadTable, Rejection, SubmitOptions, SubmitRequest,
+    CertifiedResponse, LoadTable, OpeningEvent, Rejection, SubmitOptions, SubmitRequest,
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
@@ -175,11 +175,17 @@ impl SdkClient {
         }
     }
 
-    pub fn handle_streamed_challenge(&mut self, validator: ValidatorId, info: &ChallengeInfo) {
-        if self.providers[info.provider.to_usize()].session.is_subscribed(validator) {
-            self.update_session(info.provider, |session, context| {
-                session.handle_streamed_challenge(context, &info.terms)
-            });
+    /// Each event carries its batch, as on a new connection.
+    pub fn handle_opening_event(&mut self, validator: ValidatorId, event: OpeningEvent) {
+        let provider = event.opening.provider;
+        if !self.providers[provider.to_usize()].session.is_subscribed(validator) {
+            return;
+        }
+        match OpeningVerifier::default().verify_event(self.view.chain.latest_epoch(), event) {
+            Ok(streamed) => self.update_session(provider, |session, context| {
+                session.handle_streamed_opening(context, &streamed)
+            }),
+            Err(_) => self.set_failing(validator, true),
         }
     }
 

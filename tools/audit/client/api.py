@@ -5,11 +5,13 @@ from typing import Generic, TypeVar
 
 import aiohttp
 from msgspec import Struct, json
+from msgspec.structs import asdict
 from nacl.signing import SigningKey
 
 from . import formats
-from .chain import Chain, Submission, verify_condition
+from .chain import Chain, Submission, verify_condition, verify_opening
 from .formats import Checkpoint, Obligation, ProofId
+from .openings import OpeningEvent
 from .receipts import CertifiedReceipt
 
 T = TypeVar("T")
@@ -252,8 +254,28 @@ class ValidatorClient:
         self, providers: list[int], cursor: int
     ) -> AsyncIterator[ChallengeInfo]:
         """Yields this validator's unverified claims until its stream ends."""
+        async for data in self._stream_events("challenges", providers, cursor):
+            yield json.decode(data, type=ChallengeInfo)
+
+    async def stream_openings(
+        self, providers: list[int], cursor: int
+    ) -> AsyncIterator[ChallengeInfo]:
+        """Yields the endorsed openings until the stream ends. Statuses show the others."""
+        batch = None
+        async for data in self._stream_events("openings", providers, cursor):
+            event = json.decode(data, type=OpeningEvent)
+            if event.endorsed:
+                batch = self._chain.verify_endorsements(event.endorsed)
+            if event.path is not None:
+                opening = event.opening
+                verify_opening(opening, event.path, batch)
+                yield ChallengeInfo(**asdict(opening.terms), provider=opening.provider)
+
+    async def _stream_events(
+        self, name: str, providers: list[int], cursor: int
+    ) -> AsyncIterator[bytes]:
         async with self._session.get(
-            self._url + "challenges/stream",
+            f"{self._url}{name}/stream",
             params={"providers": ",".join(map(str, providers)), "cursor": cursor},
             timeout=aiohttp.ClientTimeout(connect=2, sock_read=6),
             raise_for_status=True,
@@ -262,4 +284,4 @@ class ValidatorClient:
                 if line.startswith(b"event: error") or not line.endswith(b"\n"):
                     return
                 if line.startswith(b"data:"):
-                    yield json.decode(line[5:], type=ChallengeInfo)
+                    yield line[5:]

@@ -15,6 +15,7 @@ from py_arkworks_bls12381 import GT, G1Point, G2Point
 from . import formats, operations
 from .formats import Checkpoint, Digest, Evidence, Hex, Obligation, ProofId, hash_tagged
 from .merkle import is_valid_path
+from .openings import EndorsedBatch, OpeningBatch, SeededOpening
 from .receipts import CertifiedReceipt
 
 Verdict = Literal["missing", "not_missing", "proved", "answered", "not_owed"]
@@ -87,6 +88,21 @@ def verify_details(
             )
     verify_condition(is_valid_path(leaf, leaf_index, details.path, root), message)
     return verdict
+
+
+def verify_opening(
+    opening: SeededOpening, path: list[Digest], batch: OpeningBatch | None
+) -> None:
+    sequence = opening.terms.get_sequence()
+    verify_condition(
+        batch is not None
+        and sequence is not None
+        and sequence >= batch.first_sequence
+        and is_valid_path(
+            opening.encode(), sequence - batch.first_sequence, path, batch.openings_root
+        ),
+        f"{batch} does not hold {opening}",
+    )
 
 
 def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None:
@@ -305,6 +321,22 @@ class Chain:
                 ),
                 f"fragment {digest} does not hold submission {path.request_index}",
             )
+
+    def verify_endorsements(self, endorsed: EndorsedBatch) -> OpeningBatch:
+        """Verifies that more than 1/3 of stake has signed the batch, and returns it."""
+        batch, signers = endorsed.batch, formats.decode_bitmap(endorsed.signers)
+        self._verify_committee(batch.identity)
+        stakes = [entry.stake for entry in self.validators]
+        verify_condition(
+            len(signers) == len(endorsed.signatures)
+            and all(signer < len(stakes) for signer in signers)
+            and 3 * sum(stakes[signer] for signer in signers) > sum(stakes),
+            f"signers {signers} of {batch} hold at most 1/3 of stake",
+        )
+        digest = bytes.fromhex(batch.compute_digest())
+        for signer, signature in zip(signers, endorsed.signatures):
+            self._verify_signature(signer, "v5/endorsement", digest, signature)
+        return batch
 
     def verify_receipt(self, receipt: formats.Receipt) -> set[Obligation]:
         """Returns the obligations that `receipt` protects."""

@@ -14,9 +14,10 @@ from nacl.bindings import (
 from nacl.signing import SigningKey, VerifyKey
 
 from ..client import formats
-from ..client.chain import Chain, Submission, VerificationError
+from ..client.chain import Chain, Submission, VerificationError, verify_opening
 from ..client.compact import CompactTree
 from ..client.events import REJECTION_CODES, Event
+from ..client.openings import OpeningEvent
 from ..client.operations import (
     AdoptCompactScheme,
     AuthorityAction,
@@ -281,6 +282,22 @@ def test_receipts_of_version_5_cover_their_identity():
             RESTARTED_CHAIN.verify_certified_receipt(
                 replace(certified, header=header), []
             )
+
+
+def test_endorsements_prove_an_opening():
+    event = msgspec.convert(VERSION_5["opening_event"], OpeningEvent)
+    opening, endorsed = event.opening, event.endorsed
+    batch = RESTARTED_CHAIN.verify_endorsements(endorsed)
+    verify_opening(opening, event.path, batch)
+    with pytest.raises(VerificationError, match="does not hold"):
+        terms = replace(opening.terms, seed="00" * 32)
+        verify_opening(replace(opening, terms=terms), event.path, batch)
+    for forged, message in [
+        (replace(endorsed, signers="01", signatures=endorsed.signatures[:1]), "1/3"),
+        (replace(endorsed, batch=replace(batch, first_sequence=1 << 40)), "signature"),
+    ]:
+        with pytest.raises(VerificationError, match=message):
+            RESTARTED_CHAIN.verify_endorsements(forged)
 
 
 def test_status_with_a_heartbeat():

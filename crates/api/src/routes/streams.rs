@@ -13,7 +13,8 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use proofledger_types::Slash;
-use proofledger_types::api::ChallengeInfo;
+use proofledger_types::api::{ChallengeInfo, OpeningEvent};
+use proofledger_validator::CertifiedView;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::IntoParams;
@@ -35,7 +36,10 @@ const MAX_EVENTS_PER_CHUNK: usize = 128;
 const CHUNK_OVERHEAD_BYTES: usize = 512;
 
 pub fn build_routes() -> OpenApiRouter<SharedState> {
-    OpenApiRouter::new().routes(routes!(stream_challenges)).routes(routes!(stream_slashes))
+    OpenApiRouter::new()
+        .routes(routes!(stream_challenges))
+        .routes(routes!(stream_openings))
+        .routes(routes!(stream_slashes))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -65,10 +69,28 @@ async fn stream_challenges(
 ) -> ApiResult {
     state.check_caught_up()?;
     let cursor = choose_cursor(&headers, query.cursor)?;
-    let byte_count = query.providers.0.len() * SUBSCRIPTION_BYTES_PER_PROVIDER;
-    let _reservation = connection.resources.reserve_resource(Resource::QueryBytes, byte_count)?;
-    let subscription = state.context.feeds.subscriptions.subscribe_providers(query.providers.0);
-    let source = ChallengeSource { state: state.clone(), subscription, _reservation };
+    let source = ChallengeSource::new(&state, &connection, query.providers)?;
+    start_stream(&connection, source, state, cursor).await
+}
+
+/// Stream the same openings, each with the proof of its terms.
+///
+/// An event's `id` is `opening.terms.opening.sequence`.
+#[utoipa::path(
+    get, path = "/v1/openings/stream", tag = "streams",
+    params(ChallengeStreamQuery, ("Last-Event-ID" = Option<u64>, Header, nullable = false)),
+    responses((status = OK, body = OpeningEvent, content_type = "text/event-stream"))
+)]
+async fn stream_openings(
+    State(state): State<SharedState>,
+    Extension(connection): Extension<Arc<ConnectionContext>>,
+    Query(query): Query<ChallengeStreamQuery>,
+    headers: HeaderMap,
+) -> ApiResult {
+    state.check_caught_up()?;
+    let cursor = choose_cursor(&headers, query.cursor)?;
+    let challenges = ChallengeSource::new(&state, &connection, query.providers)?;
+    let source = OpeningSource { challenges, sent_batch: None, awaited_sequence: None };
     start_stream(&connection, source, state, cursor).await
 }
 
@@ -113,7 +135,10 @@ trait EventSource: Send + Sync + 'static {
 
     fn get_id(event: &Self::Event) -> u64;
     /// Returns the first [`MAX_EVENTS_PER_CHUNK`] events from `cursor` on.
-    fn read_events(&self, cursor: u64) -> impl Future<Output = ApiResult<Vec<Self::Event>>> + Send;
+    fn read_events(
+        &mut self,
+        cursor: u64,
+    ) -> impl Future<Output = ApiResult<Vec<Self::Event>>> + Send;
     /// Completes when events from `cursor` on may have appeared since the last read.
     fn wait_for_events(&self, cursor: u64) -> impl Future<Output = ()> + Send;
 }
@@ -124,6 +149,20 @@ struct ChallengeSource {
     _reservation: Reservation,
 }
 
+impl ChallengeSource {
+    fn new(
+        state: &SharedState,
+        connection: &ConnectionContext,
+        ProviderList(providers): ProviderList,
+    ) -> ApiResult<Self> {
+        let byte_count = providers.len() * SUBSCRIPTION_BYTES_PER_PROVIDER;
+        let _reservation =
+            connection.resources.reserve_resource(Resource::QueryBytes, byte_count)?;
+        let subscription = state.context.feeds.subscriptions.subscribe_providers(providers);
+        Ok(Self { state: state.clone(), subscription, _reservation })
+    }
+}
+
 impl EventSource for ChallengeSource {
     type Event = ChallengeInfo;
 
@@ -131,7 +170,7 @@ impl EventSource for ChallengeSource {
         info.terms.get_opening().sequence.expect("only seeded openings are streamed")
     }
 
-    async fn read_events(&self, cursor: u64) -> ApiResult<Vec<ChallengeInfo>> {
+    async fn read_events(&mut self, cursor: u64) -> ApiResult<Vec<ChallengeInfo>> {
         let ledger = self.state.context.ledger.read();
         let providers = self.subscription.providers.iter();
         let challenges = providers
@@ -145,6 +184,58 @@ impl EventSource for ChallengeSource {
     }
 }
 
+/// Holds each opening back until the client can verify it: by its endorsements, or else by a status.
+struct OpeningSource {
+    challenges: ChallengeSource,
+    /// The `first_sequence` of the batch whose endorsements were sent last.
+    sent_batch: Option<u64>,
+    /// The opening at which the last read stopped.
+    awaited_sequence: Option<u64>,
+}
+
+fn is_certified(view: Option<&CertifiedView>, sequence: u64) -> bool {
+    view.is_some_and(|view| sequence < view.certified.checkpoint.get_opening_count())
+}
+
+impl EventSource for OpeningSource {
+    type Event = OpeningEvent;
+
+    fn get_id(event: &OpeningEvent) -> u64 {
+        event.opening.get_sequence()
+    }
+
+    async fn read_events(&mut self, cursor: u64) -> ApiResult<Vec<OpeningEvent>> {
+        let infos = self.challenges.read_events(cursor).await?;
+        let (feeds, mut events) = (&self.challenges.state.context.feeds, Vec::new());
+        self.awaited_sequence = None;
+        for opening in infos.iter().map(ChallengeInfo::to_seeded_opening) {
+            let sequence = opening.get_sequence();
+            if let Some((openings, path)) = feeds.find_endorsed(sequence) {
+                let first_sequence = openings.endorsed.batch.first_sequence;
+                let is_new = self.sent_batch.replace(first_sequence) != Some(first_sequence);
+                let endorsed = is_new.then(|| openings.endorsed.clone());
+                events.push(OpeningEvent { opening, path: Some(path), endorsed });
+            } else if is_certified(feeds.get_certified_view().as_deref(), sequence) {
+                events.push(OpeningEvent { opening, path: None, endorsed: None });
+            } else {
+                self.awaited_sequence = Some(sequence);
+                break;
+            }
+        }
+        Ok(events)
+    }
+
+    async fn wait_for_events(&self, cursor: u64) {
+        let change = self.challenges.wait_for_events(cursor);
+        let Some(sequence) = self.awaited_sequence else { return change.await };
+        let mut view = self.challenges.state.context.feeds.watch_certified_view();
+        tokio::select! {
+            () = change => {}
+            _ = view.wait_for(|view| is_certified(view.as_deref(), sequence)) => {}
+        }
+    }
+}
+
 struct SlashSource(SharedState);
 
 impl EventSource for SlashSource {
@@ -154,7 +245,7 @@ impl EventSource for SlashSource {
         slash.sequence
     }
 
-    async fn read_events(&self, cursor: u64) -> ApiResult<Vec<Slash>> {
+    async fn read_events(&mut self, cursor: u64) -> ApiResult<Vec<Slash>> {
         let history = self.0.context.history.clone();
         let list = move || Ok(history.list_slashes(None, cursor, MAX_EVENTS_PER_CHUNK)?.items);
         let query = self.0.list_queries.run_large_job(list, |slashes| size_of_val(&slashes[..]));

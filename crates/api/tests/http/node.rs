@@ -13,7 +13,9 @@ use proofledger_types::api::{
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
-use proofledger_validator::{Admission, Batch, BatchOutcome, CertifiedView, Congestion};
+use proofledger_validator::{
+    Admission, Batch, BatchOutcome, CertifiedView, Congestion, EndorsementCollector,
+};
 use tokio::net::TcpListener;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::task::JoinHandle;
@@ -89,6 +91,8 @@ pub struct TestNode {
     /// While it is `Some`, commits are not published and their records collect here, as when a
     /// snapshot skips them.
     pub skipped_records: Option<Vec<CheckpointRecord>>,
+    /// The only validator endorses the openings of each commit.
+    pub is_endorsing: bool,
     executor: Executor,
     ledger: SharedLedger,
     pub history: Arc<History>,
@@ -170,6 +174,7 @@ impl TestNode {
             shutdown,
             server,
             skipped_records: None,
+            is_endorsing: true,
             executor,
             ledger,
             history,
@@ -242,6 +247,15 @@ impl TestNode {
             return records.extend(output.records);
         }
         self.feeds.publish_challenges(&output.new_challenges);
+        let epoch = self.chain.latest_epoch();
+        let mut collector = EndorsementCollector::new(epoch.clone());
+        if let Some(batch) =
+            collector.add_openings(&output.new_challenges).filter(|_| self.is_endorsing)
+        {
+            let endorsement = epoch.sign_endorsement(&derive_keys().signing_key, &batch);
+            collector.add_endorsement(ValidatorIndex(VALIDATOR.0), endorsement);
+            self.feeds.publish_endorsed(collector.poll_endorsed().unwrap().into());
+        }
         if let Some(certificate) = self.unordered_certificate.clone() {
             self.store_history(&output.records, Some(&certificate));
             let checkpoint = output.records[0].checkpoint.clone();

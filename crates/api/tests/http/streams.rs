@@ -1,4 +1,6 @@
-use proofledger_types::api::ChallengeInfo;
+use std::time::Duration;
+
+use proofledger_types::api::{ChallengeInfo, OpeningEvent};
 use proofledger_types::{Round, Slash, SlotId};
 
 use crate::connection::{EventReader, build_request};
@@ -44,6 +46,46 @@ async fn a_stream_sends_one_event_per_opening_in_order_of_the_seeds() {
         let (id, ChallengeInfo { terms, .. }) = events.read_event().await;
         assert_eq!((id, terms.challenge.0, terms.get_opening().challenge_count), expected);
     }
+}
+
+#[tokio::test]
+async fn the_opening_stream_proves_each_opening_and_sends_each_batch_once() {
+    let mut node = TestNode::start("").await;
+    let path = "/v1/openings/stream?providers=0,1";
+    let live = node.connect().await.send_get(path).await.into_events();
+    node.commit_seeded_challenges([0, 10, 20, 30, 1]);
+    // The announcement must not change what was endorsed.
+    node.advance_to_round(Round(22));
+    for mut events in [live, node.connect().await.send_get(path).await.into_events()] {
+        let mut batch = None;
+        for expected in [(0, true), (1, false), (3, false), (4, true)] {
+            let (id, OpeningEvent { opening, path, endorsed }) = events.read_event().await;
+            assert_eq!((id, endorsed.is_some()), expected);
+            if let Some(endorsed) = endorsed {
+                endorsed.verify(node.chain.latest_epoch()).unwrap();
+                batch = Some(endorsed.batch);
+            }
+            assert!(batch.unwrap().contains_opening(&opening, &path.unwrap()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_opening_without_endorsements_is_sent_only_once_a_status_shows_it() {
+    let mut node = TestNode::start("").await;
+    node.is_endorsing = false;
+    node.commit_seeded_challenges([0]);
+    node.is_endorsing = true;
+    let connection = node.connect().await;
+    let mut events = connection.send_get("/v1/openings/stream?providers=0").await.into_events();
+    let early =
+        tokio::time::timeout(Duration::from_millis(100), events.read_event::<OpeningEvent>());
+    assert!(early.await.is_err(), "the client could not verify the opening");
+    node.advance_to_round(Round(20));
+    let (id, event) = events.read_event::<OpeningEvent>().await;
+    assert_eq!((id, event.path, event.endorsed), (0, None, None));
+    node.commit_seeded_challenges([0]);
+    assert!(events.read_event::<OpeningEvent>().await.1.path.is_some());
 }
 
 #[tokio::test]

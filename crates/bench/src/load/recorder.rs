@@ -31,8 +31,6 @@ struct PendingSubmission {
     due: Instant,
     start_round: Round,
     confirmed_at: Option<Instant>,
-    /// When a certified receipt covered the latest evidence under streamed terms.
-    covered_at: Option<Instant>,
     /// That of the first choice or, if the SDK chooses, of the first validator that signs a receipt.
     region: Option<u8>,
     /// Rates and latencies count a response once for each challenge that it answers.
@@ -90,7 +88,6 @@ impl Recorder {
                 due,
                 start_round: self.context.monitor.get_round(),
                 confirmed_at: None,
-                covered_at: None,
                 region: region.map(|region| region as u8),
                 obligation_count,
                 is_receipted: false,
@@ -133,12 +130,6 @@ impl Recorder {
                 self.count_if_stampede(pending.obligation_count);
         }
         self.record_receipt_latency(pending, Some(now));
-    }
-
-    /// Records a provisional confirmation, or with `None` that the evidence is built again. If a
-    /// confirmation follows the former, that receipt has ruled out a slash, whoever its author was.
-    pub fn record_cover(&mut self, obligation: Obligation, time: Option<Instant>) {
-        self.pending.entry(obligation).and_modify(|pending| pending.covered_at = time);
     }
 
     /// Records a certified `outcome`: `CONFIRMED` or `TOO_LATE`.
@@ -276,10 +267,6 @@ impl Recorder {
 
     fn record_receipt_latency(&mut self, pending: PendingSubmission, answered_at: Option<Instant>) {
         let latency = answered_at.map(|answered_at| answered_at - pending.due);
-        let is_upheld = !pending.is_receipted && pending.confirmed_at.is_some();
-        let covered_at = pending.covered_at.filter(|_| is_upheld).or(answered_at);
-        (self.measurements.covering_receipt)
-            .record_repeated(covered_at.map(|time| time - pending.due), pending.obligation_count);
         let load_start = self.context.load_start.get().copied().unwrap_or(pending.due);
         let window = ((pending.due - load_start).as_secs() / WINDOW_SECONDS) as usize;
         let Measurements { receipt_by_window, receipt_by_region, receipt_by_client_region, .. } =

@@ -82,28 +82,6 @@ async fn only_an_honest_receipt_or_a_certificate_ends_the_receipt_latency() {
 }
 
 #[tokio::test]
-async fn upheld_provisional_confirmation_ends_only_the_covering_receipt_latency() {
-    let (mut recorder, due) = (create_recorder(), Instant::now());
-    let to_time = |elapsed_ms| due + Duration::from_millis(elapsed_ms);
-    let responses = [0, 1, 2].map(|id| Obligation::Response { challenge: ChallengeId(id) });
-    for response in responses {
-        recorder.record_start(response, Flags::ON_TIME, Some(0), due);
-        recorder.record_receipt(response, CENSOR, due);
-        recorder.record_cover(response, Some(to_time(1)));
-    }
-    // The terms of the second were false, and the third is never confirmed.
-    recorder.record_cover(responses[1], None);
-    for response in &responses[..2] {
-        recorder.record_outcome(*response, Flags::CONFIRMED, to_time(2));
-    }
-
-    let measurements = recorder.finish().1;
-    let latencies = [&measurements.covering_receipt, &measurements.receipt_by_region[0]]
-        .map(|histogram| [0.3, 0.6, 1.0].map(|quantile| histogram.get_quantile_ms(quantile)));
-    assert_eq!(latencies, [[1.0, 2.0, INFINITE_MS], [2.0, 2.0, INFINITE_MS]]);
-}
-
-#[tokio::test]
 async fn acknowledged_challenge_is_unanswered_until_its_provider_learns_of_it() {
     let (mut recorder, due) = (create_recorder(), Instant::now());
     let notified_at = due + Duration::from_millis(1);

@@ -247,7 +247,6 @@ impl EvidenceSource for SessionHandler {
         if !recorder.is_answered(challenge) {
             return Err(EvidenceError::Declined);
         }
-        recorder.record_cover(statement.obligation, None);
         drop(recorder);
         let evidence = self.0.build_evidence(slot, statement);
         self.0.send_response_extras(provider, challenge, &evidence, Instant::now());
@@ -309,9 +308,6 @@ impl SessionObserver for SessionHandler {
             SessionEvent::Receipted { obligation, receipt } => {
                 // A workload keeps the committee of genesis, in which identifiers are indexes.
                 recorder.record_receipt(obligation, ValidatorId(receipt.validator.0), now);
-            }
-            SessionEvent::ProvisionallyConfirmed { obligation } => {
-                recorder.record_cover(obligation, Some(now));
             }
             SessionEvent::Confirmed { obligation } => {
                 recorder.record_outcome(obligation, ObligationFlags::CONFIRMED, now);

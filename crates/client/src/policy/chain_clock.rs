@@ -213,11 +213,6 @@ impl ChainClock {
         self.get_date(position).saturating_sub(self.round_duration * INCLUSION_ROUNDS)
     }
 
-    /// Returns the time by which a certificate should include what an honest validator streamed at `time`.
-    pub fn get_certified_time(&self, time: Duration) -> Duration {
-        time + self.timing.checkpoint_interval + self.round_duration * INCLUSION_ROUNDS
-    }
-
     /// Returns whether a validator that serves `position` as its newest checkpoint is behind. Its
     /// answer may have waited in the client for `local_delay`.
     pub fn is_stale(&self, position: CheckpointPosition, local_delay: Duration) -> bool {

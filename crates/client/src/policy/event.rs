@@ -13,15 +13,12 @@ pub enum SessionEvent {
     /// A certificate shows that `period` is open and what the provider owes in it. After a restart
     /// of the chain, a period can open again.
     PeriodOpened { period: Period, deadline_round: Round, owed_slots: Arc<[OwedSlot]> },
-    /// A certified status or a validator's stream names the challenge. A stream can be wrong.
+    /// A certified status, or the endorsements of more than 1/3 of stake, show the challenge.
     /// Its response and its further events stand for every challenge of `opening`.
     ChallengeLearned { challenge: ChallengeId, slot: SlotId, opening: Opening },
     /// A validator signed a receipt. Every receipt is reported, also after `Confirmed`.
     Receipted { obligation: Obligation, receipt: Arc<Receipt> },
-    /// A certified receipt covers the response if the stream gave the true terms. The next certified
-    /// status brings `Confirmed`, or else `ChallengeLearned` with other terms.
-    ProvisionallyConfirmed { obligation: Obligation },
-    /// Final: a certificate, a certified receipt under certified terms, or receipts from more than 1/3
+    /// Final: a certificate, a certified receipt that covers it, or receipts from more than 1/3
     /// of stake, rule out a slash.
     Confirmed { obligation: Obligation },
     /// Final: a certificate lists it as missing.

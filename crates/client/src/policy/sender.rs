@@ -33,18 +33,12 @@ pub(super) struct Deadline {
     pub priority_round: Round,
     /// Until this time, an honest validator gives a certified receipt.
     pub certifiable_until: Duration,
-    /// Only a validator's stream says that the obligation exists.
-    pub is_streamed: bool,
 }
 
 impl Deadline {
     /// For evidence that has counted and only lacks a receipt. It is sent after all other evidence.
-    pub const NONE: Self = Self {
-        round: Round::MAX,
-        priority_round: Round::MAX,
-        certifiable_until: Duration::ZERO,
-        is_streamed: false,
-    };
+    pub const NONE: Self =
+        Self { round: Round::MAX, priority_round: Round::MAX, certifiable_until: Duration::ZERO };
 }
 
 /// `Deadline::priority_round`, and the time at which the batch was queued. So a retry goes behind first sends.
@@ -354,19 +348,15 @@ impl Sender {
     /// Returns since when the oldest evidence that has not counted waits for a receipt. The wait of a
     /// proof begins at `proofs_due_at` at the earliest.
     pub fn get_oldest_wait(&self, proofs_due_at: Duration) -> Option<Duration> {
-        let unknown = ItemResult::Rejected { reason: Rejection::UnknownChallenge };
         let get_wait =
-            |Transfer { batch, deadline, ready_at, receipted_at, answers, .. }: &Transfer| {
-                // A faulty stream must not silence a provider by inventing a challenge.
-                let is_doubted = deadline.is_streamed
-                    && answers.iter().any(|answer| answer.1.contains(&unknown));
-                match batch.jobs[0].statement.obligation {
-                    _ if receipted_at.is_some() || deadline.round == Round::MAX || is_doubted => {
-                        None
-                    }
-                    Obligation::Proof { .. } => Some(proofs_due_at.max(*ready_at)),
-                    Obligation::Response { .. } => Some(*ready_at),
-                }
+            |Transfer { batch, deadline, ready_at, receipted_at, .. }: &Transfer| match batch.jobs
+                [0]
+            .statement
+            .obligation
+            {
+                _ if receipted_at.is_some() || deadline.round == Round::MAX => None,
+                Obligation::Proof { .. } => Some(proofs_due_at.max(*ready_at)),
+                Obligation::Response { .. } => Some(*ready_at),
             };
         self.transfers.values().filter_map(|transfer| get_wait(transfer)).min()
     }

@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use proofledger_types::api::LoadTable;
 use proofledger_types::{
-    Bitmap, CertifiedSubmission, ChallengeId, Digest, EpochIndex, Obligation, OpenChallenge,
-    OwedSlot, Period, ProviderId, Round, SlotId, Statement, ValidatorId,
+    Bitmap, CertifiedSubmission, Digest, EpochIndex, MAX_STATUS_OPENINGS, Obligation,
+    OpenChallenge, OwedSlot, Period, ProviderId, Round, SeededOpening, SlotContent, SlotId,
+    Statement, ValidatorId,
 };
 
 use self::admission::Admission;
@@ -26,12 +27,11 @@ use super::sender::{Deadline, Sender};
 use super::status_poller::StatusPoller;
 use super::{
     Attempt, CheckpointPosition, Context, Job, NetworkView, Route, SessionEvent, SessionProgress,
+    StreamedOpening,
 };
 
-/// The most challenges that only a validator's stream vouches for.
-const MAX_UNCERTIFIED_CHALLENGES: usize = 16_384;
-/// After this many events of little use, the stream is closed until the next status, which
-/// gives the same challenges in a quarter of the bytes.
+/// After this many events that start no response, or that share the link with a late status, the
+/// stream is closed until the next status, which gives the same challenges in far fewer bytes.
 const MAX_UNUSED_EVENTS: usize = 256;
 /// No further proof is built while the unconfirmed submissions have this size.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
@@ -65,7 +65,7 @@ pub enum Action {
     FetchContent(Obligation, SlotId),
     /// Call `handle_verdicts` with the verified verdicts.
     FetchVerdicts(Vec<Obligation>),
-    /// Call `handle_streamed_challenge` for the challenges that this validator streams.
+    /// Call `handle_streamed_opening` for the openings that this validator streams.
     Subscribe(ValidatorId),
     /// Mark the validator as failing, because it answers no request while another does.
     Avoid(ValidatorId),
@@ -83,11 +83,8 @@ struct CertifiedState {
     progress: SessionProgress,
     period_seed: Digest,
     period_opened_round: Round,
-    challenge_count: u64,
     /// The `sequence` of the first opening that is seeded after the checkpoint.
     opening_count: u64,
-    /// The listed challenges that had no seed yet, in ascending order.
-    unseeded_challenges: Box<[ChallengeId]>,
     owed_digest: Digest,
     proved: Bitmap,
     /// Statuses have shown the period's deadline moving.
@@ -121,14 +118,14 @@ pub struct Session {
     unfinished_count: usize,
     /// The proofs that the host is building.
     building_count: usize,
-    uncertified_count: usize,
-    /// The streamed events since the last status that were ignored, wait for a permit, or shared the
-    /// link with a late status.
+    /// The responses that the stream has started since the last status.
+    streamed_count: usize,
+    /// The events since then that count toward [`MAX_UNUSED_EVENTS`].
     unused_event_count: usize,
-    /// Those of them that named no new challenge to an owed slot.
+    /// Those of them that named no new opening.
     ignored_event_count: usize,
-    /// When the session closed its stream for that reason.
-    stream_paused_at: Option<Duration>,
+    /// Since when the stream has needed the next status, to confirm an opening or to be opened again.
+    status_needed_at: Option<Duration>,
     admission: Admission,
     next_version: u32,
     /// No entry of `pending` needs its evidence or its verdict requested before this time.
@@ -164,10 +161,10 @@ impl Session {
             pending: PendingMap::default(),
             unfinished_count: 0,
             building_count: 0,
-            uncertified_count: 0,
+            streamed_count: 0,
             unused_event_count: 0,
             ignored_event_count: 0,
-            stream_paused_at: None,
+            status_needed_at: None,
             admission: Admission::default(),
             next_version: 0,
             next_scan_at: Duration::MAX,
@@ -229,18 +226,14 @@ impl Session {
         let margin_rounds = config.min_author_promise_rounds + ESTIMATE_MARGIN_ROUNDS;
         let certifiable_until =
             rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds);
-        // Whatever is certified while a stream's claim can be open goes before that claim.
         let window_rounds = config.parameters.response_window_rounds;
-        let demoted_round = pending.streamed_round.map(|round| round.saturating_add(window_rounds));
         // A deadline that keeps moving is later than the last status shows, but a challenge's may not be.
         let is_postponed = self.certified.as_ref().is_some_and(|certified| certified.is_postponed);
         let postponed_rounds = if is_postponed && pending.is_proof { window_rounds / 2 } else { 0 };
         Deadline {
-            round: pending.streamed_round.unwrap_or(pending.deadline_round),
-            priority_round: demoted_round
-                .unwrap_or(pending.deadline_round.saturating_add(postponed_rounds)),
+            round: pending.deadline_round,
+            priority_round: pending.deadline_round.saturating_add(postponed_rounds),
             certifiable_until,
-            is_streamed: !pending.is_certified(),
         }
     }
 
@@ -275,33 +268,33 @@ impl Session {
         self.subscription.is_some_and(|(subscribed, _)| subscribed == validator)
     }
 
-    /// Answers a challenge at once, although its terms are only one validator's claim.
-    pub fn handle_streamed_challenge(&mut self, context: Context, terms: &OpenChallenge) {
-        let mut is_used = false;
-        let known = self.pending.get(&Obligation::Response { challenge: terms.challenge });
-        let is_new = self.certified.as_ref().is_some_and(|certified| {
-            (terms.challenge >= ChallengeId(certified.challenge_count)
-                || certified.unseeded_challenges.binary_search(&terms.challenge).is_ok())
-                && known.is_none_or(|known| known.expiry_date.is_some() && !known.has_terms(terms))
-        });
-        let is_relevant = is_new && terms.is_seeded() && self.find_owed_index(terms.slot).is_some();
-        self.ignored_event_count += usize::from(!is_relevant);
-        if is_relevant && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES {
-            self.uncertified_count += 1;
-            let Context { now, view } = context;
-            let round = view.clock.refine_estimate(self.sender.rounds).get_round(&view.timing, now);
-            let round = round.saturating_add(view.config().parameters.response_window_rounds);
-            is_used = self.start_response(context, terms, Some(round)).has_permit;
+    /// Answers an endorsed opening at once. Any other only brings the next status forward.
+    pub fn handle_streamed_opening(&mut self, context: Context, streamed: &StreamedOpening) {
+        let Some(certified) = &self.certified else { return };
+        let SeededOpening { provider, content, terms } = streamed.opening;
+        let is_new = provider == certified.provider
+            && streamed.opening.get_sequence() >= certified.opening_count
+            && !self.pending.contains_key(&Obligation::Response { challenge: terms.challenge });
+        let is_used = is_new
+            && streamed.endorsed_generation == Some(certified.position.generation)
+            && self.streamed_count < MAX_STATUS_OPENINGS;
+        if is_used {
+            self.streamed_count += 1;
+            self.start_response(context, &terms, Some(content));
+        } else if is_new {
+            self.status_needed_at.get_or_insert(context.now);
+        } else {
+            self.ignored_event_count += 1;
         }
         self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
         if self.unused_event_count > MAX_UNUSED_EVENTS {
-            // A closed stream is not blamed for hidden challenges, so junk must not close it for free.
+            // A closed stream is not blamed for hidden challenges, so replays must not close it for free.
             if let Some((source, _)) = self.subscription.take()
                 && self.ignored_event_count > MAX_UNUSED_EVENTS / 2
             {
                 self.sender.route.add_suspect(context, source);
             }
-            self.stream_paused_at = Some(context.now);
+            self.status_needed_at.get_or_insert(context.now);
         }
     }
 
@@ -355,8 +348,8 @@ impl Session {
         if view.clock.is_synced() || view.clock.is_usable(now, view.get_hedge_delay()) {
             timeout_at = self.open_period(context).min(self.poll_status(context));
             let (source, rotation_at) = self.sender.route.select_stream_source(context);
-            // Without the owed slots, every streamed challenge would be ignored.
-            let can_start = self.has_owed_slots() && self.stream_paused_at.is_none();
+            // A stream would delay the list of owed slots on a slow link.
+            let can_start = self.has_owed_slots() && self.unused_event_count <= MAX_UNUSED_EVENTS;
             if !self.is_subscribed(source) && (self.subscription.is_some() || can_start) {
                 self.subscription = Some((source, now));
                 self.push_action(Action::Subscribe(source));
@@ -393,20 +386,16 @@ impl Session {
                 self.backlog.entry(period).or_default().push_back(slot);
             }
         }
-        self.prune_admission_queues();
+        self.prune_admission_queue();
         self.proof_schedule.clear_period();
         (self.poller, self.subscription, self.is_period_open) = Default::default();
-        (self.oldest_receipt_at, self.uncertified_count) = Default::default();
+        self.oldest_receipt_at = None;
     }
 
     fn poll_status(&mut self, context: Context) -> Duration {
         let is_period_needed = self.backlog.keys().next().copied() > self.get_open_period();
-        let claim_times = [
-            self.oldest_receipt_at,
-            self.get_oldest_wait_time(),
-            self.stream_paused_at,
-            self.get_heartbeat_poll_time(),
-        ];
+        let claim_times =
+            [self.oldest_receipt_at, self.status_needed_at, self.get_heartbeat_poll_time()];
         let oldest_claim_at = claim_times.into_iter().flatten().min();
         let needed_since = is_period_needed.then_some(Duration::ZERO).or(oldest_claim_at);
         let (targets, query_at) = self.poller.poll_query(context, &self.sender.route, needed_since);
@@ -424,20 +413,19 @@ impl Session {
         &mut self,
         context: Context,
         terms: &OpenChallenge,
-        streamed_round: Option<Round>,
+        content: Option<SlotContent>,
     ) -> &mut Pending {
         let &OpenChallenge { challenge, slot, seed, .. } = terms;
         let (obligation, opening) = (Obligation::Response { challenge }, terms.get_opening());
         self.remove_pending(obligation);
         self.report_event(SessionEvent::ChallengeLearned { challenge, slot, opening });
         let mut pending = self.create_pending(context, slot, seed);
-        pending.streamed_round = streamed_round;
-        pending.stream_source = streamed_round.and(self.subscription).map(|(source, _)| source);
         pending.is_shared = terms.opening.is_some();
         pending.extent_index = terms.extent_index;
         pending.seeded_round = terms.get_seeded_round();
         pending.deadline_round = terms.earliest_deadline_round;
-        pending.content = self.find_owed_index(slot).map(|index| self.owed_slots[index].content);
+        pending.content =
+            content.or_else(|| Some(self.owed_slots[self.find_owed_index(slot)?].content));
         if pending.content.is_some() {
             self.start_build(context, obligation, &mut pending);
         } else {
@@ -464,14 +452,10 @@ impl Session {
         if let Stage::Sending((id, _)) = std::mem::replace(&mut pending.stage, stage) {
             self.sender.release_item(id);
         }
-        let is_unfinished =
-            !pending.is_confirmed && !matches!(stage, Stage::Finished | Stage::Suspended);
+        let is_unfinished = !pending.is_confirmed && stage != Stage::Finished;
         self.unfinished_count += usize::from(is_unfinished);
         self.unfinished_count -=
             usize::from(std::mem::replace(&mut pending.is_unfinished, is_unfinished));
-        if stage != Stage::Building {
-            self.admission.release_permit(pending);
-        }
         match stage {
             Stage::Idle(time) => self.schedule_scan(time),
             Stage::AwaitingVerdict => self.schedule_scan(self.verdict_fetch_at),

@@ -26,8 +26,6 @@ const MAX_BYTES_PER_SECOND: f64 = 65_536.0;
 const CHALLENGE_BYTES: usize = 100;
 /// The queries of a check that follow each other without a backoff.
 const IMMEDIATE_QUERY_COUNT: u32 = 3;
-/// Checks for the terms of streamed challenges are this many times as frequent as regular ones, at most.
-const TERMS_CHECKS_PER_POLL: u32 = 2;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 enum Phase {
@@ -64,8 +62,6 @@ pub(super) struct StatusPoller {
     rotation: usize,
     /// No query is sent before this time.
     next_query_at: Duration,
-    /// The first and the last time from which a status shows the terms that a response awaits.
-    terms_times: Option<(Duration, Duration)>,
 }
 
 fn get_transfer_interval(view: &NetworkView) -> Duration {
@@ -83,7 +79,7 @@ impl StatusPoller {
     ) -> (Targets, Duration) {
         let Context { now, view } = context;
         let input_time = view.get_input_time(now);
-        let due_at = self.get_due_time(context, route, needed_since).min(self.get_terms_time(view));
+        let due_at = self.get_due_time(context, route, needed_since);
         if !self.cancelled.is_empty() {
             // The validator whose answer is arriving may be faulty.
             let admitted_at = self.get_interval_end(context, self.asked_at);
@@ -110,23 +106,9 @@ impl StatusPoller {
         (self.start_query(context, route), self.next_query_at)
     }
 
-    /// Asks for a status that has the terms of a challenge that was streamed at `learned_at`. It causes
-    /// one query, so a halt adds no further ones.
-    pub fn request_terms(&mut self, Context { view, .. }: Context, learned_at: Duration) {
-        let time = view.clock.get_certified_time(learned_at);
-        let (first, last) = self.terms_times.unwrap_or((time, time));
-        self.terms_times = Some((first.min(time), last.max(time)));
-    }
-
     /// Returns since when queries have found no newer status.
     pub fn unanswered_since(&self) -> Option<Duration> {
         self.unanswered_since
-    }
-
-    fn get_terms_time(&self, view: &NetworkView) -> Duration {
-        let allowed_at = self.asked_at + view.timing.poll_interval / TERMS_CHECKS_PER_POLL;
-        let allowed_at = allowed_at.max(self.throttled_until);
-        self.terms_times.map_or(Duration::MAX, |(first, _)| first.max(allowed_at))
     }
 
     fn end_check(&mut self) {
@@ -235,9 +217,6 @@ impl StatusPoller {
         if self.query_count == 0 {
             self.check_started_at = now;
         }
-        self.terms_times = self.terms_times.and_then(|(first, last)| {
-            (now < last).then_some((if now < first { first } else { last }, last))
-        });
         let refresh_at = self.get_refresh_time(context, route);
         let overdue_at =
             refresh_at.map_or(self.check_started_at + interval, |time| time + interval / 2);

@@ -8,6 +8,7 @@ mod confirmation;
 mod copies;
 mod heartbeats;
 mod hidden_checkpoints;
+mod openings;
 mod sampling;
 mod scenario;
 mod scripted;
@@ -62,8 +63,6 @@ struct Summary {
     proof_receipt_p99: Duration,
     confirmation_p90: Duration,
     confirmation_p99: Duration,
-    /// The longest time from a response's provisional confirmation to its final one.
-    max_provisional_duration: Duration,
 }
 
 fn compute_percentile(latencies: &mut [Duration], percent: usize) -> Duration {
@@ -101,12 +100,6 @@ fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -
         let is_within_model = scenario.faulty_thirds <= 1;
         let outcomes =
             if is_within_model { collect_outcomes(&simulation, seed) } else { BTreeMap::new() };
-        let provisional_times: BTreeMap<_, _> = (simulation.events.iter())
-            .filter_map(|(time, event)| match event {
-                SessionEvent::ProvisionallyConfirmed { obligation } => Some((*obligation, *time)),
-                _ => None,
-            })
-            .collect();
         for (&obligation, &started_at) in &simulation.start_times {
             let is_counted = simulation.model.counted_rounds.contains_key(&obligation);
             if !is_counted {
@@ -114,14 +107,6 @@ fn run_listed_seeds(scenario: &Scenario, seeds: impl IntoIterator<Item = u64>) -
                 summary.first_missed.get_or_insert((seed, obligation));
             }
             let (finished_at, is_confirmed) = outcomes.get(&obligation).copied().unzip();
-            if let Some((time, &provisional_at)) =
-                finished_at.zip(provisional_times.get(&obligation))
-            {
-                summary.max_provisional_duration =
-                    summary.max_provisional_duration.max(time - provisional_at);
-            }
-            let finished_at =
-                finished_at.map(|time| *provisional_times.get(&obligation).unwrap_or(&time));
             if is_within_model && (is_counted || matches!(obligation, Obligation::Proof { .. })) {
                 assert_eq!(is_confirmed, Some(is_counted), "seed {seed}: {obligation}");
             }
@@ -233,14 +218,6 @@ fn byzantine_third_causes_no_miss_for_a_client_without_enough_cpu() {
 fn certified_receipts_confirm_without_a_status() {
     let summary = run_seeds(&Scenario { faulty_thirds: 0, ..LONG_WINDOW });
     assert!(summary.confirmation_p90 <= Duration::from_millis(400), "{summary:?}");
-}
-
-/// The bound is half of the poll interval.
-#[test]
-fn final_confirmation_of_a_response_does_not_wait_for_the_regular_status() {
-    let summary = run_seeds(&Scenario { faulty_thirds: 0, ..LONG_WINDOW });
-    let expected = Duration::from_millis(1)..=Duration::from_millis(3750);
-    assert!(expected.contains(&summary.max_provisional_duration), "{summary:?}");
 }
 
 #[test]

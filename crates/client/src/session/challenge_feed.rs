@@ -131,14 +131,15 @@ impl Client {
         let drivers = subscribers.iter().filter_map(|entry| find_driver(entry, validator));
         let cursors =
             drivers.map(|driver| driver.read_session(|session, _| session.get_stream_cursor()));
-        let mut stream = self.stream_challenges(&providers, cursors.min().unwrap_or(0));
+        let mut stream = self.stream_openings(&providers, cursors.min().unwrap_or(0));
         loop {
-            let Ok(info) = stream.receive_event().await else { continue };
-            let start = subscribers.partition_point(|entry| entry.0 < info.provider);
-            let entries = subscribers[start..].iter().take_while(|entry| entry.0 == info.provider);
+            let Ok(streamed) = stream.receive_event().await else { continue };
+            let provider = streamed.opening.provider;
+            let start = subscribers.partition_point(|entry| entry.0 < provider);
+            let entries = subscribers[start..].iter().take_while(|entry| entry.0 == provider);
             for driver in entries.filter_map(|entry| find_driver(entry, validator)) {
                 driver.update_session(|session, context| {
-                    session.handle_streamed_challenge(context, &info.terms);
+                    session.handle_streamed_opening(context, &streamed);
                 });
             }
         }

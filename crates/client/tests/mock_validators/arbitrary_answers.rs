@@ -24,7 +24,7 @@ const OUTAGES_MS: [(u128, u128); 2] = [(0, 700), (1500, 2200)];
 
 fn answer_honestly(request: &Request, round: Round, counted: &BTreeSet<Obligation>) -> Response {
     match request.uri.path() {
-        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/openings/stream" => Response::IdleStream,
         "/v1/submissions" => encode_response(&request.receipt_items()),
         "/v1/periods/0/missing" => {
             encode_response(&Page { items: vec![SlotId(0)], next_cursor: None })

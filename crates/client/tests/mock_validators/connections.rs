@@ -20,7 +20,7 @@ const SAMPLE_SIZE: usize = 4;
 
 fn answer_idle_provider(request: &Request, round: Round) -> Response {
     match request.uri.path() {
-        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/openings/stream" => Response::IdleStream,
         "/v1/load" => encode_response(&LoadTable {
             queue_delays: Vec::new(),
             round,
@@ -66,7 +66,7 @@ async fn session_starts_with_two_samples_and_keeps_one_connection() {
     let (network, client) =
         start_large_committee(10_000, |request| answer_idle_provider(request, Round(1))).await;
     let _session = start_idle_session(&client, 0);
-    wait_until(async || !network.list_requests("/v1/challenges/stream").is_empty()).await;
+    wait_until(async || !network.list_requests("/v1/openings/stream").is_empty()).await;
     wait_until(async || network.count_open_connections() == 1).await;
     // Pings and the walk have a sample each. The first validator refuses the list of owed slots,
     // which two others then get.

@@ -27,7 +27,7 @@ async fn gateway_authenticates_its_sampled_providers_everywhere_and_announces_a_
         let round = Round(started_at.elapsed().as_millis() as u64 / 20);
         match request.uri.path() {
             HEARTBEAT_PATH => {}
-            "/v1/challenges/stream" => return Response::IdleStream,
+            "/v1/openings/stream" => return Response::IdleStream,
             _ => return answer_with_statuses(request, round, &statuses),
         }
         let (validator, mut shown) = (request.validator, shown.lock());

@@ -65,7 +65,7 @@ async fn run_session(
         activated_round: Round(round),
     });
     let (network, client) = Network::start(move |request| match request.uri.path() {
-        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/openings/stream" => Response::IdleStream,
         "/v1/submissions" => answer(request),
         _ => answer_with_statuses(request, Round(1), &statuses),
     })

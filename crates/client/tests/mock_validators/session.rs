@@ -153,7 +153,7 @@ async fn sessions_confirm_past_a_censor_and_share_their_requests() {
     confirmed.lock().sort_unstable();
     assert_eq!(*confirmed.lock(), Vec::from_iter(expected));
     assert!(sessions.iter().all(|session| session.get_progress().unwrap().pending_count == 0));
-    for path in ["/v1/certified-status", "/v1/challenges/stream"] {
+    for path in ["/v1/certified-status", "/v1/openings/stream"] {
         let requests = network.list_requests(path);
         assert!(
             requests.iter().any(|request| request.get_parameter("providers").contains(',')),
@@ -226,7 +226,7 @@ async fn forged_certified_receipt_is_replaced_by_another_validators() {
         // The challenge has counted, so the proof is the only submission.
         let counted = BTreeSet::from([list_obligations(0)[1]]);
         let (network, client) = Network::start(move |request| {
-            if request.uri.path() == "/v1/challenges/stream" {
+            if request.uri.path() == "/v1/openings/stream" {
                 return Response::IdleStream;
             } else if request.submissions.is_empty() {
                 return answer_query(request, Round(1), &counted);
@@ -326,13 +326,13 @@ async fn new_session_does_not_reopen_the_challenge_stream_of_the_others() {
     let parameters = Parameters { min_round_interval_ms: 1000, ..Parameters::default() };
     let network =
         Network::start_with_parameters(parameters, None, move |request| match request.uri.path() {
-            "/v1/challenges/stream" => Response::IdleStream,
+            "/v1/openings/stream" => Response::IdleStream,
             _ => answer_query(request, Round(1), &counted),
         })
         .await;
     let client = network.create_client(ClientConfig::default());
     let count_providers_in_stream = |provider: u32| {
-        network.list_requests("/v1/challenges/stream").iter().find_map(|request| {
+        network.list_requests("/v1/openings/stream").iter().find_map(|request| {
             let providers = Vec::from_iter(request.get_parameter("providers").split(','));
             providers.contains(&&*provider.to_string()).then_some(providers.len())
         })
@@ -406,7 +406,7 @@ async fn unanswered_proofs_and_load_queries_of_many_sessions_wait_in_the_client(
 async fn idle_session_sends_few_requests_during_a_halt() {
     let counted = BTreeSet::from(list_obligations(0));
     let (network, client) = Network::start(move |request| match request.uri.path() {
-        "/v1/challenges/stream" => Response::IdleStream,
+        "/v1/openings/stream" => Response::IdleStream,
         "/v1/load" => encode_response(&LoadTable {
             queue_delays: Vec::new(),
             round: Round(1),

@@ -216,7 +216,7 @@ async fn session_proves_through_a_server_that_offers_only_http1() {
             .uri
             .path()
         {
-            "/v1/challenges/stream" => Response::IdleStream,
+            "/v1/openings/stream" => Response::IdleStream,
             "/v1/submissions" => encode_response(&request.receipt_items()),
             _ => answer_query(request, Round(1), &Default::default()),
         })
@@ -226,7 +226,7 @@ async fn session_proves_through_a_server_that_offers_only_http1() {
             network.create_client(ClientConfig { root_certificate_pem, ..Default::default() });
         let _session = start_idle_session(&client, 0);
         let has_request = |path| !network.list_requests(path).is_empty();
-        wait_until(async || has_request("/v1/challenges/stream") && has_request("/v1/submissions"))
+        wait_until(async || has_request("/v1/openings/stream") && has_request("/v1/submissions"))
             .await;
         let request = network.list_requests("/v1/submissions").remove(0);
         assert!(request.headers["host"].as_bytes().starts_with(HOST.as_bytes()));

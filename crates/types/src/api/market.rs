@@ -1,13 +1,13 @@
 //! Providers, slots and challenges.
 
 use macro_rules_attribute::apply;
-use proofledger_protocol::wire_type;
+use proofledger_protocol::{json_type, wire_type};
 
 use crate::compact::ExtentProof;
 use crate::{
-    Amount, CertifiedCheckpoint, ChallengeId, CustomerId, Digest, KeyIndex, ListedKey, Offer,
-    OpenChallenge, Period, ProofScheme, ProviderId, ProviderLifecycle, PublicKey, Round,
-    SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
+    Amount, CertifiedCheckpoint, ChallengeId, CustomerId, Digest, EndorsedBatch, KeyIndex,
+    ListedKey, Offer, OpenChallenge, Period, ProofScheme, ProviderId, ProviderLifecycle, PublicKey,
+    Round, SeededOpening, SlotContent, SlotId, StatusProof, VerificationError, hash_offers,
 };
 
 /// The most providers in one certified-status request or one challenge stream.
@@ -155,6 +155,25 @@ pub struct ChallengeInfo {
     /// Known once the challenge is announced.
     pub deadline_round: Option<Round>,
     pub is_answered: bool,
+}
+
+impl ChallengeInfo {
+    pub fn to_seeded_opening(&self) -> SeededOpening {
+        SeededOpening::new(self.provider, self.content, self.terms)
+    }
+}
+
+/// An event of `GET /v1/openings/stream?providers=1,2&cursor=0`.
+#[apply(json_type)]
+pub struct OpeningEvent {
+    pub opening: SeededOpening,
+    /// The Merkle path to the stream's latest `endorsed` batch. Without it, the validator has no
+    /// endorsements of the opening, but its certified status shows it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub path: Option<Vec<Digest>>,
+    /// Present in the stream's first event of each batch.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub endorsed: Option<EndorsedBatch>,
 }
 
 /// `GET /v1/challenges/{challenge}/extent`: the counted response to an extent challenge. A client

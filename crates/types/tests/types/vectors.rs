@@ -300,7 +300,28 @@ fn describe_version_5() -> Value {
         "fragment_digest": certified_receipt.header.compute_digest(),
         "reveal_message_of_round_7": hash_reveal(&epoch, Round(7)),
         "status": describe_value(&status),
+        "opening_event": build_opening_event(&epoch),
     })
+}
+
+fn build_opening_event(epoch: &Epoch) -> api::OpeningEvent {
+    let timing = Some(ChallengeTiming { seeded_round: Some(Round(850)), announcement: None });
+    let terms = OpenChallenge { timing, ..build_shared_challenge().0 };
+    let SlotRecord { provider, content } = build_registry().slots[terms.slot.to_usize()];
+    let opening = SeededOpening::new(provider, content, terms);
+    let tree = merkle::MerkleTree::new(vec![merkle::hash_leaf(&opening), Digest([7; 32])]);
+    let (identity, first_sequence) = (epoch.epoch_identity(), opening.get_sequence());
+    let batch = OpeningBatch { identity, first_sequence, openings_root: tree.root() };
+    let endorse = |signer| {
+        epoch.sign_endorsement(&histories::derive_keys(signer).signing_key, &batch).signature
+    };
+    let endorsed = EndorsedBatch {
+        batch,
+        signers: Bitmap(vec![0b1011]),
+        signatures: [0, 1, 3].map(endorse).into(),
+    };
+    endorsed.verify(epoch).unwrap();
+    api::OpeningEvent { opening, path: Some(tree.get_path(0)), endorsed: Some(endorsed) }
 }
 
 /// Describes the key rotations, authority operations and provider operations of version 5.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{BlockEnvelope, CommitState, Consensus};
-use proofledger_types::{Epoch, StakeTally, ValidatorId, ValidatorIndex};
+use proofledger_types::{Endorsement, Epoch, StakeTally, ValidatorId, ValidatorIndex};
 
 use super::boundary::Boundary;
 use super::extract_votes;
@@ -37,6 +37,7 @@ pub(super) struct EpochCore {
     pub connected: BTreeSet<ValidatorId>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
     pub new_votes: Vec<BlockVote>,
+    pub new_endorsements: Vec<(ValidatorIndex, Endorsement)>,
 }
 
 impl EpochCore {
@@ -77,6 +78,7 @@ impl EpochCore {
             generation_tally: StakeTally::from_validators(epoch.committee(), own_index),
             connected: BTreeSet::new(),
             new_votes,
+            new_endorsements: Vec::new(),
             epoch,
         })
     }

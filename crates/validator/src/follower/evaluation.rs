@@ -158,7 +158,12 @@ impl Follower {
         self.forward_votes();
     }
 
+    /// Hands the votes and the endorsements of new blocks to the evaluator.
     pub(super) fn forward_votes(&mut self) {
+        if !self.core.new_endorsements.is_empty() {
+            let endorsements = std::mem::take(&mut self.core.new_endorsements);
+            self.effects.push_back(Effect::Evaluate(EvaluatorInput::Endorsements(endorsements)));
+        }
         if !self.core.new_votes.is_empty() {
             let votes = std::mem::take(&mut self.core.new_votes);
             self.effects.push_back(Effect::Evaluate(EvaluatorInput::Votes(votes)));

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use proofledger_ledger::PayloadHeader;
 use proofledger_types::api::NodePhase;
 use proofledger_types::{Round, encode};
 
@@ -41,11 +42,18 @@ impl<Ticket> Proposer<Ticket> {
         }
         header.pause_request = self.get_pause_request();
         header.ready_candidates = ready_candidates;
-        let mut payload = header.encode(epoch.config());
         // A block after the close is never ordered. It only helps the peers to decide the closing leader.
-        if !follower.is_closed() {
-            payload.extend(encode(&self.build_stream_header(follower, round)));
-        }
-        payload
+        let stream_header = match follower.is_closed() {
+            true => Vec::new(),
+            false => encode(&self.build_stream_header(follower, round)),
+        };
+        let (epoch, key) = (&self.epoch, &self.config.keys.signing_key);
+        let used_bytes = header.encode(epoch.config()).len() + stream_header.len();
+        let free_bytes = epoch.config().max_payload_bytes.saturating_sub(used_bytes);
+        let batches = &mut self.outbox.unendorsed;
+        let batches = batches
+            .drain(..batches.len().min(PayloadHeader::count_fitting_endorsements(free_bytes)));
+        header.endorsements = batches.map(|batch| epoch.sign_endorsement(key, &batch)).collect();
+        [header.encode(epoch.config()), stream_header].concat()
     }
 }

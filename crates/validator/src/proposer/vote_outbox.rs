@@ -1,9 +1,11 @@
-//! The votes and the certificate that own blocks carry.
+//! The votes, the endorsements and the certificate that own blocks carry.
 
 use std::collections::VecDeque;
 
 use proofledger_ledger::PayloadHeader;
-use proofledger_types::{Certificate, CheckpointIndex, Limits, Round, Vote};
+use proofledger_types::{
+    Certificate, CheckpointIndex, Limits, MAX_BLOCK_ENDORSEMENTS, OpeningBatch, Round, Vote,
+};
 
 use crate::EvaluatorReport;
 
@@ -26,6 +28,8 @@ pub(crate) struct VoteOutbox {
     /// The newest certificate that is not ordered, and the round from which it is due.
     certificate: Option<(Certificate, Round)>,
     certified_index: CheckpointIndex,
+    /// The batches that no own block has endorsed.
+    pub unendorsed: VecDeque<OpeningBatch>,
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, item: T, max_length: usize) {
@@ -47,6 +51,9 @@ impl VoteOutbox {
                     (vote, checkpoint_round, closed_round),
                     limits.pending_checkpoints,
                 );
+            }
+            &EvaluatorReport::Seeded(batch) => {
+                push_bounded(&mut self.unendorsed, batch, MAX_BLOCK_ENDORSEMENTS);
             }
             EvaluatorReport::Certified(certificate) if certificate.index > self.certified_index => {
                 self.mark_certified(certificate.index);

@@ -9,6 +9,7 @@ mod cluster;
 mod conflicting_history_stall;
 mod corruption;
 mod durable_cluster;
+mod endorsements;
 mod epochs;
 mod fetching;
 mod floor_deadlock;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use proofledger_client::policy::NetworkView;
 use proofledger_types::api::{
-    CertifiedResponse, ChallengeInfo, ItemResult, LoadTable, Rejection, SubmitResponse,
+    CertifiedResponse, ItemResult, LoadTable, OpeningEvent, Rejection, SubmitResponse,
 };
 use proofledger_types::{Digest, QueueDelay, Round};
 use rand::RngExt;
@@ -153,13 +153,17 @@ impl Censor {
         }
     }
 
-    /// Returns what the stream carries instead of `info`.
-    pub fn rewrite_challenge(&self, mut info: ChallengeInfo) -> Option<ChallengeInfo> {
+    /// Returns what the stream carries instead of `event`.
+    pub fn rewrite_opening(&self, mut event: OpeningEvent) -> Option<OpeningEvent> {
         match self.stream {
             Stream::Correct => {}
             Stream::Silent => return None,
-            Stream::FalseSeeds => info.terms.seed = Digest::default(),
+            Stream::FalseSeeds => {
+                event.opening.terms.seed = Digest::default();
+                // A false seed either keeps its path, or lacks one as if a status showed it.
+                event.path.take_if(|_| event.opening.terms.challenge.0.is_multiple_of(2));
+            }
         }
-        Some(info)
+        Some(event)
     }
 }

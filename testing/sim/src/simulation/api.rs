@@ -1,18 +1,19 @@
 //! Carries the SDK's requests to the validators, and their responses and challenges back.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::api::{ChallengeInfo, LoadTable};
+use proofledger_types::api::{LoadTable, OpeningEvent};
 use proofledger_types::testnet::TestnetSeed;
-use proofledger_types::{Checkpoint, ProviderId, ValidatorId};
-use proofledger_validator::CertifiedView;
+use proofledger_types::{Checkpoint, OpeningBatch, ProviderId, ValidatorId};
+use proofledger_validator::{CertifiedView, EndorsedOpenings};
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tracing::info;
 
-use super::process::Input;
+use super::process::{Input, Process};
 use super::requests::Call;
 use super::{Event, Simulation};
 use crate::checker::ReferenceLedger;
@@ -21,6 +22,7 @@ use crate::sdk::{
     ApiRequest, ApiResponse, CallId, Censor, CertifiedStatuses, SdkClient,
     build_non_covering_receipt,
 };
+use crate::violation::Checked;
 use crate::{Attack, Counter, Direction, Fault, FaultKind, Random, ReceiptDefect};
 
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
@@ -33,7 +35,7 @@ pub enum ApiEvent {
     Tick,
     Request(CallId, ValidatorId, ApiRequest),
     Response(CallId, ApiResponse),
-    Challenge(ValidatorId, Box<ChallengeInfo>),
+    Opening(ValidatorId, Box<OpeningEvent>),
 }
 
 pub struct Api {
@@ -43,6 +45,8 @@ pub struct Api {
     history: Vec<Rc<CertifiedStatuses>>,
     /// The generation in which the providers have planned the open period.
     generation: u32,
+    /// The generation and the `first_sequence` of the last batch that the censors have streamed.
+    newest_batch: Option<(u32, u64)>,
     /// When `Attack::LateCertificates` started.
     late_certificates_start: Option<Duration>,
 }
@@ -73,6 +77,7 @@ impl Simulation<'_> {
             censor,
             history: Vec::new(),
             generation: 0,
+            newest_batch: None,
             late_certificates_start: None,
         });
         self.events.push(self.now, Event::Api(ApiEvent::Tick));
@@ -112,7 +117,7 @@ impl Simulation<'_> {
             ApiEvent::Tick => return false,
             ApiEvent::Request(_, validator, _) => (Some(validator), Direction::Inbound),
             ApiEvent::Response(call_id, _) => (get_callee(call_id), Direction::Outbound),
-            ApiEvent::Challenge(validator, _) => (Some(validator), Direction::Outbound),
+            ApiEvent::Opening(validator, _) => (Some(validator), Direction::Outbound),
         };
         let loss_percent = self.iter_active_faults().find_map(|fault| match fault.kind {
             FaultKind::ApiOutage { direction, loss_percent }
@@ -171,8 +176,8 @@ impl Simulation<'_> {
                 self.update_sdk(|client, _| client.handle_response(call_id, response));
                 self.plan_proofs_after_restart();
             }
-            ApiEvent::Challenge(validator, info) => {
-                self.update_sdk(|client, _| client.handle_streamed_challenge(validator, &info));
+            ApiEvent::Opening(validator, event) => {
+                self.update_sdk(|client, _| client.handle_opening_event(validator, *event));
             }
         }
     }
@@ -342,26 +347,48 @@ impl Simulation<'_> {
         self.api = Some(api);
     }
 
-    /// Streams the challenges that `publisher` has committed, from it and from the censors.
-    pub(super) fn stream_challenges(
+    /// Checks the proofs of the unanswered `openings` that `process` publishes, and streams them from
+    /// it and from the censors. Sessions learn of an opening without endorsements from their statuses.
+    pub(super) fn stream_openings(
         &mut self,
-        publisher: ValidatorId,
-        challenges: &[ChallengeInfo],
-    ) {
-        let (Some(&Api { censor, .. }), schedule) = (self.api.as_ref(), self.schedule) else {
-            return;
-        };
-        for &info in challenges.iter().filter(|info| schedule.load.uses_sdk(info.provider)) {
-            let is_new = info.terms.get_opening().sequence >= Some(self.clients.next_opening);
-            for validator in self.schedule.iter_hosts() {
+        process: &Process,
+        openings: &EndorsedOpenings,
+    ) -> Checked {
+        let (endorsed, schedule) = (&openings.endorsed, self.schedule);
+        let OpeningBatch { identity, first_sequence, .. } = endorsed.batch;
+        let result = endorsed.verify(process.evaluator.epoch());
+        ensure!(Verdict, result.is_ok(), "{endorsed:?} is published: {result:?}");
+        let ledger = process.evaluator.ledger().read();
+        let mut events = Vec::new();
+        for provider in BTreeSet::from_iter(openings.providers.iter().copied()) {
+            for info in ledger.iter_seeded_challenges(provider, first_sequence) {
+                let opening = info.to_seeded_opening();
+                let Some(path) = openings.find_path(opening.get_sequence()) else { break };
+                let is_proved = endorsed.batch.contains_opening(&opening, &path);
+                ensure!(Verdict, is_proved, "{opening:?} has changed since it was seeded");
+                events.push(OpeningEvent {
+                    opening,
+                    path: Some(path),
+                    endorsed: Some(endorsed.clone()),
+                });
+            }
+        }
+        drop(ledger);
+        let Some(api) = &mut self.api else { return Ok(()) };
+        let (censor, position) = (api.censor, Some((identity.generation, first_sequence)));
+        let is_new = position > api.newest_batch;
+        api.newest_batch = api.newest_batch.max(position);
+        for event in events.iter().filter(|event| schedule.load.uses_sdk(event.opening.provider)) {
+            for validator in schedule.iter_hosts() {
                 let streamed = match schedule.is_honest(validator) {
-                    true => Some(info).filter(|_| validator == publisher),
-                    false => censor.rewrite_challenge(info).filter(|_| is_new),
+                    true => (validator == process.id.validator).then(|| event.clone()),
+                    false => is_new.then(|| censor.rewrite_opening(event.clone())).flatten(),
                 };
-                if let Some(info) = streamed {
-                    self.transmit_api_event(ApiEvent::Challenge(validator, info.into()));
+                if let Some(event) = streamed {
+                    self.transmit_api_event(ApiEvent::Opening(validator, event.into()));
                 }
             }
         }
+        Ok(())
     }
 }

@@ -254,7 +254,6 @@ impl Simulation<'_> {
                     self.checker.evidence.record_challenge(info.terms.challenge, leader);
                     self.checker.ledger.seeds.published_seeds.insert(info.terms.seed);
                 }
-                self.stream_challenges(process.id.validator, &challenges);
                 if self.is_current_selected() {
                     self.clients.plan_responses(&self.checker.ledger, challenges)
                 }
@@ -265,6 +264,9 @@ impl Simulation<'_> {
                 self.record_view(&view);
                 process.view = Some(view);
             }
+            EvaluatorEffect::PublishEndorsed(openings) => {
+                self.stream_openings(process, &openings)?
+            }
             EvaluatorEffect::ResetStreams => {}
         }
         Ok(())
@@ -273,6 +275,7 @@ impl Simulation<'_> {
     fn queue_evaluation(&mut self, process: &mut Process, input: EvaluatorInput) {
         let catch_up_counter = match input {
             EvaluatorInput::Votes(_)
+            | EvaluatorInput::Endorsements(_)
             | EvaluatorInput::Restart(_)
             | EvaluatorInput::StartEpoch(_)
             | EvaluatorInput::CheckSignatures(_)

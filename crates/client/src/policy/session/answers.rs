@@ -143,12 +143,7 @@ impl Session {
                     session.sender.actions.extend(unreported.take().map(Action::ReportCertified));
                     let stage = Stage::Confirmed(Some(promise), context.now);
                     pending.lacks_receipt = false;
-                    if pending.is_certified() || pending.is_counted {
-                        return session.report_confirmed(context.now, obligation, pending, stage);
-                    }
-                    session.set_stage(pending, stage);
-                    session.poller.request_terms(context, pending.learned_at);
-                    session.report_event(SessionEvent::ProvisionallyConfirmed { obligation });
+                    session.report_confirmed(context.now, obligation, pending, stage);
                 }
             });
         }
@@ -169,10 +164,6 @@ impl Session {
             // Validators prune old obligations, and then call even a counted one too late.
             ItemResult::Rejected { reason: Rejection::TooLate } => {
                 return self.set_stage(pending, Stage::AwaitingVerdict);
-            }
-            // The stream may have lied about the terms, so the certified ones get another attempt.
-            ItemResult::Rejected { .. } if !pending.is_certified() => {
-                return self.set_stage(pending, Stage::AwaitingTerms);
             }
             ItemResult::Rejected { reason } => Some(SessionEvent::Rejected { obligation, reason }),
             _ => None,

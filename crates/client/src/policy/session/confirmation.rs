@@ -6,15 +6,18 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use proofledger_types::{Checkpoint, EpochIndex, Obligation, ProviderStatus, ValidatorId, Verdict};
+use proofledger_types::{
+    Checkpoint, EpochIndex, MAX_STATUS_OPENINGS, Obligation, ProviderStatus, Round, ValidatorId,
+    Verdict,
+};
 
 use super::pending::{Pending, Stage};
-use super::{CertifiedState, ESTIMATE_MARGIN_ROUNDS, MAX_UNCERTIFIED_CHALLENGES, Session};
+use super::{CertifiedState, Session};
 use crate::policy::sender::Deadline;
 use crate::policy::{Context, SessionEvent, SessionProgress};
 
-/// An overdue streamed challenge is forgotten after this many response windows.
-const OVERDUE_WINDOWS: u32 = 4;
+/// A status can overtake the stream's event for an opening that was seeded within this many rounds.
+const ENDORSEMENT_ROUNDS: u64 = 4;
 /// Witnesses have forwarded a promised fragment's evidence after this many rounds.
 const PROMISE_ROUNDS: u32 = 48;
 
@@ -57,27 +60,6 @@ fn find_obligation_state(
     if is_open { ObligationState::Open } else { ObligationState::Counted }
 }
 
-/// Returns whether `checkpoint`, which lacks the streamed challenge, is of a later round than the
-/// chain can have reached when the stream gave it.
-fn is_refuted(
-    context: Context,
-    obligation: Obligation,
-    pending: &Pending,
-    checkpoint: &Checkpoint,
-    status: &ProviderStatus,
-) -> bool {
-    let (Obligation::Response { challenge }, Some(streamed_round)) =
-        (obligation, pending.streamed_round)
-    else {
-        return false;
-    };
-    let window_rounds = context.view.config().parameters.response_window_rounds;
-    // A full status omits the last open challenges.
-    (challenge.0 >= checkpoint.challenge_count || status.covers_challenge(checkpoint, challenge))
-        && checkpoint.commit_round.saturating_add(window_rounds)
-            > streamed_round.saturating_add(ESTIMATE_MARGIN_ROUNDS)
-}
-
 impl Session {
     /// Handles the verified answer to `Action::QueryStatus`, or `None` if there is none. It has no
     /// status if the provider is not registered at the checkpoint.
@@ -96,7 +78,6 @@ impl Session {
         let Some((checkpoint, Some(status))) = answer.filter(|_| is_newest) else { return };
         self.sender.rounds = context.view.clock.estimate_rounds(checkpoint.into());
         self.poller.record_size(context, status);
-        (self.unused_event_count, self.ignored_event_count, self.stream_paused_at) = (0, 0, None);
         let deadline_round = checkpoint.get_deadline_round(&context.view.config().parameters);
         let previous = self.certified.as_mut().filter(|it| it.progress.period == checkpoint.period);
         let is_postponed = previous.is_some_and(|previous| {
@@ -106,6 +87,8 @@ impl Session {
         self.notice_new_period(checkpoint.period);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
+        (self.streamed_count, self.unused_event_count, self.ignored_event_count) = (0, 0, 0);
+        self.status_needed_at = None;
         let progress = SessionProgress {
             generation: self.generation,
             period: checkpoint.period,
@@ -119,7 +102,6 @@ impl Session {
             proof_start_round: None,
             status_age: Duration::ZERO,
         };
-        let unseeded = status.open_challenges.iter().filter(|terms| !terms.is_seeded());
         let is_last_of_epoch = checkpoint.get_next_epoch_digest().is_some();
         self.certified = Some(CertifiedState {
             position: checkpoint.into(),
@@ -127,9 +109,7 @@ impl Session {
             progress,
             period_seed: checkpoint.period_seed,
             period_opened_round: checkpoint.get_period_opened_round(),
-            challenge_count: checkpoint.challenge_count,
             opening_count: checkpoint.get_opening_count(),
-            unseeded_challenges: unseeded.map(|terms| terms.challenge).collect(),
             owed_digest: status.owed_digest,
             proved: status.proved.clone(),
             is_postponed,
@@ -149,13 +129,15 @@ impl Session {
             let pending = match self.pending.get_mut(&obligation) {
                 Some(pending) if pending.has_terms(terms) => pending,
                 _ => {
-                    self.suspect_stream(context);
+                    let is_recent =
+                        |round: Round| round + ENDORSEMENT_ROUNDS > checkpoint.commit_round;
+                    if !terms.get_seeded_round().is_some_and(is_recent) {
+                        self.suspect_stream(context);
+                    }
                     self.start_response(context, terms, None);
                     &mut self.pending[&obligation]
                 }
             };
-            (pending.streamed_round, pending.expiry_date) = (None, None);
-            self.admission.release_permit(pending);
             pending.seeded_round = terms.get_seeded_round();
             pending.deadline_round =
                 terms.get_deadline_round(checkpoint, &context.view.config().parameters);
@@ -166,7 +148,7 @@ impl Session {
     /// session has had room for its events.
     fn suspect_stream(&mut self, context: Context) {
         if let (Some((validator, since)), Some(previous)) = (self.subscription, &self.certified)
-            && self.uncertified_count < MAX_UNCERTIFIED_CHALLENGES
+            && self.streamed_count < MAX_STATUS_OPENINGS
             && since + context.view.get_hedge_delay()
                 < context.view.clock.get_date(previous.position)
         {
@@ -183,26 +165,15 @@ impl Session {
         let included_until = context.view.clock.get_inclusion_time(checkpoint.into());
         let period_deadline = checkpoint.get_deadline_round(&context.view.config().parameters);
         let (mut entries, mut batches) = (std::mem::take(&mut self.pending), BTreeMap::new());
-        self.uncertified_count = 0;
         entries.retain(|&obligation, pending| {
             let state = find_obligation_state(obligation, pending, checkpoint, status);
             if let (Obligation::Proof { .. }, ObligationState::Open) = (obligation, state) {
                 pending.deadline_round = period_deadline;
             }
-            let is_needed = match state {
-                ObligationState::NotCommitted if pending.learned_at < included_until => {
-                    let is_refuted = is_refuted(context, obligation, pending, checkpoint, status);
-                    self.review_overdue_challenge(context, pending, included_until, is_refuted)
-                }
-                _ => {
-                    self.apply_obligation_state(context, obligation, pending, state, included_until)
-                }
-            };
-            if !is_needed {
+            if !self.apply_obligation_state(context, obligation, pending, state, included_until) {
                 self.set_stage(pending, Stage::Finished);
                 return false;
             }
-            self.uncertified_count += usize::from(!pending.is_certified());
             if let Stage::Sending((id, _)) = pending.stage {
                 let entry = batches.entry(id).or_insert((Deadline::NONE, false));
                 if !pending.is_counted {
@@ -216,7 +187,7 @@ impl Session {
             entries.shrink_to_fit();
         }
         self.pending = entries;
-        self.prune_admission_queues();
+        self.prune_admission_queue();
         for (&id, &(deadline, is_receipt_unconfirmed)) in &batches {
             let included_until = is_receipt_unconfirmed.then_some(included_until);
             self.sender.review_batch(context, id, deadline, included_until.unwrap_or_default());
@@ -226,7 +197,7 @@ impl Session {
     }
 
     /// Returns whether the entry is still needed. The status includes whatever an honest validator
-    /// streamed before `included_until`.
+    /// receipted before `included_until`.
     fn apply_obligation_state(
         &mut self,
         context: Context,
@@ -244,21 +215,15 @@ impl Session {
                             || time + context.view.clock.round_duration * PROMISE_ROUNDS
                                 < included_until
                     }
-                    Stage::AwaitingPermit
-                    | Stage::AwaitingTerms
-                    | Stage::Suspended
-                    | Stage::AwaitingVerdict => true,
+                    Stage::AwaitingVerdict => true,
                     _ => false,
                 };
                 pending.is_counted = false;
                 if is_stopped {
                     self.set_stage(pending, Stage::Idle(context.now));
-                } else if matches!(stage, Stage::Confirmed(..)) && !pending.is_confirmed {
-                    self.report_confirmed(context.now, obligation, pending, stage);
                 }
             }
-            (_, Stage::Finished | Stage::AwaitingTerms) => return false,
-            (_, Stage::Confirmed(..)) if pending.is_confirmed => return false,
+            (_, Stage::Finished | Stage::Confirmed(..)) => return false,
             (ObligationState::Closed, _) if !pending.is_counted => {
                 self.set_stage(pending, Stage::AwaitingVerdict);
             }
@@ -282,38 +247,6 @@ impl Session {
         }
         if !pending.is_active() {
             self.set_stage(pending, Stage::Idle(context.now));
-        }
-        true
-    }
-
-    /// Returns whether a streamed challenge that no certificate shows still needs its entry.
-    fn review_overdue_challenge(
-        &mut self,
-        context: Context,
-        pending: &mut Pending,
-        included_until: Duration,
-        is_refuted: bool,
-    ) -> bool {
-        if let Some(expiry_date) = pending.expiry_date {
-            return included_until < expiry_date;
-        }
-        // The challenge may be real, with a late commit or beyond the end of a full status.
-        let (view, parameters) = (context.view, &context.view.config().parameters);
-        if !is_refuted && included_until <= pending.learned_at + 4 * view.timing.poll_interval {
-            return true;
-        }
-        if let Some(source) = pending.stream_source.filter(|_| !pending.is_certified()) {
-            self.sender.route.add_suspect(context, source);
-        }
-        // Nothing was sent for it, and a status would give its terms again.
-        if pending.stage == Stage::AwaitingPermit {
-            return false;
-        }
-        let window = view.clock.round_duration.mul_f64(parameters.response_window_rounds as f64);
-        pending.expiry_date = Some(included_until + window * OVERDUE_WINDOWS);
-        let is_provisional = matches!(pending.stage, Stage::Confirmed(..)) && !pending.is_confirmed;
-        if pending.is_active() || is_provisional {
-            self.set_stage(pending, Stage::Suspended);
         }
         true
     }

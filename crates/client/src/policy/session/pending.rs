@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use proofledger_types::{
-    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId, ValidatorId,
+    Digest, FragmentHeader, Obligation, OpenChallenge, Round, SlotContent, SlotId,
 };
 
 use crate::policy::batch::BatchId;
@@ -29,8 +29,6 @@ impl From<&FragmentHeader> for Promise {
 pub(super) enum Stage {
     /// Its evidence is requested at this time.
     Idle(Duration),
-    /// A streamed challenge that waits, because many others that no certificate shows are active.
-    AwaitingPermit,
     /// It waits for the list of owed slots, or for its turn to fetch the slot's content.
     AwaitingContent,
     /// The host is building the evidence or fetching the slot's content.
@@ -40,11 +38,6 @@ pub(super) enum Stage {
     /// A certified receipt with this promise, or else more than 1/3 of stake, confirmed it at this
     /// time. It waits for a status that shows it as counted.
     Confirmed(Option<Promise>, Duration),
-    /// A streamed challenge whose response was rejected.
-    AwaitingTerms,
-    /// A streamed challenge that certificates should show by now. It is not resent, but its commit
-    /// may only be late, so it can still get its final event.
-    Suspended,
     /// The deadline passed before any status showed it as counted.
     AwaitingVerdict,
     /// A challenge that was declined or has had its final event.
@@ -60,13 +53,6 @@ pub(super) struct Pending {
     pub is_shared: bool,
     pub extent_index: Option<u64>,
     pub content: Option<SlotContent>,
-    /// Present while its terms are only the claim of a validator's stream: the deadline that retries
-    /// assume. If the stream was late, a status shows the true one.
-    pub streamed_round: Option<Round>,
-    /// The validator whose stream gave the terms.
-    pub stream_source: Option<ValidatorId>,
-    /// It counts toward the limit on active challenges that no certificate shows.
-    pub has_permit: bool,
     /// A leader of at most this round created and seeded it.
     pub seeded_round: Option<Round>,
     /// A lower bound on the deadline.
@@ -74,9 +60,6 @@ pub(super) struct Pending {
     /// For a proof, its bit in `ProviderStatus::proved`.
     pub owed_index: usize,
     pub version: u32,
-    pub learned_at: Duration,
-    /// A streamed challenge that no certificate shows is forgotten when one with this date lacks it.
-    pub expiry_date: Option<Duration>,
     pub stage: Stage,
     /// A certificate rules out a slash, so further sends only obtain a receipt.
     pub is_counted: bool,
@@ -99,15 +82,10 @@ impl Pending {
             is_shared: false,
             extent_index: None,
             content: None,
-            streamed_round: None,
-            stream_source: None,
-            has_permit: false,
             seeded_round: None,
             deadline_round: Round(0),
             owed_index: 0,
             version,
-            learned_at: now,
-            expiry_date: None,
             stage: Stage::Idle(now),
             is_counted: false,
             lacks_receipt: false,
@@ -115,10 +93,6 @@ impl Pending {
             is_unfinished: false,
             failure_count: 0,
         }
-    }
-
-    pub fn is_certified(&self) -> bool {
-        self.streamed_round.is_none()
     }
 
     /// Returns whether its evidence answers a challenge with `terms`.
@@ -138,11 +112,7 @@ impl Pending {
     pub fn is_active(&self) -> bool {
         matches!(
             self.stage,
-            Stage::Idle(_)
-                | Stage::AwaitingPermit
-                | Stage::AwaitingContent
-                | Stage::Building
-                | Stage::Sending(_)
+            Stage::Idle(_) | Stage::AwaitingContent | Stage::Building | Stage::Sending(_)
         )
     }
 }

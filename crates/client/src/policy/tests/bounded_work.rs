@@ -1,4 +1,4 @@
-//! What a false stream, a slow link or a halted chain can make a session request.
+//! What a slow link or a halted chain can make a session request.
 
 use std::time::Duration;
 
@@ -6,9 +6,7 @@ use proofledger_types::*;
 
 use super::scripted::*;
 use crate::policy::status_poller::StatusPoller;
-use crate::policy::{Answer, Attempt, Context, Route, START_TIME, Session, SessionEvent};
-
-const FIRST_INVENTED: u64 = 1 << 30;
+use crate::policy::{Context, Route, START_TIME, Session, SessionEvent};
 
 fn build_terms(challenge: u64, slot: u32) -> OpenChallenge {
     OpenChallenge {
@@ -22,72 +20,10 @@ fn build_terms(challenge: u64, slot: u32) -> OpenChallenge {
     }
 }
 
-fn stream_invented_challenges(script: &mut Script, count: u64) {
-    for challenge in FIRST_INVENTED..FIRST_INVENTED + count {
-        let terms = build_terms(challenge, 0);
-        script
-            .update_session(|session, context| session.handle_streamed_challenge(context, &terms));
-    }
-}
-
 fn serve_open_challenges(script: &mut Script, challenges: Vec<OpenChallenge>) {
     let challenge_count = challenges.len() as u64;
     script.status.open_challenges = challenges;
     script.serve_status(&Checkpoint { challenge_count, ..build_checkpoint(script.get_round()) });
-}
-
-fn is_invented(attempt: &Attempt) -> bool {
-    attempt.batch.jobs[0].statement.obligation
-        >= Obligation::Response { challenge: ChallengeId(FIRST_INVENTED) }
-}
-
-#[test]
-fn invented_challenges_cause_few_builds_and_wait_for_a_certified_one() {
-    let mut script = Script::new(0, 1);
-    stream_invented_challenges(&mut script, 2000);
-    assert_eq!(script.build_count, 256);
-    let in_flight = script.take_attempts();
-    // This status is too early to refute them.
-    script.now += Duration::from_millis(500);
-    let terms = OpenChallenge { earliest_deadline_round: FIRST_ROUND + 500, ..build_terms(0, 0) };
-    serve_open_challenges(&mut script, vec![terms]);
-    for attempt in &in_flight {
-        let answer = Answer::from_rejection(api::Rejection::UnknownChallenge, 1);
-        script.update_session(|session, context| session.handle_answer(context, attempt, answer));
-    }
-    assert!(!is_invented(&script.attempts[0]), "an invented challenge goes first");
-}
-
-#[test]
-fn certificate_that_refutes_a_streamed_challenge_replaces_the_stream_and_stops_its_work() {
-    let mut script = Script::new(0, 1);
-    stream_invented_challenges(&mut script, 2000);
-    script.advance_time(Duration::from_secs(2));
-    assert!(!script.status_sources.is_empty(), "the backlog causes no early status query");
-    serve_open_challenges(&mut script, Vec::new());
-    assert_eq!(script.stream_sources.len(), 2);
-    script.attempts.clear();
-    script.advance_time(Duration::from_secs(5));
-    script.serve_load_tables(|_| 0);
-    assert_eq!((script.build_count, script.attempts.len()), (256, 0));
-}
-
-#[test]
-fn stream_of_junk_loses_its_turn_and_a_burst_of_challenges_does_not() {
-    for (slot, expected_count) in [(1, 2), (0, 1)] {
-        let mut script = Script::new(0, 1);
-        let challenges = Vec::from_iter((0..600).map(|challenge| build_terms(challenge, slot)));
-        for terms in &challenges {
-            script.update_session(|session, context| {
-                session.handle_streamed_challenge(context, terms)
-            });
-        }
-        script.now += Duration::from_secs(1);
-        serve_open_challenges(&mut script, if slot == 0 { challenges } else { Vec::new() });
-        assert_eq!(script.stream_sources.len(), 2);
-        script.stream_sources.dedup();
-        assert_eq!(script.stream_sources.len(), expected_count, "slot {slot}");
-    }
 }
 
 #[test]
@@ -212,19 +148,6 @@ fn proofs_for_a_later_period_are_refused_past_64_mib() {
     assert_eq!(script.events.iter().filter(is_refusal).count(), 3);
 }
 
-#[test]
-fn burst_closes_the_stream_until_the_next_status() {
-    let mut script = Script::new(0, 1);
-    let source = script.stream_sources[0];
-    stream_invented_challenges(&mut script, 512);
-    assert!(script.session.is_subscribed(source));
-    stream_invented_challenges(&mut script, 1);
-    assert!(!script.session.is_subscribed(source), "the stream still fills the link");
-    script.now += Duration::from_millis(500);
-    serve_open_challenges(&mut script, Vec::new());
-    assert_eq!(script.stream_sources, [source; 2]);
-}
-
 /// Every validator sends a large status that never completes.
 #[test]
 fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
@@ -252,14 +175,4 @@ fn large_statuses_on_a_slow_link_gain_one_copy_per_transfer_interval() {
     }
     assert_eq!(arriving.len(), 2);
     assert!(request_count <= VALIDATOR_COUNT / 3 + 2, "{request_count} requests");
-}
-
-#[test]
-fn stream_yields_the_link_to_a_late_status() {
-    let mut script = Script::new(0, 1);
-    while script.status_sources.len() < 2 {
-        script.advance_time(ROUND_INTERVAL);
-    }
-    stream_invented_challenges(&mut script, 257);
-    assert!(!script.session.is_subscribed(script.stream_sources[0]));
 }

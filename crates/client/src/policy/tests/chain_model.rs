@@ -8,7 +8,7 @@ use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 
-use crate::policy::{Answer, Batch, Job};
+use crate::policy::{Answer, Batch, Job, StreamedOpening};
 
 /// A submission that arrives in round `r` is ordered by the leader of round `r + 2`.
 pub const ORDERING_ROUNDS: u64 = 2;
@@ -69,6 +69,13 @@ pub fn build_receipt_answer(batch: &Batch, rounds: Option<(Round, Round)>) -> An
 pub fn list_owed_slots(period: Period) -> Arc<[OwedSlot]> {
     let slots = (period..period + OWED_SLOT_COUNT).map(SlotId);
     slots.map(|slot| OwedSlot { slot, content: TestnetSeed(0).derive_slot_content(slot) }).collect()
+}
+
+/// Returns the endorsed opening of provider 0 with `terms`.
+pub fn build_streamed_opening(terms: OpenChallenge) -> StreamedOpening {
+    let content = TestnetSeed(0).derive_slot_content(terms.slot);
+    let opening = SeededOpening::new(ProviderId(0), content, terms);
+    StreamedOpening { opening, endorsed_generation: Some(0) }
 }
 
 fn get_period_seed(period: Period) -> Digest {
@@ -224,6 +231,8 @@ impl ChainModel {
                     ..CheckpointTiming::default()
                 }),
                 postponed_rounds: postponed_rounds.min(round),
+                opening_count: self.challenge_rounds.partition_point(|&other| other <= round)
+                    as u64,
                 ..CheckpointExtension::default()
             }),
             ..Checkpoint::default()

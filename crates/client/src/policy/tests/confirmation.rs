@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use proofledger_types::*;
 
-use super::chain_model::build_receipt_answer;
+use super::chain_model::{build_receipt_answer, build_streamed_opening};
 use super::scripted::*;
 use crate::policy::{Answer, Route, Session, SessionEvent};
 
@@ -25,7 +25,8 @@ fn build_terms(seed_byte: u8) -> OpenChallenge {
 }
 
 fn stream_challenge(script: &mut Script, terms: OpenChallenge) {
-    script.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+    let streamed = build_streamed_opening(terms);
+    script.update_session(|session, context| session.handle_streamed_opening(context, &streamed));
 }
 
 #[test]
@@ -56,51 +57,6 @@ fn certified_receipt_of_an_earlier_epoch_confirms_nothing() {
     let attempt = script.request_proofs(0..1).remove(0);
     script.certify_attempt(&attempt, 0);
     assert_eq!(script.count_confirmations(), 0);
-}
-
-#[test]
-fn status_corrects_a_response_that_was_covered_under_false_terms() {
-    let late_seed = ChallengeTiming { seeded_round: Some(FIRST_ROUND + 5), announcement: None };
-    for (true_terms, expected_count) in [
-        (build_terms(1), 0),
-        (build_terms(2), 1),
-        (OpenChallenge { earliest_deadline_round: FIRST_ROUND + 60, ..build_terms(1) }, 1),
-        (OpenChallenge { timing: Some(late_seed), ..build_terms(1) }, 1),
-    ] {
-        let mut script = Script::new(0, 1);
-        stream_challenge(&mut script, build_terms(1));
-        let attempt = script.take_attempts().remove(0);
-        script.certify_attempt(&attempt, 0);
-        assert_eq!(script.count_confirmations(), 0, "the terms are only streamed");
-        assert!(matches!(script.events.last(), Some(SessionEvent::ProvisionallyConfirmed { .. })));
-        script.advance_time(Duration::from_secs(1));
-        script.status.open_challenges = vec![true_terms];
-        script.serve_status(&Checkpoint {
-            challenge_count: 1,
-            ..build_checkpoint(script.get_round())
-        });
-        assert_eq!(script.attempts.len(), expected_count, "{true_terms:?}");
-        assert_eq!(script.count_confirmations(), 1 - expected_count, "{true_terms:?}");
-    }
-}
-
-/// A checkpoint takes 1 s, and the poll interval is 7.5 s.
-#[test]
-fn provisional_confirmation_causes_one_status_query_at_the_first_checkpoint_with_its_terms() {
-    let mut script = Script::new(0, 1);
-    script.advance_time(ROUND_INTERVAL);
-    script.status_sources.clear();
-    stream_challenge(&mut script, build_terms(1));
-    let attempt = script.take_attempts().remove(0);
-    script.certify_attempt(&attempt, 0);
-    for (duration_ms, expected_count) in [(1000, 0), (2800, 1)] {
-        script.advance_time(Duration::from_millis(duration_ms));
-        assert_eq!(script.status_sources.len(), expected_count, "after {duration_ms} ms");
-    }
-    script.status.open_challenges = vec![build_terms(1)];
-    script.serve_status(&Checkpoint { challenge_count: 1, ..build_checkpoint(script.get_round()) });
-    script.advance_time(Duration::from_secs(5));
-    assert_eq!((script.count_confirmations(), script.status_sources.len()), (1, 1));
 }
 
 #[test]

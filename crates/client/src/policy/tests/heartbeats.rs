@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use proofledger_types::api::Rejection;
 use proofledger_types::*;
 
+use super::chain_model::build_streamed_opening;
 use super::scripted::*;
 use crate::policy::*;
 
@@ -41,7 +41,8 @@ fn stream_challenge(script: &mut Script) -> Attempt {
         timing: None,
         extent_index: None,
     };
-    script.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+    let streamed = build_streamed_opening(terms);
+    script.update_session(|session, context| session.handle_streamed_opening(context, &streamed));
     script.take_attempts().remove(0)
 }
 
@@ -90,16 +91,6 @@ fn heartbeats_stop_while_a_response_has_no_receipt() {
     script.advance_time(Duration::from_secs(1));
     assert!(!needs_heartbeat(&script));
     script.answer(&attempt, None, 0);
-    assert!(needs_heartbeat(&script));
-}
-
-#[test]
-fn invented_challenge_does_not_stop_heartbeats() {
-    let mut script = start_sampled_session();
-    let attempt = stream_challenge(&mut script);
-    let answer = Answer::from_rejection(Rejection::UnknownChallenge, 1);
-    script.update_session(|session, context| session.handle_answer(context, &attempt, answer));
-    script.advance_time(TIMEOUT);
     assert!(needs_heartbeat(&script));
 }
 

@@ -392,13 +392,13 @@ impl Simulation {
     }
 
     fn stream_challenge(&mut self, validator: ValidatorId, challenge: ChallengeId) {
-        let mut terms = self.model.get_terms(challenge).unwrap();
+        let (mut terms, mut endorsed_generation) = (self.model.get_terms(challenge).unwrap(), None);
         match (
             self.resolve_fault(self.validators[validator.to_usize()].stream_fault),
             self.rng.random_range(0..6),
         ) {
             _ if !self.session.is_subscribed(validator) => return,
-            (Fault::None, _) => {}
+            (Fault::None, _) => endorsed_generation = Some(0),
             (Fault::Lie, 0) => terms.seed = Digest::default(),
             (Fault::Lie, 1) => terms.slot.0 += 1,
             (Fault::Lie, 2) => terms.challenge.0 += 1,
@@ -407,6 +407,7 @@ impl Simulation {
             (Fault::Lie, _) => terms.earliest_deadline_round = Round(0),
             _ => return,
         }
-        self.update_session(|session, context| session.handle_streamed_challenge(context, &terms));
+        let streamed = StreamedOpening { endorsed_generation, ..build_streamed_opening(terms) };
+        self.update_session(|session, context| session.handle_streamed_opening(context, &streamed));
     }
 }
