@@ -25,6 +25,7 @@ use crate::credentials::Credentials;
 use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
 use crate::health::CheckHistory;
+use crate::key_check::KeyChecks;
 use crate::network_time::NetworkTime;
 use crate::pings::PingQueue;
 use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
@@ -140,6 +141,7 @@ pub(crate) struct Shared {
     pub acceptance_permits: Semaphore,
     pub verdict_chunks: ChunkCache,
     pub challenge_queues: ChallengeQueues,
+    pub key_checks: KeyChecks,
     /// A lower bound. The lock serializes this client's market operations.
     pub next_market_sequence: tokio::sync::Mutex<u64>,
     /// Apart from `statistics`, because it changes with every submission.
@@ -285,6 +287,7 @@ impl Client {
             acceptance_permits: Semaphore::new(MAX_ACCEPTANCE_THREADS),
             verdict_chunks: ChunkCache::default(),
             challenge_queues: ChallengeQueues::default(),
+            key_checks: KeyChecks::default(),
             next_market_sequence: tokio::sync::Mutex::new(0),
             submission_count: AtomicU64::new(0),
             statistics: Mutex::default(),

@@ -4,8 +4,8 @@ use std::time::SystemTime;
 
 use proofledger_types::api::{Account, ItemResult, LedgerStatus, NodeStatus, Rejection};
 use proofledger_types::{
-    ChallengeId, CustomerId, Digest, MarketOperation, ProtocolConfig, Roster, Round, SigningKey,
-    SlotId, SubmissionBody,
+    ChallengeId, CustomerId, Digest, KeyOwner, MarketOperation, ProtocolConfig, Roster, Round,
+    SigningKey, SlotId, SubmissionBody,
 };
 use tokio::time::{Instant, sleep};
 
@@ -55,6 +55,7 @@ impl Client {
         deliver: impl Fn(Round) -> F,
     ) -> Result<ChallengeId, ClientError> {
         let lifetime = self.chain().latest_epoch().parameters().challenge_lifetime_rounds;
+        self.check_key(KeyOwner::Account(Account::Customer(customer)), key).await?;
         self.shared.add_account(Account::Customer(customer), key);
         let mut min_round = Round(0);
         loop {
@@ -157,6 +158,7 @@ impl Client {
         key: &SigningKey,
         mut operation: MarketOperation,
     ) -> Result<u64, ClientError> {
+        self.check_key(KeyOwner::Market, key).await?;
         let mut next_sequence = self.shared.next_market_sequence.lock().await;
         let deadline = Instant::now() + self.shared.config.retry_timeout;
         loop {

@@ -27,6 +27,7 @@ mod extents;
 mod failover;
 mod foreign_text;
 mod health;
+mod key_check;
 mod local_delay;
 mod market_queries;
 mod network_time;

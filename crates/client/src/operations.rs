@@ -2,8 +2,8 @@
 
 use proofledger_types::api::{AuthorityStatus, ItemResult, ProviderAccount, Rejection, SlotInfo};
 use proofledger_types::{
-    AuthorityOperation, ProviderAction, ProviderId, ProviderOperation, Roster, SigningKey,
-    Submission, SubmissionBody,
+    Account, AuthorityOperation, KeyOwner, ProviderAction, ProviderId, ProviderOperation, Roster,
+    SigningKey, Submission, SubmissionBody,
 };
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +39,7 @@ impl Client {
         key: &SigningKey,
         action: ProviderAction,
     ) -> Result<u64, ClientError> {
+        self.check_key(KeyOwner::Account(Account::Provider(provider)), key).await?;
         let (path, deadline) = (
             &format!("/v1/providers/{provider}"),
             Instant::now() + self.shared.config.retry_timeout,

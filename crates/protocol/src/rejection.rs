@@ -15,7 +15,7 @@ pub enum Rejection {
     Undecided,
     #[error("the provider or customer is not registered")]
     UnknownSigner,
-    #[error("a signature inside the submission is not valid, or a required one is absent")]
+    #[error("the signature is not valid for this signer and chain")]
     InvalidSignature,
     #[error("the submission has no proofs, or more than the limit")]
     InvalidProofCount,
@@ -69,7 +69,7 @@ pub enum Rejection {
     ConflictingDeposit,
     #[error("no challenge is filed during the grace that follows a restart")]
     InGrace,
-    #[error("the signing key has been replaced by a rotation")]
+    #[error("a rotation has given the signer another key")]
     UnauthorizedKey,
     #[error("a signature of the authority, of the current key or of a new key is missing")]
     MissingApproval,

@@ -14,7 +14,7 @@ and `missing_approval` for a proposal by the committee of the next epoch.
 | Declare `invalid_signature` retryable | It is final where the signature names its key, as in an approval or a key proof |
 | **A retryable reason, `unknown_key`, for all four** | Chosen. An Ed25519 signature does not reveal its key, so no validator can ever tell a wrong key from a future one |
 
-A wrong key must still fail quickly. So a call ends once more than 2/3 of stake has given that answer, with an unknown result that names the cause. A session no longer draws conclusions from refusals:
+A wrong key is the commonest mistake, and the first fix reported it as an unknown result. So the calls that sign now compare their key with a quorum's before they send anything, which makes that rejection final. Any other call ends once more than 2/3 of stake has given that answer, with an unknown result that names the cause. A session no longer draws conclusions from refusals:
 its certified status shows the key, which deleted its rules for temporary refusals.
 
 **Tests.** `submission_that_precedes_its_key_gets_no_final_rejection_and_then_takes_effect` and `rotation_voids_no_fragment` failed before the fix. `Finality` has no exemption by reason now.

@@ -486,3 +486,39 @@ async fn challenge_expires_with_its_period_unless_that_has_been_too_early() {
     let actual = [&requests[0], &requests[requests.len() - 1]].map(get_expiry);
     assert_eq!(actual, [deadline_round, deadline_round + 12]);
 }
+
+/// The first `lagging_count` validators report another key than the client's.
+#[tokio::test]
+async fn key_that_a_quorum_contradicts_is_rejected_before_anything_is_sent() {
+    for (lagging_count, key_index, expected) in [
+        (4, 0, Err(Rejection::InvalidSignature)),
+        (4, 1, Err(Rejection::UnauthorizedKey)),
+        (2, 0, Ok(ChallengeId(7))),
+    ] {
+        let (network, client) = Network::start(move |request| match request.uri.path() {
+            "/v1/submissions" => {
+                request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
+            }
+            "/v1/customers/0" => {
+                let is_lagging = request.validator.0 < lagging_count;
+                let key =
+                    if is_lagging { derive_keys(FIRST).signing_key } else { derive_client_key() };
+                let account: CustomerAccount = decode(&[0; 52]).unwrap();
+                encode_response(&CustomerAccount {
+                    public_key: key.public_key(),
+                    key_index,
+                    ..account
+                })
+            }
+            _ => answer_certificate(request),
+        })
+        .await;
+        let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
+        let result = result.map_err(|error| match error {
+            ClientError::Rejected(reason) => reason,
+            other => panic!("{other}"),
+        });
+        assert_eq!(result, expected);
+        assert_eq!(network.list_requests("/v1/submissions").is_empty(), expected.is_err());
+    }
+}
