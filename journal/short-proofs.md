@@ -1,6 +1,6 @@
 # Short proofs
 
-**Decision:** the *banded tuple tree*, beside today's tree. One opening of 624 bytes replaces eight openings and a key proof, which have 3,696.
+**Decision:** the *banded tuple tree*, beside today's tree, as [an option](#why-it-is-not-the-default). One opening of 624 bytes replaces eight openings and a key proof, which have 3,696.
 [experiments/short-proofs](../experiments/short-proofs) has the code of all candidates. Figures are measured unless they are marked as modeled or computed.
 
 ## Problem
@@ -69,29 +69,8 @@ Below 1 MiB it does not apply either, because the public openings of a few years
 
 ## Specification
 
-`salt`, `mask_key`, `H` and the keyed commitment are those of [the compact tree](../docs/reference/formats.md#compact), which responses and extents keep using. The file has 2^20 to 2^33 bytes.
-
-```
-symbol_count = ceil(size_bytes / 8)
-row_symbols  = the least power of two with 2560 * row_symbols >= symbol_count
-band_count   = ceil(symbol_count / (20 * row_symbols))                  65 to 128
-row_count    = 20 * band_count                                          the file is padded with zeros to whole rows
-page_symbols = min(row_symbols, 2048)
-row_pages    = row_symbols / page_symbols
-tuple_count  = 20 * band_count * row_symbols
-
-stream(domain, index)         = extendable output of keyed BLAKE3(mask_key, domain as u8 || index as u64)
-shuffle(domain, index, items) = for i from 0: swap items[i] and items[(word[i] * (i + 1)) >> 32], with the u32 words of that stream
-
-rows of band b      = items 20 * (b % band_count) and the next 19 of shuffle(0, b / band_count, all rows)      b < 20 * band_count
-page of member m    = item g % row_pages of shuffle(1, 20 * b + m, the pages of row m of band b)               in group g, with b = g / row_pages
-symbol of member m  = item t % page_symbols of shuffle(2, 20 * g + m, the symbols of that page)                in tuple t, with g = t / page_symbols
-tuple[t]            = the 20 symbols XOR the 160 bytes of stream(3, g) from 160 * (t % page_symbols) on
-
-tuple_node[0][t] = H(64, t, tuple[t])
-tuple_node[l][i] = H(64 + l, i, tuple_node[l-1][2i] || tuple_node[l-1][2i+1])        an absent node is 16 zero bytes
-commitment       = salt || H(128, 0, keyed commitment[16..] || tuple_root)
-```
+[formats.md](../docs/reference/formats.md#tuple-commitments) has it. The file is cut into 1,300 to 2,560 rows. Each layer shuffles the rows into bands of 20, the pages of 16 KiB within each row, and the symbols within each page.
+The commitment hashes the keyed commitment as the sibling of the tuple root, so a proof is one ordinary path.
 
 | Evidence | Content | Bytes for 1.5 GB |
 | --- | --- | --- |
@@ -151,6 +130,34 @@ The width is the seeks of each proof, and decides small losses. The layers are t
 The attack agreed, but the bound for two densities fell below 90%, and the format is permanent. Without those shuffles, the attack deletes the same offsets of every row, and a loss of 10% is detected with 10.0%.
 
 Symbols of 8 bytes make a tuple and its header exactly three BLAKE3 blocks. Symbols of 4 bytes would save about 60 bytes per proof, and cost half again as much hashing (computed).
+
+## The independent attack
+
+A second model attacked the format with its own implementation, and changed no byte of it. [Its review](review-short-proofs.md) has the methods.
+
+- Its best losses are detected with 13.7, 45.7, 64.7, 88.0 and 94.2%, up to 1.3 points below those above.
+- **The bound for two densities is not a bound of the format.** With padding it is 58.5 and 90.7% for losses of 10% and 50%, and the same method over all three levels gives 55.8 and 89.2%. For every loss, only 35.9 and 83.3% are proved, if the second eigenvalue is at most 78; it measured at most 76.9.
+- **I had missed that nobody can check the tuple root without the whole file.** A tuple tree of zeros beside the real keyed commitment passes every proof, and its responses and extents are valid. My first `retrieve` preferred the row's keyed commitment, which any slot can show, and so reported success for such a slot.
+  My first guide let the provider compute replacements. Now `retrieve` needs the customer's own tuple commitment, or computes it from the downloaded file.
+
+## Why it is not the default
+
+It meets the conditions on trust, and those on detection against the best known attack. It is not safely practical: the commit takes 14 times the CPU time, its rate from a hard disk is only modeled, and a provider with 75 GB that loses its trees and summaries
+is slashed for up to 7.4 hours instead of 17 minutes. Today's market needs only 27 MB/s. A market should ask for it once its proofs approach the validators' links.
+
+## Building it
+
+The product's code commits 1.5 GB in 32 s of CPU time and 23 passes, including today's tree, proves in 320 µs and verifies in 1.1 µs, on a busy machine.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| How a verifier learns the kind | From the length of the evidence, as for keyed commitments. A test covers all sizes and sample counts | A new variant of evidence needs a second path through ordering, receipts and the SDK |
+| When the daemon builds the tuple tree | After a hash has yielded the salt of a needed commitment, and neither earlier kind. That repeats 2 of 25 passes | Always: every existing slot would pay 23 passes after a lost tree. In the same job: a keyed slot of that file would wait for it |
+| Where it is stored | In the file's index, which a later hash never shortens | Under a name of its own, which cleanup, copies and the search would all have to learn |
+| A wrong read in one pass | One more pass checks the digest, and keeps a CRC of each row for the other 20 | Without it, the owner gets the commitment of no file |
+| Concurrent commits | Only while the files fit in half of the available memory | Eight files of 1.5 GB in 2 GiB would evict each other, and each take 486 s instead of 42 (modeled) |
+| A proof from the summary | It reads the band's rows once, and then its pages from the page cache | Holding the band takes up to 80 MiB in each of 64 workers |
+| The load generator | One file of zeros, whose tuples equal their masks | A real shuffle takes 300 µs per proof, or 20 cores |
 
 ## Rejected without being built
 

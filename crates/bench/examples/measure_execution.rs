@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use proofledger_bench::SlotFiles;
 use proofledger_ledger::{CommitOutput, Executor, OrderedCommit, PayloadHeader, SnapshotBytes};
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use rand::prelude::*;
@@ -55,6 +56,9 @@ struct Arguments {
     token: bool,
     #[arg(long, default_value_t = 8)]
     proof_sample_count: u32,
+    /// Give the slots tuple commitments instead of keyed ones
+    #[arg(long)]
+    tuples: bool,
     #[arg(long, default_value_t = 1_500_000_000)]
     slot_bytes: u64,
     /// Verify the client signatures, as a live validator does, instead of replaying.
@@ -105,8 +109,13 @@ impl Generator {
             proof_sample_count: defaults.proof_sample_count.and(Some(arguments.proof_sample_count)),
             ..defaults
         };
-        let files =
-            SlotFiles::new(SEED, LATEST_PROTOCOL_VERSION, parameters.clone(), arguments.slot_bytes);
+        let kind = if arguments.tuples { CommitmentKind::Tuple } else { CommitmentKind::Keyed };
+        let files = SlotFiles::new(
+            SEED,
+            (LATEST_PROTOCOL_VERSION, kind),
+            parameters.clone(),
+            arguments.slot_bytes,
+        );
         for (record, slot) in registry.slots.iter_mut().zip(0..) {
             record.content = files.get_content(SlotId(slot));
         }

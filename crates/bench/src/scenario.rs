@@ -71,7 +71,12 @@ impl Scenario {
         self.files.get_or_init(|| {
             let (version, parameters) =
                 (workload.get_genesis_version(), workload.derive_parameters());
-            SlotFiles::new(seed, version, parameters, workload.market.slot_bytes)
+            SlotFiles::new(
+                seed,
+                (version, workload.market.commitment_kind),
+                parameters,
+                workload.market.slot_bytes,
+            )
         })
     }
 

@@ -2,16 +2,25 @@
 //!
 //! The samples of an opening depend on its slot, so validators gain nothing from the sharing.
 
+mod tuples;
+
 use std::fs::File;
 use std::io::{self, BufReader, Cursor, Read, Seek, SeekFrom};
+use std::ops::Range;
 use std::path::Path;
 
-use proofledger_types::compact::{self, FileKeys, KeySigner, LEAF_BYTES, NodeRange};
+use proofledger_types::compact::{
+    self, CommitmentKind, FileKeys, FileRoots, KeySigner, LEAF_BYTES, NodeRange, TUPLE_FILE_BYTES,
+    TupleTree,
+};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    CHUNK_BYTES, Evidence, Parameters, ProofScheme, ProtocolVersion, SlotContent, SlotId, Statement,
+    CHUNK_BYTES, Digest, Evidence, LeafOpenings, Obligation, Parameters, ProofScheme,
+    ProtocolVersion, SlotContent, SlotId, Statement,
 };
 use rayon::prelude::*;
+
+use self::tuples::ZeroTuples;
 
 const FILE_COUNT: u8 = 3;
 /// The levels of a `compact` tree that stay in memory. They take at most 128 MiB, and leave 31 hashes
@@ -28,18 +37,29 @@ pub struct SlotFiles {
 }
 
 enum Tree {
-    Merkle { file: SyntheticFile, outboard: Vec<u8> },
+    Merkle {
+        file: SyntheticFile,
+        outboard: Vec<u8>,
+    },
     Compact(Box<CompactTree>),
+    /// With the link that follows the openings of a response.
+    Tuples(Box<(CompactTree, ZeroTuples, Vec<u8>)>),
 }
 
 impl SlotFiles {
-    /// `compact` commitments are keyed if a genesis of `version` can open those.
+    /// `compact` commitments are of `kind`, or of the newest earlier one that a genesis of `version` can open.
     pub fn new(
         seed: TestnetSeed,
-        version: ProtocolVersion,
+        (version, kind): (ProtocolVersion, CommitmentKind),
         parameters: Parameters,
         size_bytes: u64,
     ) -> Self {
+        let has_tuples = (parameters.proof_scheme, kind)
+            == (ProofScheme::Compact, CommitmentKind::Tuple)
+            && version >= compact::TUPLE_COMMITMENT_VERSION
+            && TUPLE_FILE_BYTES.contains(&size_bytes);
+        // All slots with a tuple commitment share the first file, which has only zeros.
+        let file_count = if has_tuples { 1 } else { FILE_COUNT };
         let build_file = |byte| {
             let file = SyntheticFile { byte, size_bytes, position: 0 };
             let (commitment, tree) = match parameters.proof_scheme {
@@ -59,12 +79,15 @@ impl SlotFiles {
                     if version >= compact::KEYED_COMMITMENT_VERSION {
                         content = tree.keys.compute_keyed_content(content);
                     }
-                    (content.commitment, Tree::Compact(tree.into()))
+                    match TupleTree::new(tree.keys).filter(|_| has_tuples) {
+                        Some(tuple_tree) => tree.add_tuples(ZeroTuples::new(tuple_tree, content)),
+                        None => (content.commitment, Tree::Compact(tree.into())),
+                    }
                 }
             };
             Some((SlotContent { commitment, size_bytes }, tree))
         };
-        let files = (0..FILE_COUNT).into_par_iter().filter_map(build_file).collect();
+        let files = (0..file_count).into_par_iter().filter_map(build_file).collect();
         Self { seed, parameters, files }
     }
 
@@ -73,7 +96,7 @@ impl SlotFiles {
     }
 
     fn get_file(&self, slot: SlotId) -> Option<&(SlotContent, Tree)> {
-        self.files.get(slot.to_usize() % usize::from(FILE_COUNT))
+        self.files.get(slot.to_usize() % self.files.len().max(1))
     }
 
     pub fn get_content(&self, slot: SlotId) -> SlotContent {
@@ -86,11 +109,17 @@ impl SlotFiles {
             Some((_, Tree::Merkle { file, outboard })) => statement
                 .open_chunks(&self.parameters, *file, Cursor::new(outboard))
                 .expect(NO_IO_ERROR),
-            Some((content, Tree::Compact(tree))) => {
-                let leaf_indexes = statement.iter_sample_leaves(&self.parameters);
-                let opening_bytes = compact::compute_opening_bytes(content.size_bytes);
-                let mut openings = Vec::with_capacity(leaf_indexes.len() * opening_bytes);
-                leaf_indexes.for_each(|leaf_index| tree.append_opening(leaf_index, &mut openings));
+            Some((_, Tree::Tuples(trees))) => {
+                let (tree, tuples, link) = &**trees;
+                Evidence::Compact(LeafOpenings(match statement.obligation {
+                    Obligation::Proof { .. } => tuples.build_proof(statement, &self.parameters),
+                    Obligation::Response { .. } => {
+                        [&tree.open_samples(statement, &self.parameters)[..], link].concat()
+                    }
+                }))
+            }
+            Some((_, Tree::Compact(tree))) => {
+                let openings = tree.open_samples(statement, &self.parameters);
                 statement.finish_openings(
                     tree.signer,
                     tree.keys.build_commitment(tree.root),
@@ -106,6 +135,11 @@ impl SlotFiles {
         let is_lost = |offset: u64, length: u64| {
             (offset + length).min(statement.content.size_bytes) as f64 > kept_bytes
         };
+        if let (Some((_, Tree::Tuples(trees))), Obligation::Proof { .. }) =
+            (self.files.first(), statement.obligation)
+        {
+            return trees.1.samples_lost_symbol(statement, &self.parameters, is_lost);
+        }
         match statement.scheme {
             ProofScheme::Token => false,
             ProofScheme::Merkle => statement
@@ -170,6 +204,28 @@ impl Seek for SyntheticFile {
     }
 }
 
+/// Returns the levels at `heights` of a tree with `leaf_count` leaves, and its root, which is at their end.
+/// `hash_lowest` returns a number of nodes of height 0, from an index on.
+fn store_levels(
+    keys: &FileKeys,
+    leaf_count: u64,
+    heights: Range<u32>,
+    hash_lowest: impl Fn(u64, usize) -> NodeRange + Sync,
+) -> (Vec<NodeRange>, compact::Node) {
+    let (base_level, task_leaves) = (hash_lowest(0, 1).level, 1 << TASK_LEVEL.max(heights.start));
+    let level = base_level + heights.start;
+    let nodes = (0..leaf_count.div_ceil(task_leaves)).into_par_iter().flat_map_iter(|task| {
+        let first_index = task * task_leaves;
+        let range = hash_lowest(first_index, task_leaves.min(leaf_count - first_index) as usize);
+        keys.hash_to_level(range, level, |_| {}).nodes
+    });
+    let (lowest, mut levels) =
+        (NodeRange { level, first_index: 0, nodes: nodes.collect() }, Vec::new());
+    let top =
+        keys.hash_to_level(lowest, base_level + heights.end, |range| levels.push(range.clone()));
+    (levels, top.nodes[0])
+}
+
 struct CompactTree {
     file: SyntheticFile,
     keys: FileKeys,
@@ -186,31 +242,43 @@ impl CompactTree {
         let (keys, _) = FileKeys::derive(file).expect(NO_IO_ERROR);
         let depth = compact::compute_depth(file.size_bytes);
         let first_level = depth.saturating_sub(STORED_LEVEL_COUNT);
-        let mut tree =
+        let tree =
             Self { file, keys, signer: keys.into(), first_level, levels: Vec::new(), root: [0; _] };
-        let task_level = TASK_LEVEL.max(first_level);
-        let tasks = (0..compact::count_nodes(file.size_bytes, task_level)).into_par_iter();
-        let nodes = tasks.flat_map_iter(|index| {
-            let leaves = tree.read_subtree(task_level, index);
-            let range = keys.hash_leaves(index << task_level, &leaves);
-            keys.hash_to_level(range, first_level, |_| {}).nodes
-        });
-        let lowest = NodeRange { level: first_level, first_index: 0, nodes: nodes.collect() };
-        let top = keys.hash_to_level(lowest, depth, |range| tree.levels.push(range.clone()));
-        Self { root: top.nodes[0], ..tree }
+        let hash_lowest =
+            |first_leaf, count| keys.hash_leaves(first_leaf, &tree.read_leaves(first_leaf, count));
+        let leaf_count = compact::count_nodes(file.size_bytes, 0);
+        let (levels, root) = store_levels(&keys, leaf_count, first_level..depth, hash_lowest);
+        Self { levels, root, ..tree }
     }
 
-    /// Returns the leaves below node `index` of `level`.
-    fn read_subtree(&self, level: u32, index: u64) -> Vec<[u8; LEAF_BYTES]> {
+    /// Returns the tuple commitment, and the trees that open it.
+    fn add_tuples(self, tuples: ZeroTuples) -> (Digest, Tree) {
+        let (content, roots) = (
+            tuples.compute_content(),
+            FileRoots { root: self.root, tuple_root: Some(tuples.root) },
+        );
+        let link = roots.find_link(self.keys, content).expect("the content has these roots");
+        (content.commitment, Tree::Tuples((self, tuples, link.to_bytes()).into()))
+    }
+
+    fn open_samples(&self, statement: &Statement, parameters: &Parameters) -> Vec<u8> {
+        let leaf_indexes = statement.iter_sample_leaves(parameters);
+        let opening_bytes = compact::compute_opening_bytes(self.file.size_bytes);
+        let mut openings = Vec::with_capacity(leaf_indexes.len() * opening_bytes);
+        leaf_indexes.for_each(|leaf_index| self.append_opening(leaf_index, &mut openings));
+        openings
+    }
+
+    fn read_leaves(&self, first_leaf: u64, max_count: usize) -> Vec<[u8; LEAF_BYTES]> {
         let read_file = |position, buffer: &mut [u8]| {
             SyntheticFile { position, ..self.file }.read_exact(buffer)
         };
-        self.keys.read_leaves(index << level, 1 << level, read_file).expect(NO_IO_ERROR)
+        self.keys.read_leaves(first_leaf, max_count, read_file).expect(NO_IO_ERROR)
     }
 
     fn append_opening(&self, leaf_index: u64, output: &mut Vec<u8>) {
         let index = leaf_index >> self.first_level;
-        let leaves = self.read_subtree(self.first_level, index);
+        let leaves = self.read_leaves(index << self.first_level, 1 << self.first_level);
         output.extend(leaves[leaf_index as usize % (1 << self.first_level)]);
         let mut append_sibling = |range: &NodeRange| output.extend(range.get_sibling(leaf_index));
         let range = self.keys.hash_leaves(index << self.first_level, &leaves);
@@ -221,13 +289,23 @@ impl CompactTree {
 
 #[cfg(test)]
 mod tests {
-    use proofledger_types::{Digest, LATEST_PROTOCOL_VERSION, Obligation};
+    use proofledger_types::LATEST_PROTOCOL_VERSION;
 
     use super::*;
 
     fn build_case(scheme: ProofScheme, size_bytes: u64, slot: u32) -> (SlotFiles, Statement) {
+        build_case_of_kind(scheme, CommitmentKind::Keyed, size_bytes, slot)
+    }
+
+    fn build_case_of_kind(
+        scheme: ProofScheme,
+        kind: CommitmentKind,
+        size_bytes: u64,
+        slot: u32,
+    ) -> (SlotFiles, Statement) {
         let parameters = Parameters::default().with_scheme(scheme);
-        let files = SlotFiles::new(TestnetSeed(1), LATEST_PROTOCOL_VERSION, parameters, size_bytes);
+        let commitments = (LATEST_PROTOCOL_VERSION, kind);
+        let files = SlotFiles::new(TestnetSeed(1), commitments, parameters, size_bytes);
         let (slot, seed) = (SlotId(slot), Digest([1; 32]));
         let obligation = Obligation::Proof { slot, period: 0 };
         let statement = Statement::new(obligation, seed, files.get_content(slot), scheme);
@@ -244,6 +322,36 @@ mod tests {
             assert!(statement.verify_evidence(&files.parameters, &evidence), "{statement:?}");
             forge_evidence(&mut evidence);
             assert!(!statement.verify_evidence(&files.parameters, &evidence), "{statement:?}");
+        }
+    }
+
+    #[test]
+    fn tuple_commitment_is_that_of_the_written_file_and_has_valid_evidence() {
+        // The larger file has unstored levels.
+        for size_bytes in [1 << 20, 34_000_001] {
+            let (files, proof) =
+                build_case_of_kind(ProofScheme::Compact, CommitmentKind::Tuple, size_bytes, 4);
+            let file = SyntheticFile { byte: 0, size_bytes, position: 0 };
+            assert_eq!(
+                proof.content,
+                ProofScheme::Compact
+                    .compute_content_and_header(CommitmentKind::Tuple, file)
+                    .unwrap()
+                    .0
+            );
+            let obligation = Obligation::Response { challenge: Default::default() };
+            for statement in [proof, Statement { obligation, ..proof }] {
+                let mut evidence = files.build_evidence(SlotId(4), &statement);
+                assert!(statement.verify_evidence(&files.parameters, &evidence), "{statement:?}");
+                forge_evidence(&mut evidence);
+                assert!(!statement.verify_evidence(&files.parameters, &evidence), "{statement:?}");
+            }
+            let failures = (0..300_u32).filter(|seed| {
+                let seed = Digest::hash_value("seed", seed);
+                files.samples_lost_part(&Statement { seed, ..proof }, 0.1)
+            });
+            // 1 - 0.9^20 is 88%, with a standard deviation of 1.9% over 300 seeds.
+            assert!((245..282).contains(&failures.count()), "{size_bytes}");
         }
     }
 

@@ -19,13 +19,17 @@ use self::market_checks::{
     check_unique_keys, warn_about_dominant_provider, warn_about_uncovered_slots,
 };
 use crate::parameters;
-use crate::rows::{CsvRecord, list_commitment_columns, parse_public_key, parse_slot_row};
+use crate::rows::{
+    COMPACT_COLUMNS, CsvRecord, list_commitment_columns, parse_public_key, parse_slot_row,
+};
 
 /// Before a network exists, `provider index` prints this column beside the BLAKE3 digest.
 /// It has the unkeyed commitment, because release 0.3.0 reads it for a chain of protocol version 3.
 pub const COMPACT_COLUMN: &str = "compact_commitment";
 /// Printed beside [`COMPACT_COLUMN`], which it replaces.
 pub const KEYED_COLUMN: &str = "keyed_commitment";
+/// Replaces both. It is empty for a file without a tuple commitment.
+pub const TUPLE_COLUMN: &str = "tuple_commitment";
 
 /// Found a network: write genesis.json and registry.bin
 ///
@@ -56,7 +60,8 @@ pub struct GenesisArguments {
     #[arg(long, value_name = "FILE", num_args = 1..)]
     providers: Vec<PathBuf>,
     /// CSV files from `provider index`: provider, commitment, size_bytes and optionally slot.
-    /// Under `compact`, a column keyed_commitment, or else compact_commitment, replaces commitment
+    /// Under `compact`, the first of tuple_commitment, keyed_commitment and compact_commitment
+    /// that has a value replaces commitment
     #[arg(long, value_name = "FILE", num_args = 1.., requires = "providers")]
     slots: Vec<PathBuf>,
     /// CSV files with the columns customer, public_key, challenge_quota
@@ -143,7 +148,7 @@ impl GenesisArguments {
                 (record.provider, record.provider.to_usize() < providers.len());
             ensure!(is_known, "provider {provider} is not in the --providers file");
             unlabeled_count +=
-                usize::from(!row.has_value(COMPACT_COLUMN) && !row.has_value(KEYED_COLUMN));
+                usize::from(!COMPACT_COLUMNS.iter().any(|column| row.has_value(column)));
             Ok(record)
         })?;
         // Nothing in a commitment shows its scheme, and under a wrong one every slot is slashed.

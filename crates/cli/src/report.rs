@@ -17,12 +17,11 @@ use tempfile::NamedTempFile;
 
 use crate::connection::Connection;
 use crate::error::ErrorCode;
-use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
 use crate::history::fetch_with_states;
 use crate::listing::ListFormat;
 use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_closing_checkpoint};
-use crate::rows::parse_hex;
+use crate::rows::{COMPACT_COLUMNS, parse_hex};
 use crate::table::Table;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
@@ -56,8 +55,9 @@ type ManifestRow = (u64, Vec<Digest>);
 fn read_manifest(path: &Path) -> Result<BTreeMap<SlotId, Vec<ManifestRow>>> {
     let mut slots = BTreeMap::<_, Vec<_>>::new();
     Table::read_file(path)?.parse_rows(&["slot"], |row| {
-        let columns = ["commitment", COMPACT_COLUMN, KEYED_COLUMN]
+        let columns = ["commitment"]
             .into_iter()
+            .chain(COMPACT_COLUMNS)
             .filter(|column| row.has_value(column));
         let commitments = columns.map(|column| row.parse_field(column, parse_hex).map(Digest));
         let entry = (row.number, commitments.collect::<Result<_>>()?);

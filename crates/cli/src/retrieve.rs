@@ -131,6 +131,7 @@ impl RetrieveArguments {
                 }
                 let build_request = |&slot| FileRequest {
                     commitment: file.commitment,
+                    keyed_commitment: file.keyed_commitment,
                     offset: self.offset.unwrap_or(0),
                     length: self.length,
                     overwrite: self.overwrite,

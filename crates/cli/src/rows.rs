@@ -10,7 +10,7 @@ use proofledger_types::{
 };
 
 use crate::error::ErrorCode;
-use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN};
+use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, TUPLE_COLUMN};
 use crate::table::{Row, Table};
 
 /// If it is 1, `market assign` also applies a row whose file has a slot with another commitment.
@@ -18,6 +18,8 @@ pub const REPLACEMENT_COLUMN: &str = "replaces_slot";
 /// With n in it, `market assign` applies a row unless its provider has n slots with that content.
 pub const COPY_NUMBER_COLUMN: &str = "copy_number";
 pub const UNKEYED_COLUMN: &str = "unkeyed_commitment";
+/// The columns for the kinds of `compact` commitment, the newest first.
+pub const COMPACT_COLUMNS: [&str; 3] = [TUPLE_COLUMN, KEYED_COLUMN, COMPACT_COLUMN];
 /// No provider could hash a larger file in order to accept its slot.
 const MAX_SLOT_BYTES: u64 = 1 << 50;
 
@@ -61,7 +63,7 @@ impl CsvRecord for SlotRecord {
 
 /// Returns the columns that replace `commitment` for a new slot under `scheme`, the preferred one first.
 pub fn list_commitment_columns(scheme: ProofScheme) -> &'static [&'static str] {
-    if scheme == ProofScheme::Compact { &[KEYED_COLUMN, COMPACT_COLUMN] } else { &[] }
+    if scheme == ProofScheme::Compact { &COMPACT_COLUMNS } else { &[] }
 }
 
 /// Returns those of `columns` that a header must have. `commitment_columns` can replace `commitment`.
@@ -96,8 +98,8 @@ pub struct SlotDetails {
     pub copy_number: usize,
     /// The row replaces a slot with another commitment, whose identifier it may have.
     pub is_replacement: bool,
-    /// The slot with the `compact` commitment of the other protocol versions.
-    pub other_compact: Option<SlotRecord>,
+    /// The slots with the row's earlier kinds of `compact` commitment.
+    pub other_compact: Vec<SlotRecord>,
     /// The slot with the commitment from before the adoption of `compact`.
     pub earlier_scheme: Option<SlotRecord>,
 }
@@ -107,12 +109,15 @@ pub fn parse_slot_details(row: &Row, commitment_columns: &[&str]) -> Result<Slot
     let copy_number = parse_number(COPY_NUMBER_COLUMN).unwrap_or(Ok(1))? as usize;
     ensure!(copy_number > 0, "{COPY_NUMBER_COLUMN} is 0, but counts from 1");
     let is_replacement = parse_number(REPLACEMENT_COLUMN).unwrap_or(Ok(0))? != 0;
-    let mut details =
-        SlotDetails { copy_number, is_replacement, other_compact: None, earlier_scheme: None };
+    let mut details = SlotDetails {
+        copy_number,
+        is_replacement,
+        other_compact: Vec::new(),
+        earlier_scheme: None,
+    };
     if !is_replacement && commitment_columns.iter().any(|column| row.has_value(column)) {
-        let has_both = commitment_columns.iter().all(|column| row.has_value(column));
-        details.other_compact =
-            parse_slot_row(row, &commitment_columns[1..]).ok().filter(|_| has_both);
+        let columns = commitment_columns.iter().filter(|column| row.has_value(column)).skip(1);
+        details.other_compact = columns.flat_map(|column| parse_slot_row(row, &[column])).collect();
         details.earlier_scheme = parse_slot_row(row, &[]).ok();
     }
     Ok(details)

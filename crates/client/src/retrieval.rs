@@ -54,8 +54,11 @@ pub struct FileRequest {
     /// As `proofledger commitment` printed it.
     pub mask_key: Digest,
     /// The commitment that the file must have. A part of a slot with an unkeyed commitment needs the
-    /// keyed one here, because nothing else can check `mask_key`.
+    /// keyed one here, because nothing else can check `mask_key`. A part of a slot with a tuple
+    /// commitment needs that one, and without it a whole file is hashed again to check the slot's.
     pub commitment: Option<Digest>,
+    /// Replaces a tuple `commitment` for a slot of an earlier kind.
+    pub keyed_commitment: Option<Digest>,
     /// The offset of the first byte to store.
     pub offset: u64,
     /// The number of bytes to store. With `None`, all from `offset` on.
@@ -70,7 +73,16 @@ impl FileRequest {
     /// Returns the request for a whole file.
     pub fn new(slot: SlotId, mask_key: Digest, output: impl Into<PathBuf>) -> Self {
         let output = output.into();
-        Self { slot, mask_key, commitment: None, offset: 0, length: None, output, overwrite: false }
+        Self {
+            slot,
+            mask_key,
+            commitment: None,
+            keyed_commitment: None,
+            offset: 0,
+            length: None,
+            output,
+            overwrite: false,
+        }
     }
 
     fn get_byte_range(&self, size_bytes: u64) -> Result<Range<u64>, RetrievalError> {
@@ -157,7 +169,11 @@ impl Retriever {
         let (content, byte_range) =
             (terms.content, request.get_byte_range(terms.content.size_bytes)?);
         let size_bytes = byte_range.end - byte_range.start;
-        let copy = request.clone();
+        let mut copy = request.clone();
+        // A provider's daemon checks the commitment before it accepts the slot.
+        if matches!(requester, Requester::Grantee(_)) {
+            copy.commitment.get_or_insert(content.commitment);
+        }
         let (file, pending) = match run_blocking(move || {
             PartialFile::open(&copy, content, byte_range)
         })
@@ -238,7 +254,7 @@ fn check_content(request: &FileRequest, terms: &SlotTerms) -> Result<(), Retriev
     if terms.scheme != ProofScheme::Compact {
         return Err(RetrievalError::UnsupportedScheme { slot, scheme: terms.scheme });
     }
-    // The keyed and the unkeyed commitment of one file share their first half.
+    // All commitments of one file share their first half.
     match request.commitment.filter(|expected| expected.0[..16] != actual.0[..16]) {
         Some(expected) => Err(RetrievalError::WrongCommitment { slot, expected, actual }),
         None => Ok(()),

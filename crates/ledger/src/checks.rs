@@ -130,9 +130,9 @@ impl Ledger {
     }
 
     fn create_pending_checks<'a>(&self) -> PendingChecks<'a> {
-        // The open period of a closed epoch belongs to its successor, which may accept key proofs.
+        // The open period of a closed epoch belongs to its successor, which may open further commitments.
         let invalid_compact_reason =
-            match self.is_closed() && !self.epoch.config().has_keyed_commitments {
+            match self.is_closed() && !self.epoch.config().has_tuple_commitments {
                 true => Rejection::NotReady,
                 false => Rejection::InvalidEvidence,
             };

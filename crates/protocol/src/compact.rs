@@ -8,8 +8,11 @@ mod extent;
 mod extent_run;
 mod index;
 mod keyed;
+mod prover;
 mod root_link;
 mod summary;
+mod tuple_index;
+mod tuple_layout;
 mod verifier;
 
 use std::io::{self, BufRead, BufReader, Read};
@@ -22,10 +25,13 @@ pub use index::{IndexHeader, index_file, write_index};
 use keyed::KeyProof;
 pub use keyed::KeySignature;
 pub use keyed::KeySigner;
-pub use root_link::{RootLink, verify_mask_key};
+use prover::{PathSource, ReadAt};
+pub use root_link::{FileRoots, RootLink, compute_tuple_content, verify_mask_key};
 pub use summary::IndexSummary;
-pub use verifier::OpenedClaims;
+pub use tuple_index::{TUPLE_PASS_COUNT, TupleSummary, add_tuple_tree};
+pub use tuple_layout::*;
 pub(crate) use verifier::OpeningVerifier;
+pub use verifier::{OpenedClaims, OpenedCommitment};
 
 use crate::merkle::hash_blocks;
 use crate::{Digest, ProtocolVersion, SlotContent};
@@ -34,6 +40,8 @@ pub const LEAF_BYTES: usize = 32;
 pub const NODE_BYTES: usize = 16;
 /// The first protocol version in which a keyed commitment can be opened.
 pub const KEYED_COMMITMENT_VERSION: ProtocolVersion = 4;
+/// The same for a tuple commitment.
+pub const TUPLE_COMMITMENT_VERSION: ProtocolVersion = 5;
 
 const NODE_KEY: &[u8; 32] = b"proofledger/v3/compact-tree/node";
 const SALT_CONTEXT: &str = "proofledger/v3/compact-tree/salt";
@@ -43,6 +51,31 @@ const LANE_COUNT: usize = 64;
 
 pub type Node = [u8; NODE_BYTES];
 type Salt = [u8; 16];
+
+/// The commitment that a new slot gets.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    serde::Serialize,
+    serde::Deserialize,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitmentKind {
+    #[default]
+    Keyed,
+    /// It makes a proof six times smaller, and removes its signature. It is not the default, because
+    /// building it takes over ten times as long, also for a provider that has lost its trees. Choose it once
+    /// proofs fill the validators' links, from about three times 6,700 a second (journal/short-proofs.md).
+    ///
+    /// A file whose size is not in [`TUPLE_FILE_BYTES`] gets the keyed commitment instead.
+    Tuple,
+}
 
 /// Returns the number of nodes at `level` in the tree of a file of `size_bytes`. Level 0 has one
 /// node per leaf.
@@ -71,16 +104,16 @@ pub fn compute_salt(file_digest: Digest, size_bytes: u64) -> Salt {
     salt
 }
 
-/// Returns the input of the hash of node `index` at `level`. `payload` is a leaf or two children.
-fn build_block(salt: &Salt, level: u32, index: u64, payload: &[u8; 32]) -> [u8; 64] {
-    let mut block = [0; 64];
+/// Returns the input of the hash of node `index` at `level`. `payload` is a leaf, a tuple or two children.
+fn build_block<const N: usize>(salt: &Salt, level: u32, index: u64, payload: &[u8]) -> [u8; N] {
+    let mut block = [0; N];
     block[..16].copy_from_slice(salt);
     write_position(&mut block, level, index).as_flattened_mut().copy_from_slice(payload);
     block
 }
 
-/// Sets the `level` and the `index` of a `block`, and returns the two halves of its payload.
-fn write_position(block: &mut [u8; 64], level: u32, index: u64) -> &mut [Node] {
+/// Sets the `level` and the `index` of a `block`, and returns its payload.
+fn write_position<const N: usize>(block: &mut [u8; N], level: u32, index: u64) -> &mut [Node] {
     block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
     block[24..32].copy_from_slice(&index.to_le_bytes());
     block[32..].as_chunks_mut().0
@@ -92,7 +125,11 @@ fn hash_nodes<'a>(
     digests: &'a mut [[u8; 32]; LANE_COUNT],
 ) -> impl Iterator<Item = Node> + use<'a> {
     hash_blocks(NODE_KEY, blocks, digests);
-    digests[..blocks.len()].iter().map(|digest| *digest.first_chunk().expect("it has 32 bytes"))
+    digests[..blocks.len()].iter().map(truncate_digest)
+}
+
+fn truncate_digest(digest: &[u8; 32]) -> Node {
+    *digest.first_chunk().expect("it has 32 bytes")
 }
 
 /// Masks the `bytes` at `offset` of a file, or unmasks those of its masked leaves.
@@ -202,7 +239,7 @@ impl FileKeys {
     }
 }
 
-/// Consecutive nodes of one level.
+/// Consecutive nodes of one level of the file's tree or, from [`TUPLE_LEVEL`] on, of its tuple tree.
 #[derive(Clone)]
 pub struct NodeRange {
     pub level: u32,
@@ -214,7 +251,7 @@ impl NodeRange {
     /// Returns the sibling of the ancestor of `leaf_index`, which this range must contain. An absent
     /// sibling is all zero.
     pub fn get_sibling(&self, leaf_index: u64) -> Node {
-        let position = ((leaf_index >> self.level) ^ 1) - self.first_index;
+        let position = ((leaf_index >> (self.level % TUPLE_LEVEL)) ^ 1) - self.first_index;
         self.nodes.get(position as usize).copied().unwrap_or_default()
     }
 }

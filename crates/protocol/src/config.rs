@@ -98,8 +98,8 @@ pub struct ProtocolConfig {
     pub max_proofs_per_submission: usize,
     /// The `compact` scheme exists, and its proofs and responses are ordered without a signature.
     pub has_compact_scheme: bool,
-    /// `compact` evidence can have a key proof, without which a keyed commitment cannot be opened.
-    pub has_keyed_commitments: bool,
+    /// `compact` evidence can open tuple commitments, and so every kind.
+    pub has_tuple_commitments: bool,
     /// Evidence that is valid but for the signature of its key proof voids its fragment.
     pub forbids_forged_evidence: bool,
     /// One signature can cover many challenges.
@@ -227,7 +227,7 @@ impl ProtocolConfig {
 
             max_proofs_per_submission: MAX_PROOFS_PER_SUBMISSION,
             has_compact_scheme: version >= 3,
-            has_keyed_commitments: version >= crate::compact::KEYED_COMMITMENT_VERSION,
+            has_tuple_commitments: version >= crate::compact::TUPLE_COMMITMENT_VERSION,
             forbids_forged_evidence: version >= 5,
             has_challenge_batches: version >= 3,
             offender_rounds: 256,

@@ -4,9 +4,13 @@ use std::io::{self, Read, Seek};
 
 use macro_rules_attribute::apply;
 
-use crate::compact::{self, ExtentProof, IndexHeader, KeySigner, OpeningVerifier, index_file};
+use crate::compact::{
+    self, CommitmentKind, ExtentProof, IndexHeader, KeySigner, OpeningVerifier, SAMPLES_PER_TUPLE,
+    TUPLE_FILE_BYTES, TupleLayout, add_tuple_tree, index_file,
+};
 use crate::{
-    Digest, Obligation, Parameters, ProofScheme, ProtocolConfig, SlotContent, SlotId, encode,
+    Digest, LATEST_PROTOCOL_VERSION, Obligation, Parameters, ProofScheme, ProtocolConfig,
+    ProtocolVersion, SlotContent, SlotId, encode,
 };
 
 /// The size of a BLAKE3 chunk, which is the unit that `merkle` evidence samples.
@@ -45,21 +49,32 @@ impl Evidence {
 }
 
 impl ProofScheme {
-    /// Returns the commitment and the size of `file`. `compact` reads it twice, and gives the keyed
-    /// commitment, which needs protocol version 4.
+    /// Returns the commitment and the size of `file`. `compact` gives the default [`CommitmentKind`].
     pub fn compute_content(self, file: impl Read + Seek) -> io::Result<SlotContent> {
-        Ok(self.compute_content_and_header(file)?.0)
+        Ok(self.compute_content_and_header(CommitmentKind::default(), file)?.0)
     }
 
-    /// Under `compact`, also returns the header, which has the mask key and the unkeyed commitment.
+    /// Under `compact`, gives the commitment of `kind`, and also returns the header, which has the mask
+    /// key and the earlier kinds. That reads `file` twice, and 21 more times for a tuple tree.
     pub fn compute_content_and_header(
         self,
+        kind: CommitmentKind,
         mut file: impl Read + Seek,
     ) -> io::Result<(SlotContent, Option<IndexHeader>)> {
         file.rewind()?;
         if self == Self::Compact {
-            let (_, header) = index_file(file, io::empty())?;
-            return Ok((header.compute_keyed_content(), Some(header)));
+            let size_bytes = file.seek(io::SeekFrom::End(0))?;
+            file.rewind()?;
+            let header = if kind == CommitmentKind::Tuple && TUPLE_FILE_BYTES.contains(&size_bytes)
+            {
+                let mut index = io::Cursor::new(Vec::new());
+                index_file(&mut file, &mut index)?;
+                let extended = add_tuple_tree(file, index.get_ref())?;
+                IndexHeader::read(&extended.unwrap_or(index.into_inner())[..])?
+            } else {
+                index_file(file, io::empty())?.1
+            };
+            return Ok((header.compute_newest_content(), Some(header)));
         }
         let mut hasher = blake3::Hasher::new();
         hasher.update_reader(file)?;
@@ -81,12 +96,12 @@ pub fn open_claims<'a>(
     config: &ProtocolConfig,
     claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
 ) -> compact::OpenedClaims {
-    verify_claims(&config.parameters, config.has_keyed_commitments, claims)
+    verify_claims(&config.parameters, config.version, claims)
 }
 
 fn verify_claims<'a>(
     parameters: &Parameters,
-    allows_key_proof: bool,
+    version: ProtocolVersion,
     claims: impl IntoIterator<Item = (Statement, &'a Evidence)>,
 ) -> compact::OpenedClaims {
     let mut verifier = OpeningVerifier::default();
@@ -100,15 +115,7 @@ fn verify_claims<'a>(
         }
         match (statement.scheme, evidence) {
             (ProofScheme::Compact, Evidence::Compact(openings)) => {
-                let token = statement.compute_token();
-                let leaf_indexes = statement.draw_leaves(parameters, token);
-                verifier.push_openings(
-                    &statement,
-                    token,
-                    leaf_indexes,
-                    &openings.0,
-                    allows_key_proof,
-                );
+                verifier.push_openings(&statement, parameters, version, &openings.0);
             }
             (ProofScheme::Token, Evidence::Token(token)) => {
                 verifier.push_result(*token == statement.compute_token());
@@ -181,29 +188,6 @@ impl Statement {
         openings.collect::<io::Result<_>>().map(Evidence::Merkle)
     }
 
-    /// Builds `compact` or `extent` evidence from the slot's file and its index, whose start is `header`.
-    /// `read_file` and `read_index` fill their buffer with the bytes at an offset. The result is
-    /// invalid if either is damaged.
-    pub fn open_leaves(
-        &self,
-        parameters: &Parameters,
-        header: &IndexHeader,
-        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
-        mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
-    ) -> io::Result<Evidence> {
-        if let Some(extent_index) = self.extent_index {
-            let proof =
-                header.build_extent_proof(self.content, extent_index, read_file, read_index);
-            return proof.map(Evidence::Extent);
-        }
-        header.check_content(self.content)?;
-        let mut openings = Vec::new();
-        for leaf_index in self.iter_sample_leaves(parameters) {
-            header.append_opening(leaf_index, &mut read_file, &mut read_index, &mut openings)?;
-        }
-        Ok(self.finish_openings(header.keys(), header.get_content().commitment, openings))
-    }
-
     /// Returns the evidence with `openings` of the file that has `keys` and the commitment `unkeyed`.
     /// If the statement has another commitment, that is the keyed one, which needs a key proof.
     pub fn finish_openings(
@@ -222,7 +206,8 @@ impl Statement {
     /// statements, use [`verify_evidence_batch`].
     #[must_use]
     pub fn verify_evidence(&self, parameters: &Parameters, evidence: &Evidence) -> bool {
-        verify_claims(parameters, true, [(*self, evidence)]).into_results() == [true]
+        verify_claims(parameters, LATEST_PROTOCOL_VERSION, [(*self, evidence)]).into_results()
+            == [true]
     }
 
     /// Returns the offsets of the chunks that `merkle` evidence opens.
@@ -244,17 +229,32 @@ impl Statement {
         self.draw_leaves(parameters, self.compute_token())
     }
 
-    fn draw_leaves(
+    /// Returns the indexes of the tuples that the proof of a tuple commitment opens.
+    pub fn iter_sample_tuples(
         &self,
         parameters: &Parameters,
-        token: Digest,
+        layout: &TupleLayout,
     ) -> impl ExactSizeIterator<Item = u64> + use<> {
+        let tuple_count = self.count_samples(parameters).div_ceil(SAMPLES_PER_TUPLE);
+        Self::iter_samples(self.compute_token(), tuple_count, layout.count_nodes(0))
+    }
+
+    /// Returns the number of leaves that `compact` evidence opens, unless it opens tuples.
+    pub(crate) fn count_samples(&self, parameters: &Parameters) -> u32 {
         let sample_count = match self.obligation {
             Obligation::Proof { .. } => parameters.proof_sample_count,
             Obligation::Response { .. } => parameters.response_sample_count,
         };
+        sample_count.unwrap_or(0)
+    }
+
+    pub(crate) fn draw_leaves(
+        &self,
+        parameters: &Parameters,
+        token: Digest,
+    ) -> impl ExactSizeIterator<Item = u64> + use<> {
         let leaf_count = compact::count_nodes(self.content.size_bytes, 0);
-        Self::iter_samples(token, sample_count.unwrap_or(0), leaf_count)
+        Self::iter_samples(token, self.count_samples(parameters), leaf_count)
     }
 
     /// Draws `sample_count` indexes below `unit_count`, with replacement.

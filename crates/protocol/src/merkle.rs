@@ -109,7 +109,7 @@ impl MerkleTree {
         nodes.iter_mut().zip(&leaves).for_each(|(node, leaf)| *node = leaf.0);
         for level in lower_levels {
             let (lower_nodes, parents) = nodes.split_at_mut(level.end);
-            hash_blocks(NODE_KEY, lower_nodes[level].as_flattened().as_chunks().0, parents);
+            hash_blocks(NODE_KEY, lower_nodes[level].as_flattened().as_chunks::<64>().0, parents);
         }
         Self { nodes, leaf_count: leaves.len() }
     }
@@ -155,11 +155,25 @@ fn iter_lower_levels(leaf_count: usize) -> impl Iterator<Item = Range<usize>> + 
 
 /// Writes the keyed BLAKE3 hash of each of `blocks` to `digests`. Up to 16 blocks share one SIMD
 /// compression.
-pub(crate) fn hash_blocks(key: &[u8; 32], blocks: &[[u8; 64]], digests: &mut [[u8; 32]]) {
-    const FLAGS: u8 = CHUNK_START | CHUNK_END | ROOT | KEYED_HASH;
-    let blocks: Vec<&[u8; 64]> = blocks.iter().collect();
+pub(crate) fn hash_blocks<const N: usize>(
+    key: &[u8; 32],
+    blocks: &[[u8; N]],
+    digests: &mut [[u8; 32]],
+) {
+    const { assert!(N.is_multiple_of(64) && N <= CHUNK_LEN) };
+    let blocks: Vec<&[u8; N]> = blocks.iter().collect();
     let (key, output) = (words_from_le_bytes_32(key), digests.as_flattened_mut());
-    Platform::detect().hash_many(&blocks, &key, 0, IncrementCounter::No, FLAGS, 0, 0, output);
+    let (counter, end_flags) = (IncrementCounter::No, CHUNK_END | ROOT);
+    Platform::detect().hash_many(
+        &blocks,
+        &key,
+        0,
+        counter,
+        KEYED_HASH,
+        CHUNK_START,
+        end_flags,
+        output,
+    );
 }
 
 #[test]

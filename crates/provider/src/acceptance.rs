@@ -8,10 +8,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use proofledger_client::{EvidenceError, EvidenceRequest, EvidenceScheduler, ProviderSession};
-use proofledger_types::compact::compute_opening_bytes;
+use proofledger_types::compact::OpenedCommitment;
 use proofledger_types::{
-    Chain, Digest, Epoch, Evidence, Obligation, Offer, OwedSlot, Period, ProofScheme, SlotContent,
-    SlotId, Statement,
+    Chain, Digest, Epoch, Obligation, Offer, OwedSlot, Period, ProofScheme, SlotContent, SlotId,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -40,32 +39,35 @@ fn build_terms(epoch: &Epoch, slot: SlotId, content: SlotContent) -> Terms {
     (key, content.commitment, content.size_bytes)
 }
 
-/// Counts slots by their terms, and by their key alone.
+/// The commitment and the size of each slot, by key.
 #[derive(Default)]
-struct SlotCounts {
-    by_terms: HashMap<Terms, u32>,
-    by_key: HashMap<ContentKey, u32>,
-}
+struct SlotCounts(HashMap<ContentKey, HashMap<(Digest, u64), u32>>);
 
 impl SlotCounts {
-    fn add_slot(&mut self, terms: Terms) {
-        *self.by_terms.entry(terms).or_default() += 1;
-        *self.by_key.entry(terms.0).or_default() += 1;
+    fn add_slot(&mut self, (key, commitment, size_bytes): Terms) {
+        *self.0.entry(key).or_default().entry((commitment, size_bytes)).or_default() += 1;
     }
 
-    fn count_equal(&self, terms: Terms) -> u32 {
-        self.by_terms.get(&terms).copied().unwrap_or(0)
+    fn count_equal(&self, (key, commitment, size_bytes): Terms) -> u32 {
+        self.0
+            .get(&key)
+            .and_then(|counts| counts.get(&(commitment, size_bytes)))
+            .map_or(0, |it| *it)
     }
 
-    /// Counts the `compact` slots of the same file that have another commitment.
-    fn count_other_compact(&self, terms: Terms) -> u32 {
+    /// Returns the other commitments of the same file that `compact` slots have, each with their number.
+    fn iter_other_compact(&self, terms: Terms) -> impl Iterator<Item = (Digest, u32)> {
         let (key, commitment, size_bytes) = terms;
-        let count_key = |key| self.by_key.get(&key).copied().unwrap_or(0);
-        if key.is_compact() {
-            return count_key(key) - self.count_equal(terms);
-        }
-        let content = SlotContent { commitment, size_bytes };
-        count_key(ContentKey::from_file(ProofScheme::Compact, content))
+        let compact_key = match key.is_compact() {
+            true => key,
+            false => {
+                ContentKey::from_file(ProofScheme::Compact, SlotContent { commitment, size_bytes })
+            }
+        };
+        let counts = self.0.get(&compact_key).into_iter().flatten();
+        counts
+            .filter(move |(other, _)| **other != (commitment, size_bytes))
+            .map(|(other, count)| (other.0, *count))
     }
 }
 
@@ -86,7 +88,8 @@ struct PeriodState {
 struct OfferGroup {
     /// Each has the number of slots with these terms that the provider would hold with it.
     requests: Vec<(u32, EvidenceRequest)>,
-    other_compact_count: u32,
+    /// See [`SlotCounts::iter_other_compact`].
+    other_compact_counts: Vec<(Digest, u32)>,
 }
 
 impl PeriodState {
@@ -133,8 +136,8 @@ impl PeriodState {
                 let group = groups.entry(terms).or_default();
                 let slot_count = self.owed_counts.count_equal(terms) + earlier.count_equal(terms);
                 group.requests.push((slot_count, request));
-                group.other_compact_count = self.owed_counts.count_other_compact(terms)
-                    + accepted.count_other_compact(terms);
+                let counts = [&self.owed_counts, &accepted].map(|it| it.iter_other_compact(terms));
+                group.other_compact_counts = counts.into_iter().flatten().collect();
             }
         }
         groups
@@ -148,6 +151,16 @@ impl PeriodState {
             }
             _ => Ok(()),
         }
+    }
+}
+
+/// Returns whether an offer with a commitment of `kind` replaces a slot with the `other` commitment of the
+/// same file. Only a newer kind does.
+fn is_replaced(other: Digest, kind: Option<OpenedCommitment>) -> bool {
+    match kind {
+        Some(OpenedCommitment::Tuple) => true,
+        Some(OpenedCommitment::Keyed { unkeyed }) => other == unkeyed,
+        Some(OpenedCommitment::Unkeyed) | None => false,
     }
 }
 
@@ -238,11 +251,12 @@ impl AcceptanceGate {
                 self.check_copies(&request, slot_count, &mut copy_count).await?;
                 let result = self.prover.build_acceptance(&request).await;
                 let Ok(evidence) = &result else { return Ok(result) };
-                // Only a keyed commitment replaces the file's slots of an earlier kind.
-                if !self.is_keyed(request.statement(), evidence) {
-                    let slot_count = slot_count + group.other_compact_count;
-                    self.check_copies(&request, slot_count, &mut copy_count).await?;
-                }
+                let parameters = self.prover.get_parameters();
+                let kind = request.statement().identify_commitment(&parameters, evidence);
+                let others = group.other_compact_counts.iter();
+                let kept_count: u32 =
+                    others.filter(|(other, _)| !is_replaced(*other, kind)).map(|it| it.1).sum();
+                self.check_copies(&request, slot_count + kept_count, &mut copy_count).await?;
                 let mut state = self.state.lock();
                 state.check_total(slot, self.limits)?;
                 if state.period != Some(period) {
@@ -283,12 +297,5 @@ impl AcceptanceGate {
              {copy_count}, and --max-slots-per-file is {max_count}; store another copy, or raise \
              that option"
         ))
-    }
-
-    /// Keyed evidence has a key proof after its openings.
-    fn is_keyed(&self, statement: &Statement, evidence: &Evidence) -> bool {
-        let Evidence::Compact(openings) = evidence else { return false };
-        let sample_count = statement.iter_sample_leaves(&self.prover.get_parameters()).count();
-        openings.0.len() > sample_count * compute_opening_bytes(statement.content.size_bytes)
     }
 }

@@ -38,7 +38,7 @@ pub fn get_slot_path(directory: &Path, slot: SlotId) -> PathBuf {
     directory.join(slot.to_string())
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct DirectoryEntry {
     pub name: WirePath,
     /// For a symbolic link, its target, so that the scheduler sees which disk holds it.

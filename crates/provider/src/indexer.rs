@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result};
 use futures::future::join_all;
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 
 use crate::catalog::{CatalogCursor, FileVersion};
@@ -19,6 +20,7 @@ use crate::jobs::{
     CreateDirectory, IndexFile, IndexedFile, LinkTrees, ReadCatalog, ReadFingerprint,
 };
 use crate::trees::{MAX_SMALL_FILE_BYTES, TreeStore};
+use crate::tuple_budget::{TupleBudget, read_cache_budget_bytes};
 use crate::walk::{DirectoryWalk, walk_directories};
 
 /// The files that a command reads.
@@ -61,6 +63,9 @@ impl FileSource<'_> {
     }
 }
 
+/// As many as a volume has workers for hashes.
+const MAX_TUPLE_BUILDS: u64 = 8;
+
 pub struct IndexReport {
     /// In order of name. A `compact` content has the keyed commitment.
     pub files: Vec<(DirectoryEntry, SlotContent)>,
@@ -86,7 +91,14 @@ pub(crate) async fn run_index_jobs(
         }
         scheduler.run_job(&job.file, demand, job).await
     };
-    let finish_job = async |job| Ok(scheduler.run_until_stall(timeout, run_job(job)).await??);
+    let budget = TupleBudget::new(read_cache_budget_bytes(), MAX_TUPLE_BUILDS);
+    let finish_job = async |item @ (size_bytes, job): &(u64, IndexFile)| {
+        let _permit = match job.needs_tuple_tree(*size_bytes) {
+            true => budget.acquire_permit(scheduler, &job.file, *size_bytes).await,
+            false => None,
+        };
+        Ok(scheduler.run_until_stall(timeout, run_job(item)).await??)
+    };
     join_all(jobs.iter().map(finish_job)).await
 }
 
@@ -160,6 +172,35 @@ pub async fn index_directories(
         failures,
         repaired_count,
     })
+}
+
+/// Returns the tuple content of each of `files`, which [`index_directories`] has given that keyed content.
+/// Each must have a size with a tuple commitment. With a state directory, it stores their trees, and
+/// reads only the files without an intact one.
+pub async fn compute_tuple_contents(
+    source: FileSource<'_>,
+    files: &[(&DirectoryEntry, SlotContent)],
+) -> Result<Vec<Result<SlotContent>>> {
+    if files.is_empty() {
+        return Ok(Vec::new());
+    }
+    let scheduler = source.start_scheduler()?;
+    let catalog = source.read_catalog(&scheduler).await?;
+    let build_job = |&(file, keyed): &(&DirectoryEntry, SlotContent)| {
+        let known = catalog.get_record(&file.path).filter(|it| !catalog.shares_salt(it)).cloned();
+        let (store, kind) = (source.state_directory.map(TreeStore::new), CommitmentKind::Tuple);
+        let job = IndexFile::new(&file.path, ProofScheme::Compact);
+        (keyed.size_bytes, IndexFile { store, known, kind, ..job })
+    };
+    let jobs = Vec::from_iter(files.iter().map(build_job));
+    let results = run_index_jobs(&scheduler, source.timeout, &jobs).await;
+    let get_content = |(result, &(_, keyed)): (Result<IndexedFile>, &(_, SlotContent))| {
+        let header = result?.header.filter(|header| header.has_content(keyed));
+        header
+            .and_then(|it| it.compute_tuple_content())
+            .context("the file changed while it was read")
+    };
+    Ok(results.into_iter().zip(files).map(get_content).collect())
 }
 
 /// Gives the stored Bao trees of `slots` the names under which version 0.1 reads them.

@@ -12,7 +12,8 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{Digest, ProofScheme, SlotId, Statement, encode};
+use proofledger_types::compact::IndexHeader;
+use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId, Statement, encode};
 use rustix::fs::{Mode, OFlags};
 
 pub use self::hash::{HashFile, HashedFile, IndexFile, IndexedFile, RebuildTree};
@@ -48,6 +49,7 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     try_jobs!(SampleFile, HashFile, IndexFile, ReadPath, ReadFingerprint, OpenDirectory);
     try_jobs!(ReadLeaves, CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
     try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees, ListEntry, ReadIdentity);
+    try_jobs!(ReadHeaders);
     try_state_jobs!(FindTree, RebuildTree, LoadSummary, StoreSummary, FindSlotTrees);
     try_state_jobs!(ReadCatalog, AppendRecord, AppendReceipts, ReadStateFile, WriteStateFile);
     try_state_jobs!(ListState, RemoveState);
@@ -145,6 +147,27 @@ impl Job for LoadSummary {
             Some(summary)
         });
         Ok(summary.map(Arc::new))
+    }
+}
+
+/// Returns the header of each `compact` content that has an intact summary or tree. It writes nothing.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct ReadHeaders(pub Vec<SlotContent>);
+
+impl Job for ReadHeaders {
+    type Output = Vec<IndexHeader>;
+
+    fn run(self, directory: &Arc<Path>) -> Result<Self::Output> {
+        let store = TreeStore::new(directory);
+        let find_header = |content: SlotContent| {
+            report_progress();
+            let keys = ContentKey::list_tree_names(ProofScheme::Compact, content.commitment);
+            let summarized =
+                keys.iter().flat_map(|&key| store.read_summary(key).ok()?.find_header());
+            let mut headers = summarized.chain(keys.iter().flat_map(|&key| store.read_header(key)));
+            headers.find(|header| header.has_content(content))
+        };
+        Ok(self.0.into_iter().filter_map(find_header).collect())
     }
 }
 

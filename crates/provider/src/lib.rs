@@ -37,6 +37,7 @@ mod summary;
 #[cfg(test)]
 mod test_support;
 mod trees;
+mod tuple_budget;
 mod upgrade_warning;
 mod walk;
 
@@ -62,7 +63,9 @@ use crate::committee_file::{COMMITTEE_FILE_NAME, keep_committee};
 pub use crate::directory::{DirectoryEntry, get_slot_path};
 pub use crate::disk::serve_workers;
 use crate::disk::{Class, Demand, Scheduler};
-pub use crate::indexer::{FileSource, IndexReport, index_directories, link_slot_trees};
+pub use crate::indexer::{
+    FileSource, IndexReport, compute_tuple_contents, index_directories, link_slot_trees,
+};
 use crate::jobs::OpenDirectory;
 use crate::metrics::Metrics;
 use crate::metrics_server::serve_metrics;
@@ -81,6 +84,7 @@ pub use crate::scrub::{FaultKind, ScrubReport, SlotFault, scrub_slots};
 pub use crate::slashes::{SlashHistory, format_slots};
 use crate::state_directory::{StateDirectory, StateLock};
 use crate::state_file::StateFile;
+pub use crate::tuple_budget::read_cache_budget_bytes;
 pub use crate::upgrade_warning::describe_unsupported_version;
 
 /// A hung disk delays the start or the exit by at most this long.

@@ -46,6 +46,7 @@ use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
 use crate::poll_timer::wait_for_poll;
 use crate::state_directory::StateDirectory;
+use crate::tuple_budget::{TupleBudget, read_cache_budget_bytes};
 use crate::walk::{DirectoryWalk, walk_directories};
 
 const OUTSIDE_PATH_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,6 +60,9 @@ const MAX_QUEUED_WRITE_BYTES: usize = 128 << 20;
 
 /// Returns the parameters of the newest known epoch.
 pub type ParameterSource = Box<dyn Fn() -> Parameters + Send + Sync>;
+
+/// The other half of a volume's workers for hashes stays free for the trees that take less time.
+const MAX_TUPLE_BUILDS: u64 = 4;
 
 pub struct Prover {
     slot_directories: Vec<PathBuf>,
@@ -77,6 +81,7 @@ pub struct Prover {
     steps: Mutex<StepQueues>,
     hung_step_permits: Arc<Semaphore>,
     hashes: Mutex<HashHistory>,
+    tuple_budget: TupleBudget,
     summaries: Mutex<HashMap<ContentKey, Vec<CachedSummary>>>,
     summary_permits: Arc<Semaphore>,
     coarse_summaries: Mutex<CoarseSummaries>,
@@ -139,6 +144,7 @@ impl Prover {
             search: Mutex::default(),
             index: Mutex::default(),
             hashes: Mutex::default(),
+            tuple_budget: TupleBudget::new(read_cache_budget_bytes(), MAX_TUPLE_BUILDS),
             summaries: Mutex::default(),
             summary_permits: Semaphore::new(MAX_SUMMARY_BYTES).into(),
             coarse_summaries: Mutex::default(),

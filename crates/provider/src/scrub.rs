@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Error, Result};
+use proofledger_types::compact::{CommitmentKind, IndexHeader, TUPLE_FILE_BYTES};
 use proofledger_types::{Digest, Epoch, OwedSlot, ProofScheme, SlotContent, SlotId};
 use serde::Serialize;
 
@@ -16,7 +17,7 @@ use crate::directory::DirectoryEntry;
 use crate::disk::Scheduler;
 use crate::drain::exclude_directory;
 use crate::indexer::{FileSource, run_index_jobs};
-use crate::jobs::{AppendRecord, IndexFile, IndexedFile};
+use crate::jobs::{AppendRecord, IndexFile, IndexedFile, ReadHeaders};
 use crate::walk::walk_directories;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, derive_more::Display)]
@@ -88,8 +89,17 @@ pub async fn scrub_slots(
         index.list_candidates(owed.slot, key).into_iter().filter_map(find_inside).collect()
     };
     let is_compact = |owed: &OwedSlot| epoch.get_slot_scheme(owed.slot) == ProofScheme::Compact;
-    let mut reader =
-        FileReader { scheduler, timeout: source.timeout, contents: HashMap::new(), read_bytes: 0 };
+    let contents = slots.iter().filter(|owed| is_compact(owed)).map(|owed| owed.content);
+    let contents = contents.filter(|content| TUPLE_FILE_BYTES.contains(&content.size_bytes));
+    let headers = source.run_state_job(&scheduler, ReadHeaders(contents.collect())).await?;
+    let headers = headers.into_iter().flatten().filter(IndexHeader::has_tuple_tree);
+    let mut reader = FileReader {
+        scheduler,
+        timeout: source.timeout,
+        tuple_headers: headers.map(|header| (header.get_content(), header)).collect(),
+        contents: HashMap::new(),
+        read_bytes: 0,
+    };
     let mut faulty = slots.to_vec();
 
     let mut likely_files = HashMap::new();
@@ -147,6 +157,8 @@ pub async fn scrub_slots(
 struct FileReader {
     scheduler: Arc<Scheduler>,
     timeout: Duration,
+    /// The stored headers with a tuple root, by unkeyed content. They save building that tree again.
+    tuple_headers: HashMap<SlotContent, IndexHeader>,
     contents: FileContents,
     read_bytes: u64,
 }
@@ -167,21 +179,49 @@ impl FileReader {
         };
         let files: BTreeMap<_, _> = files.into_iter().collect();
         let jobs: Vec<_> = files.iter().map(build_job).collect();
-        let results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
-        // A digest is no `compact` commitment, even if a slot has it as one.
-        let get_key =
-            |is_compact: bool, it: SlotContent| (is_compact, it.commitment, it.size_bytes);
-        let mut intact = HashSet::new();
-        for (&(_, is_compact), result) in files.values().zip(&results) {
-            let Ok(file) = result else { continue };
-            intact.insert(get_key(false, file.plain));
-            let contents = [file.content, file.compute_keyed_content()];
-            intact.extend(contents.map(|content| get_key(is_compact, content)));
+        let mut results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
+        for file in results.iter_mut().flatten() {
+            file.header =
+                file.header.map(|it| *self.tuple_headers.get(&file.content).unwrap_or(&it));
         }
-        faulty.retain(|owed| !intact.contains(&get_key(is_compact(owed), owed.content)));
+        remove_intact_slots(&results, faulty, &is_compact);
+
+        // A slot that has the salt of a file, and none of its known commitments, may have its tuple one.
+        let get_key = |it: SlotContent| {
+            (ContentKey::from_commitment(ProofScheme::Compact, it.commitment), it.size_bytes)
+        };
+        let compact_slots = faulty.iter().filter(|owed| is_compact(owed));
+        let faulty_keys = HashSet::<_>::from_iter(compact_slots.map(|owed| get_key(owed.content)));
+        let build_tuple_job = |(index, (size_bytes, job)): (usize, (u64, IndexFile))| {
+            let header = results[index].as_ref().ok()?.header.filter(|it| !it.has_tuple_tree())?;
+            let job = IndexFile { kind: CommitmentKind::Tuple, bypasses_cache: false, ..job };
+            (job.needs_tuple_tree(size_bytes)
+                && faulty_keys.contains(&get_key(header.get_content())))
+            .then_some((index, (size_bytes, job)))
+        };
+        let (indexes, jobs): (Vec<_>, Vec<_>) =
+            jobs.into_iter().enumerate().filter_map(build_tuple_job).unzip();
+        let tuple_results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
+        remove_intact_slots(&tuple_results, faulty, &is_compact);
+        indexes.into_iter().zip(tuple_results).for_each(|(index, result)| results[index] = result);
         self.read_bytes += results.iter().flatten().map(|file| file.plain.size_bytes).sum::<u64>();
         self.contents.extend(files.into_keys().zip(results));
     }
+}
+
+fn remove_intact_slots(
+    results: &[Result<IndexedFile>],
+    faulty: &mut Vec<OwedSlot>,
+    is_compact: impl Fn(&OwedSlot) -> bool,
+) {
+    // A digest is no `compact` commitment, even if a slot has it as one.
+    let mut intact = HashSet::new();
+    for file in results.iter().flatten() {
+        intact.insert((false, file.plain));
+        let contents = file.header.iter().flat_map(IndexHeader::list_contents);
+        intact.extend(contents.map(|content| (true, content)));
+    }
+    faulty.retain(|owed| !intact.contains(&(is_compact(owed), owed.content)));
 }
 
 /// A worker sends only the text of an error.
@@ -210,8 +250,8 @@ fn describe_fault(
     }
     let (kind, cause) = match existing.map(|path| &contents[path]) {
         Some(Ok(file)) => {
-            let actual =
-                describe(&if is_compact { file.compute_keyed_content() } else { file.plain });
+            let header = file.header.filter(|_| is_compact);
+            let actual = describe(&header.map_or(file.plain, |it| it.compute_newest_content()));
             (FaultKind::Damaged, format!("it has {actual}, expected {expected}"))
         }
         Some(Err(error)) => (FaultKind::Unreadable, error.to_string()),

@@ -7,7 +7,9 @@ use std::io::{self, Read, Seek, SeekFrom};
 
 use blake3::hazmat::{ChainingValue, Mode, merge_subtrees_non_root};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, IndexHeader, IndexSummary};
+use proofledger_types::compact::{
+    CommitmentKind, IndexHeader, IndexSummary, TupleSummary, TupleTree,
+};
 use proofledger_types::{CHUNK_BYTES, ChunkOpening, Digest, ProofScheme, SlotContent};
 
 use crate::outboard::{Subtree, hash_chunks};
@@ -24,21 +26,36 @@ pub struct Summary {
 }
 
 impl Summary {
-    /// Returns the keys of a `compact` summary.
-    pub fn find_keys(&self) -> Option<FileKeys> {
+    /// Returns the keys and the roots of a `compact` summary.
+    pub fn find_header(&self) -> Option<IndexHeader> {
         match &self.nodes {
-            SummaryNodes::Tree(tree) => Some(IndexHeader::read(&tree[..]).ok()?.keys()),
+            SummaryNodes::Tree(tree) => IndexHeader::read(&tree[..]).ok(),
             SummaryNodes::Groups(_) => None,
-            SummaryNodes::Compact(level) => Some(level.keys()),
+            SummaryNodes::Compact(level) => Some(level.build_header(self.content.commitment, None)),
+            SummaryNodes::Tuples(level, tuples) => {
+                Some(level.build_header(self.content.commitment, Some(tuples)))
+            }
         }
     }
 
-    /// Returns whether a slot with `content` is of this file, under either `compact` commitment.
+    /// Returns the newest kind of `compact` commitment that it opens.
+    pub fn get_commitment_kind(&self) -> CommitmentKind {
+        match self.find_header().is_some_and(|header| header.has_tuple_tree()) {
+            true => CommitmentKind::Tuple,
+            false => CommitmentKind::Keyed,
+        }
+    }
+
+    /// Returns whether storing it in place of `stored` would lose the tuple tree of the same file, which
+    /// takes ten times as long to build as the rest.
+    pub fn is_outdated_by(&self, stored: Option<IndexHeader>) -> bool {
+        self.get_commitment_kind() == CommitmentKind::Keyed
+            && stored.is_some_and(|it| it.has_tuple_tree() && it.get_content() == self.content)
+    }
+
+    /// Returns whether a slot with `content` is of this file, under any commitment that it opens.
     pub fn matches_content(&self, content: SlotContent) -> bool {
-        content == self.content
-            || self
-                .find_keys()
-                .is_some_and(|keys| keys.compute_keyed_content(self.content) == content)
+        content == self.content || self.find_header().is_some_and(|it| it.has_content(content))
     }
 
     /// Like [`Self::matches_content`], but ignores the size. Two files can have one [`ContentKey`].
@@ -48,11 +65,11 @@ impl Summary {
         self.matches_content(SlotContent { commitment, ..self.content })
     }
 
-    /// Returns the commitment of `content`, and under `compact` then the keyed one.
+    /// Returns the commitment of `content`, and under `compact` then those of the newer kinds.
     pub fn list_commitments(&self, scheme: ProofScheme) -> Vec<Digest> {
-        let keys = self.find_keys().filter(|_| scheme == ProofScheme::Compact);
-        let keyed = keys.map(|keys| keys.compute_keyed_content(self.content));
-        [self.content].into_iter().chain(keyed).map(|content| content.commitment).collect()
+        let header = self.find_header().filter(|_| scheme == ProofScheme::Compact);
+        let contents = header.map_or_else(|| vec![self.content], |header| header.list_contents());
+        contents.into_iter().map(|content| content.commitment).collect()
     }
 
     pub fn count_bytes(&self) -> u32 {
@@ -62,7 +79,12 @@ impl Summary {
     /// Returns the summary to keep in place of one that has all of a large `compact` index.
     pub fn shrink_nodes(&self) -> Option<Self> {
         let SummaryNodes::Tree(index) = &self.nodes else { return None };
-        Some(Self { nodes: SummaryNodes::Compact(IndexSummary::from_index(index)?), ..*self })
+        let level = IndexSummary::from_index(index)?;
+        let nodes = match TupleSummary::from_index(index) {
+            Some(tuples) => SummaryNodes::Tuples(level, tuples),
+            None => SummaryNodes::Compact(level),
+        };
+        Some(Self { nodes, ..*self })
     }
 
     /// Returns the summary `level_count` levels higher, unless it is a whole tree.
@@ -71,6 +93,10 @@ impl Summary {
             SummaryNodes::Tree(_) => return self.shrink_nodes()?.raise_level(level_count),
             SummaryNodes::Groups(groups) => SummaryNodes::Groups(groups.raise_level(level_count)),
             SummaryNodes::Compact(level) => SummaryNodes::Compact(level.raise_level(level_count)),
+            SummaryNodes::Tuples(level, tuples) => SummaryNodes::Tuples(
+                level.raise_level(level_count),
+                tuples.raise_level(&TupleTree::new(level.keys())?, level_count),
+            ),
         };
         Some(Self { nodes, ..*self })
     }
@@ -81,6 +107,7 @@ pub enum SummaryNodes {
     Tree(Vec<u8>),
     Groups(GroupHashes),
     Compact(IndexSummary),
+    Tuples(IndexSummary, TupleSummary),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

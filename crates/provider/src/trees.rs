@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, IndexHeader};
+use proofledger_types::compact::IndexHeader;
 use proofledger_types::{Digest, ProofScheme, SlotContent, SlotId, encode};
 use tempfile::NamedTempFile;
 
@@ -76,6 +76,9 @@ impl TreeStore {
         self.choose_names(scheme, summary).into_iter().try_for_each(|key| {
             let path = self.get_tree_path(TreeName::Content(key));
             match scheme {
+                ProofScheme::Compact if summary.is_outdated_by(self.read_header(key).ok()) => {
+                    Ok(())
+                }
                 // Unlike a Bao tree, an index does not yield the fingerprint.
                 ProofScheme::Compact => {
                     write_file(&path, scheme, &[tree, &summary.fingerprint.0[..]].concat(), true)
@@ -87,12 +90,20 @@ impl TreeStore {
 
     pub fn write_summary(&self, scheme: ProofScheme, summary: &Summary) -> Result<()> {
         let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
-        let write = |key| write_file(&self.get_summary_path(key), scheme, &bytes, true);
+        let write = |key| match self.read_summary(key) {
+            Ok(stored) if summary.is_outdated_by(stored.find_header()) => Ok(()),
+            _ => write_file(&self.get_summary_path(key), scheme, &bytes, true),
+        };
         self.choose_names(scheme, summary).into_iter().try_for_each(write)
     }
 
     pub fn read_summary(&self, key: ContentKey) -> io::Result<Summary> {
         borsh::from_slice(&read_checked_file(&self.get_summary_path(key))?)
+    }
+
+    /// Reads the whole `compact` tree of `key`, and returns its header if it is intact.
+    pub fn read_header(&self, key: ContentKey) -> io::Result<IndexHeader> {
+        IndexHeader::read(&read_checked_file(&self.get_tree_path(TreeName::Content(key)))?[..])
     }
 
     /// Derives a summary from the tree `name`. Of a Bao tree it reads only the upper nodes.
@@ -120,20 +131,22 @@ impl TreeStore {
     }
 
     /// Reads the whole tree of `key`, and returns its content under `scheme` if it is intact, with
-    /// the keys of a `compact` tree.
+    /// the header of a `compact` tree.
     pub fn verify_tree(
         &self,
         scheme: ProofScheme,
         key: ContentKey,
         size_bytes: u64,
-    ) -> io::Result<(SlotContent, Option<FileKeys>)> {
+    ) -> io::Result<(SlotContent, Option<IndexHeader>)> {
         let path = self.get_tree_path(TreeName::Content(key));
         if scheme == ProofScheme::Compact {
-            let header = IndexHeader::read(&read_checked_file(&path)?[..])?;
-            let (content, keys) = (header.get_content(), Some(header.keys()));
+            let header = self.read_header(key)?;
+            let content = header.get_content();
             let is_expected =
                 ContentKey::list_tree_names(scheme, content.commitment).contains(&key);
-            return is_expected.then_some((content, keys)).ok_or(io::ErrorKind::InvalidData.into());
+            return is_expected
+                .then_some((content, Some(header)))
+                .ok_or(io::ErrorKind::InvalidData.into());
         }
         let content = SlotContent { commitment: key.0, size_bytes };
         let capacity = SEGMENT_BYTES.min(size_bytes / 16) as usize;

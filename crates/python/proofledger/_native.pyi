@@ -1,5 +1,5 @@
 from collections.abc import Sequence
-from typing import Any, Self, final
+from typing import Any, Literal, Self, final
 
 from _typeshed import StrPath
 
@@ -62,8 +62,13 @@ class Client:
     def apply_market_operation(self, operation: documents.MarketOperation, *, key: StrPath) -> int:
         """Signs `operation` with the market's `key` file, applies it once, and returns its sequence number."""
 
-def compute_commitment(path: StrPath, *, proof_scheme: documents.ProofScheme | None = None) -> FileCommitment:
-    """Reads the file at `path`. The default `proof_scheme` is `compact`."""
+def compute_commitment(
+    path: StrPath,
+    *,
+    proof_scheme: documents.ProofScheme | None = None,
+    commitment_kind: Literal["tuple", "keyed"] | None = None,
+) -> FileCommitment:
+    """Reads the file at `path`. The defaults are `compact` and `keyed`, as for `proofledger commitment`."""
 
 def create_key_file(path: StrPath) -> str:
     """Writes a new secret key that only its owner can read, and returns the public key. It never overwrites a file."""

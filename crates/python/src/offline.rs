@@ -23,15 +23,18 @@ pub fn run_detached<T: Serialize + Send>(
 }
 
 #[pyfunction]
-#[pyo3(signature = (path, *, proof_scheme = None))]
+#[pyo3(signature = (path, *, proof_scheme = None, commitment_kind = None))]
 pub fn compute_commitment(
     py: Python,
     path: PathBuf,
     proof_scheme: Option<&Bound<PyAny>>,
+    commitment_kind: Option<&Bound<PyAny>>,
 ) -> PyResult<Py<PyAny>> {
     let scheme = proof_scheme.map(depythonize).transpose()?.unwrap_or(ProofScheme::Compact);
+    let kind = commitment_kind.map(depythonize).transpose()?.unwrap_or_default();
     run_detached(py, || {
-        let result = File::open(&path).and_then(|file| scheme.compute_content_and_header(file));
+        let result =
+            File::open(&path).and_then(|file| scheme.compute_content_and_header(kind, file));
         let (content, header) =
             result.with_context(|| format!("cannot read {}", path.display()))?;
         let mask_key = header.map(|header| header.keys().mask_key());

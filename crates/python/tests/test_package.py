@@ -25,6 +25,16 @@ def run_command(*arguments):
     return subprocess.check_output([BINARY, *arguments], text=True)
 
 
+def test_commitment_kind_selects_the_commitment_of_the_command(tmp_path):
+    path = tmp_path / "file"
+    path.write_bytes(os.urandom(1 << 20))
+    table = run_command("commitment", str(path), "--commitment-kind", "tuple")
+    row = dict(zip(*(line.split(",") for line in table.splitlines()), strict=True))
+    for kind, column in (None, "keyed_commitment"), ("tuple", "tuple_commitment"):
+        result = proofledger.compute_commitment(path, commitment_kind=kind)
+        assert result["content"]["commitment"] == row[column]
+
+
 def test_guide_prints_its_comments_and_passes_the_type_checker(network, tmp_path):
     blocks = re.findall(r"```python\n(.*?) *```", GUIDE.read_text(), re.DOTALL)
     source = "".join(map(textwrap.dedent, blocks))

@@ -1,4 +1,4 @@
-//! The salted tree with 16-byte nodes that all candidates use, and their key streams.
+//! The salted tree with 16-byte nodes that the rejected candidates use, and their key streams.
 
 use blake3::platform::{Platform, words_from_le_bytes_32};
 use blake3::{Hasher, IncrementCounter};

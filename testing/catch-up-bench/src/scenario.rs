@@ -52,7 +52,7 @@ impl Scenario {
 
     pub fn build_files(&self) -> SlotFiles {
         // The unkeyed commitments of version 3 are valid in every later version.
-        SlotFiles::new(SEED, 3, self.build_parameters(), self.slot_bytes)
+        SlotFiles::new(SEED, (3, Default::default()), self.build_parameters(), self.slot_bytes)
     }
 
     pub fn build_registry(&self, files: &SlotFiles) -> Registry {

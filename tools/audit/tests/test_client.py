@@ -27,6 +27,7 @@ from ..client.operations import (
 )
 from ..client.receipts import CertifiedReceipt, CoverageTerms, compute_response_terms
 from ..client.records import LogProof, verify_log
+from ..client.tuples import TUPLE_SIZE, FileTuples, compute_commitment, hash_node
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/test-vectors.json").read_text())
 CHAIN = Chain(msgspec.convert(VECTORS["genesis"]["json"], formats.Genesis))
@@ -149,13 +150,17 @@ def test_compact_commitment_and_evidence(vector):
         )
 
 
+def derive_public_key(file):
+    mask_key = blake3(file, derive_key_context="proofledger/v3/compact-tree/mask")
+    scalar = crypto_core_ed25519_scalar_reduce(mask_key.digest() + bytes(32))
+    return crypto_scalarmult_ed25519_base_noclamp(scalar)
+
+
 @pytest.mark.parametrize("vector", VECTORS["keyed_files"])
 def test_keyed_commitment_and_evidence(vector):
     file = bytes(index % 251 for index in range(vector["content"]["size_bytes"]))
     tree = CompactTree(file)
-    mask_key = blake3(file, derive_key_context="proofledger/v3/compact-tree/mask")
-    scalar = crypto_core_ed25519_scalar_reduce(mask_key.digest() + bytes(32))
-    public_key = crypto_scalarmult_ed25519_base_noclamp(scalar)
+    public_key = derive_public_key(file)
     unkeyed = bytes.fromhex(tree.content.commitment)
     digest = formats.hash_tagged("keyed-commitment", unkeyed + public_key, 4)
     assert vector["content"]["commitment"] == unkeyed[:16].hex() + digest[:32]
@@ -166,6 +171,48 @@ def test_keyed_commitment_and_evidence(vector):
         assert evidence[:-64] == openings + unkeyed[16:] + public_key
         message = b"\x18proofledger/v4/key-proof" + token
         VerifyKey(public_key).verify(message, evidence[-64:])
+
+
+def build_vector_file(vector):
+    size_bytes = vector["content"]["size_bytes"]
+    return (bytes(range(251)) * (size_bytes // 251 + 1))[:size_bytes]
+
+
+@pytest.mark.parametrize("vector", VECTORS["tuple_files"])
+def test_tuple_proof(vector):
+    tuples, case = FileTuples(build_vector_file(vector)), vector["proof"]
+    token = bytes.fromhex(case["token"])
+    indexes = tuples.select_tuples(token, vector["proof_sample_count"])
+    assert indexes == vector["tuple_indexes"]
+    evidence = bytes.fromhex(case["evidence"]["json"]["compact"])
+    size = TUPLE_SIZE + 16 * (tuples.tuple_count - 1).bit_length() + 16
+    assert len(evidence) == size * len(indexes)
+    keyed = bytes.fromhex(vector["keyed_commitment"])
+    for number, index in enumerate(indexes):
+        opening = evidence[size * number :][:size]
+        group, position = divmod(index, tuples.page_symbols)
+        assert opening.startswith(tuples.build_group(group)[position])
+        assert opening.endswith(keyed[16:])
+        commitment = compute_commitment(keyed[:16], index, opening)
+        assert commitment.hex() == vector["content"]["commitment"]
+
+
+def test_tuple_commitment_and_response():
+    vector = VECTORS["tuple_files"][0]
+    file, case = build_vector_file(vector), vector["response"]
+    tree, tuples = CompactTree(file), FileTuples(file)
+    unkeyed = bytes.fromhex(tree.content.commitment)
+    salt, public_key = unkeyed[:16], derive_public_key(file)
+    keyed_root = bytes.fromhex(
+        formats.hash_tagged("keyed-commitment", unkeyed + public_key, 4)[:32]
+    )
+    tuple_root = tuples.compute_root(salt)
+    height = (tuples.tuple_count - 1).bit_length() + 1
+    commitment = salt + hash_node(salt, height, 0, tuple_root + keyed_root)
+    assert commitment.hex() == vector["content"]["commitment"]
+    openings = tree.open_samples(bytes.fromhex(case["token"]), 1)
+    expected = openings + public_key + tuple_root
+    assert case["evidence"]["json"]["compact"] == expected.hex()
 
 
 def test_version_3_submissions():

@@ -3,6 +3,7 @@
 use std::num::NonZeroUsize;
 
 use anyhow::{Result, ensure};
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::{
     MAX_VALIDATORS, Period, ProofScheme, ProtocolVersion, SignatureMode, Stake, ValidatorId,
 };
@@ -50,6 +51,7 @@ pub(crate) struct MarketSection {
     pub providers: u32,
     pub slots: u32,
     pub slot_bytes: u64,
+    pub commitment_kind: CommitmentKind,
     pub slots_per_provider: Distribution,
     pub customers: u32,
     pub added_slot_fraction: f64,
@@ -128,6 +130,7 @@ impl Default for MarketSection {
             providers: 400,
             slots: 20_000,
             slot_bytes: 1_500_000_000,
+            commitment_kind: CommitmentKind::Keyed,
             slots_per_provider: Distribution::UNIFORM,
             customers: 100,
             added_slot_fraction: 0.0,

@@ -88,7 +88,7 @@ pub async fn match_existing_slots(
     }
     copies.retain(|_, rows| rows.iter().any(|&(index, _)| is_pending[index]));
     let iter_records = |record: SlotRecord, details: &SlotDetails| {
-        [Some(record), details.other_compact, details.earlier_scheme].into_iter().flatten()
+        [record].into_iter().chain(details.other_compact.clone()).chain(details.earlier_scheme)
     };
     let records = copies.iter().flat_map(|(&record, rows)| {
         rows.iter().flat_map(move |(_, details)| iter_records(record, details))
@@ -104,7 +104,8 @@ pub async fn match_existing_slots(
         let mut unclaimed = BTreeMap::new();
         let alternatives = rows.iter().flat_map(|(_, details)| {
             // Nobody can accept a `compact` offer with a commitment of the earlier scheme.
-            [(details.other_compact, true), (details.earlier_scheme, false)]
+            let other_compact = details.other_compact.iter().map(|&record| (Some(record), true));
+            other_compact.chain([(details.earlier_scheme, false)])
         });
         for (record, allows_compact) in
             HashSet::<_>::from_iter(alternatives.chain([(Some(record), true)]))

@@ -12,18 +12,23 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use proofledger_client::Client;
 use proofledger_provider::{
-    DirectoryEntry, FileSource, IndexReport, index_directories, link_slot_trees,
+    DirectoryEntry, FileSource, IndexReport, compute_tuple_contents, index_directories,
+    link_slot_trees,
 };
 use proofledger_types::api::NodeStatus;
+use proofledger_types::compact::{CommitmentKind, TUPLE_FILE_BYTES};
 use proofledger_types::files::FileError;
 use proofledger_types::{Digest, ProofScheme, ProviderId, SlotContent, SlotId, SlotRecord};
 use serde_json::json;
 
-use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument};
+use crate::commitment::CommitmentKindArgument;
+use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument, TUPLE_COLUMN};
 use crate::market::{AssignedContents, find_first_compact_slot};
 use crate::network::NetworkOptions;
 use crate::output::{Stdout, format_path_field};
 use crate::rows::{COPY_NUMBER_COLUMN, REPLACEMENT_COLUMN};
+
+type ByPath<T> = HashMap<Arc<Path>, T>;
 
 /// Hash files and print CSV rows for `genesis --slots` or `market assign --from-csv`
 ///
@@ -44,6 +49,10 @@ pub struct IndexArguments {
     /// scheme is listed [default: the network's; if that is unknown, all schemes]
     #[arg(long)]
     proof_scheme: Option<ProofSchemeArgument>,
+    /// The kind of `compact` commitment. A tuple commitment counts only if the file's owner has computed
+    /// the same one
+    #[arg(long, default_value = "keyed")]
+    commitment_kind: CommitmentKindArgument,
     /// Store each file's location and tree here, so that neither `provider run` nor a later
     /// `provider index` reads it again. Damaged trees are rebuilt
     #[arg(long, value_name = "DIRECTORY")]
@@ -122,6 +131,30 @@ impl IndexArguments {
         if scheme == Some(ProofScheme::Compact) && slot_count.is_none() && !replaces_slots {
             compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
         }
+        let listed_count = files.len();
+        let mut tuple_commitments = HashMap::new();
+        if CommitmentKind::from(self.commitment_kind) == CommitmentKind::Tuple {
+            let find_keyed =
+                |(file, content): &(DirectoryEntry, SlotContent)| match &compact_commitments {
+                    Some(by_path) => {
+                        Some(SlotContent { commitment: by_path[&*file.path][1], ..*content })
+                    }
+                    None => {
+                        unkeyed_commitments.contains_key(&content.commitment).then_some(*content)
+                    }
+                };
+            let failure_count = failures.len();
+            tuple_commitments =
+                index_tuples(build_source(), &mut files, find_keyed, &mut failures).await?;
+            super::print_failures(&failures[failure_count..]);
+        }
+        // `market assign` must also count the slots that have a further copy's earlier kinds.
+        let is_copy = |(file, content): &(DirectoryEntry, SlotContent)| {
+            slot_counts.contains_key(content) && tuple_commitments.contains_key(&*file.path)
+        };
+        if files.iter().any(is_copy) && compact_commitments.is_none() {
+            compact_commitments = Some(pair_commitments(&files, &unkeyed_commitments));
+        }
         let slots = self.choose_slots(&mut files, slot_count, replaces_slots)?;
         if let Some(directory) = &self.link_directory {
             let targets = files.iter().map(|(file, _)| &**file.path);
@@ -132,17 +165,18 @@ impl IndexArguments {
         if let Err(error) = link_slot_trees(build_source(), numbered.collect()).await {
             print_diagnostic!("warning: cannot link trees: {error:#}");
         }
-        self.print_rows(&files, &slots, compact_commitments.as_ref(), slot_counts)?;
+        let commitments = (compact_commitments.as_ref(), &tuple_commitments);
+        self.print_rows(&files, &slots, commitments, slot_counts)?;
         if scheme.is_none() {
             print_diagnostic!(
                 "The network's scheme is unknown, so each file was indexed for all of them. \
                  --proof-scheme saves time and disk space."
             );
         }
-        if files.len() < file_count {
+        if listed_count < file_count {
             print_diagnostic!(
                 "{} of {file_count} files have a slot already.",
-                file_count - files.len()
+                file_count - listed_count
             );
         }
         ensure!(failures.is_empty(), "{} paths are not indexed", failures.len());
@@ -193,9 +227,8 @@ impl IndexArguments {
         Ok((self.proof_scheme.map(Into::into).or(scheme), commitments))
     }
 
-    /// Returns the network's status, unless there is no answer. The remaining `files` get their
-    /// unkeyed commitments if the network's protocol version has no others. `slot_counts` gets the
-    /// number of slots for each content that has any.
+    /// Returns the network's status, unless there is no answer. `slot_counts` gets the number of slots
+    /// for each content that has any.
     async fn remove_assigned_files(
         &self,
         files: &mut Vec<(DirectoryEntry, SlotContent)>,
@@ -215,7 +248,21 @@ impl IndexArguments {
                 let providers = [self.provider].into();
                 let assigned =
                     AssignedContents::fetch_slots(&client, &providers, |_, _| true).await?;
+                let mut counts_by_salt = HashMap::<_, usize>::new();
+                for record in assigned.iter_records() {
+                    *counts_by_salt.entry(get_salt_and_size(record.content)).or_default() +=
+                        assigned.iter_slots(record).count();
+                }
                 let counts = files.iter().map(|&(_, content)| {
+                    // All kinds of commitment have one salt, so a file with a slot needs no tuple tree.
+                    if TUPLE_FILE_BYTES.contains(&content.size_bytes)
+                        && find_unkeyed(content).is_some()
+                    {
+                        return (
+                            content,
+                            counts_by_salt.get(&get_salt_and_size(content)).map_or(0, |it| *it),
+                        );
+                    }
                     let contents = [content].into_iter().chain(find_unkeyed(content));
                     let records =
                         contents.map(|content| SlotRecord { provider: self.provider, content });
@@ -272,7 +319,7 @@ impl IndexArguments {
         &self,
         files: &[(DirectoryEntry, SlotContent)],
         slots: &[SlotId],
-        compact_commitments: Option<&HashMap<Arc<Path>, [Digest; 2]>>,
+        (compact_commitments, tuple_commitments): (Option<&ByPath<[Digest; 2]>>, &ByPath<Digest>),
         mut slot_counts: HashMap<SlotContent, usize>,
     ) -> Result<()> {
         // Without its number, `market assign` would take a further copy for the one that has a slot.
@@ -284,7 +331,9 @@ impl IndexArguments {
             compact_commitments.is_some() && self.all && self.proof_scheme.is_some();
         let columns = columns.chain(compact_columns.into_iter().flatten());
         let columns = columns.chain(replaces_slots.then_some(REPLACEMENT_COLUMN));
-        writer.write_record(columns.chain(has_copies.then_some(COPY_NUMBER_COLUMN)))?;
+        let columns = columns.chain(has_copies.then_some(COPY_NUMBER_COLUMN));
+        let has_tuple_column = compact_commitments.is_some() && !tuple_commitments.is_empty();
+        writer.write_record(columns.chain(has_tuple_column.then_some(TUPLE_COLUMN)))?;
         for (index, (file, content @ SlotContent { commitment, size_bytes })) in
             files.iter().enumerate()
         {
@@ -292,26 +341,60 @@ impl IndexArguments {
                 slot_counts.entry(*content).and_modify(|count| *count += 1).or_insert(1);
             let name = format_path_field(&file.name);
             let compact = compact_commitments.map_or(&[][..], |by_path| &by_path[&*file.path]);
+            let tuple = tuple_commitments.get(&*file.path);
+            // The column has a digest instead if the scheme is unknown.
+            let is_keyed = compact.last().is_none_or(|keyed| keyed == commitment);
             writer.serialize((
                 slots.get(index),
                 self.provider,
-                commitment,
+                tuple.filter(|_| is_keyed).unwrap_or(commitment),
                 size_bytes,
                 name,
                 compact,
                 replaces_slots.then_some(1).as_slice(),
                 has_copies.then_some(*copy_number).as_slice(),
+                has_tuple_column.then_some(tuple).as_slice(),
             ))?;
         }
         Ok(writer.flush()?)
     }
 }
 
+fn get_salt_and_size(content: SlotContent) -> ([u8; 16], u64) {
+    (content.commitment.0.as_chunks().0[0], content.size_bytes)
+}
+
+/// Returns the tuple commitment of each of `files` that has a size with one, and for which `find_keyed`
+/// returns a keyed content. It moves those that fail to `failures`.
+async fn index_tuples(
+    source: FileSource<'_>,
+    files: &mut Vec<(DirectoryEntry, SlotContent)>,
+    find_keyed: impl Fn(&(DirectoryEntry, SlotContent)) -> Option<SlotContent>,
+    failures: &mut Vec<(DirectoryEntry, anyhow::Error)>,
+) -> Result<ByPath<Digest>> {
+    let eligible =
+        files.iter().filter(|(_, content)| TUPLE_FILE_BYTES.contains(&content.size_bytes));
+    let eligible = Vec::from_iter(eligible.filter_map(|item| Some((&item.0, find_keyed(item)?))));
+    let results = compute_tuple_contents(source, &eligible).await?;
+    let (mut commitments, mut failed_paths) = (ByPath::new(), HashSet::new());
+    for ((file, _), result) in eligible.into_iter().zip(results) {
+        match result {
+            Ok(content) => drop(commitments.insert(file.path.0.clone(), content.commitment)),
+            Err(error) => {
+                failed_paths.insert(file.path.0.clone());
+                failures.push((file.clone(), error));
+            }
+        }
+    }
+    files.retain(|(file, _)| !failed_paths.contains(&*file.path));
+    Ok(commitments)
+}
+
 /// Returns the unkeyed and the keyed commitment of each of `files`, which are `compact`.
 fn pair_commitments(
     files: &[(DirectoryEntry, SlotContent)],
     unkeyed_commitments: &HashMap<Digest, Digest>,
-) -> HashMap<Arc<Path>, [Digest; 2]> {
+) -> ByPath<[Digest; 2]> {
     let build_entry = |(file, SlotContent { commitment, .. }): &(DirectoryEntry, SlotContent)| {
         let unkeyed = unkeyed_commitments.get(commitment).unwrap_or(commitment);
         (file.path.0.clone(), [*unkeyed, *commitment])

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use proofledger_types::{Digest, SlotId};
 
 use crate::error::ErrorCode;
+use crate::genesis::KEYED_COLUMN;
 use crate::rows::{UNKEYED_COLUMN, parse_hex};
 use crate::table::{Row, Table};
 
@@ -25,33 +26,35 @@ pub struct ManifestEntry {
     pub slot: Option<SlotId>,
     pub mask_key: Digest,
     pub commitment: Option<Digest>,
-    unkeyed_commitment: Option<Digest>,
+    pub keyed_commitment: Option<Digest>,
+    /// See [`get_salt`].
+    pub salt: Option<[u8; 16]>,
+}
+
+/// Returns the first half of a commitment, which all kinds of commitment of one file share.
+pub fn get_salt(commitment: Digest) -> [u8; 16] {
+    commitment.0.as_chunks().0[0]
 }
 
 impl ManifestEntry {
-    /// Iterates over the commitments that a slot of the file can have.
-    pub fn list_commitments(&self) -> impl Iterator<Item = Digest> {
-        self.commitment
-            .into_iter()
-            .chain(self.unkeyed_commitment.filter(|&it| Some(it) != self.commitment))
-    }
-
     fn parse_row(row: &Row) -> Result<Self> {
         let parse_digest = |column| row.parse_field(column, parse_hex).map(Digest);
         let parse_optional =
             |column| row.has_value(column).then(|| parse_digest(column)).transpose();
         // An error of `parse_field` would quote most of the secret.
         let mask_key = row.parse_field("mask_key", |text| anyhow::Ok(parse_hex(text)))?;
+        let commitment = parse_optional("commitment")?;
         let entry = Self {
             slot: row
                 .has_value("slot")
                 .then(|| row.parse_integer("slot").map(SlotId))
                 .transpose()?,
             mask_key: Digest(mask_key.context("mask_key is not valid")?),
-            commitment: parse_optional("commitment")?,
-            unkeyed_commitment: parse_optional(UNKEYED_COLUMN)?,
+            commitment,
+            keyed_commitment: parse_optional(KEYED_COLUMN)?,
+            salt: commitment.or(parse_optional(UNKEYED_COLUMN)?).map(get_salt),
         };
-        let has_key = entry.slot.is_some() || entry.list_commitments().next().is_some();
+        let has_key = entry.slot.is_some() || entry.salt.is_some();
         ensure!(has_key, "the row has neither a slot nor a commitment");
         Ok(entry)
     }

@@ -8,7 +8,7 @@ use clap::{ArgGroup, Args};
 use proofledger_client::{Client, RetrievalError};
 use proofledger_types::{Account, CustomerId, Digest, SigningKey, SlotId, files};
 
-use super::manifest::{ManifestEntry, ManifestRow, read_manifest};
+use super::manifest::{ManifestEntry, ManifestRow, get_salt, read_manifest};
 use crate::error::ErrorCode;
 use crate::rows::parse_hex;
 use crate::table::Table;
@@ -55,6 +55,7 @@ pub struct StoredFile {
     pub slots: Vec<SlotId>,
     pub mask_key: Digest,
     pub commitment: Option<Digest>,
+    pub keyed_commitment: Option<Digest>,
 }
 
 impl Selection {
@@ -85,6 +86,7 @@ impl Selection {
             slots: vec![slot],
             mask_key,
             commitment: self.commitment.or(commitment),
+            keyed_commitment: None,
         };
         let Some(path) = &self.mask_key_file else {
             return Ok(build_file(self.mask_key.expect("clap requires one of them"), None));
@@ -95,9 +97,8 @@ impl Selection {
         let rows = read_manifest(path)
             .context("--mask-key-file has neither 64 hexadecimal digits nor a manifest")?;
         let actual = client.get_slot_terms(slot).await?.content.commitment;
-        let is_match = |it: &ManifestEntry| {
-            it.slot == Some(slot) || it.list_commitments().any(|it| it == actual)
-        };
+        let is_match =
+            |it: &ManifestEntry| it.slot == Some(slot) || it.salt == Some(get_salt(actual));
         let entry = rows.into_iter().flat_map(|row| row.entry).find(is_match).ok_or_else(|| {
             let message = anyhow!(
                 "{} has no valid row for slot {slot}, whose commitment is {actual}",
@@ -105,7 +106,8 @@ impl Selection {
             );
             ErrorCode::InvalidInput.attach_to(message)
         })?;
-        Ok(build_file(entry.mask_key, entry.commitment))
+        let keyed_commitment = entry.keyed_commitment.filter(|_| self.commitment.is_none());
+        Ok(StoredFile { keyed_commitment, ..build_file(entry.mask_key, entry.commitment) })
     }
 
     async fn resolve_manifest(&self, client: &Client, path: &Path) -> Result<Vec<SelectedFile>> {
@@ -122,16 +124,19 @@ impl Selection {
         rows.retain(|row| {
             self.names.is_empty() || row.name.as_ref().is_some_and(|it| self.names.contains(it))
         });
-        let mut slots_by_commitment = HashMap::<_, Vec<_>>::new();
+        let mut slots_by_salt = HashMap::<_, Vec<_>>::new();
         if rows.iter().flat_map(|row| &row.entry).any(|entry| entry.slot.is_none()) {
             let mut slots = client.list_customer_slots(customer).await?;
             slots.sort_by_key(|terms| terms.provider.is_none());
             for terms in slots {
-                slots_by_commitment.entry(terms.content.commitment).or_default().push(terms.slot);
+                slots_by_salt
+                    .entry(get_salt(terms.content.commitment))
+                    .or_default()
+                    .push(terms.slot);
             }
         }
         let find_slots = |entry: ManifestEntry| {
-            let matches = entry.list_commitments().flat_map(|it| slots_by_commitment.get(&it));
+            let matches = entry.salt.iter().flat_map(|salt| slots_by_salt.get(salt));
             let slots =
                 entry.slot.map_or_else(|| matches.flatten().copied().collect(), |slot| vec![slot]);
             ensure_coded!(
@@ -140,7 +145,8 @@ impl Selection {
                 "no slot of customer {customer} has this commitment; a new slot counts once its \
                  provider has accepted it and the next period has opened"
             );
-            Ok(StoredFile { slots, mask_key: entry.mask_key, commitment: entry.commitment })
+            let ManifestEntry { mask_key, commitment, keyed_commitment, .. } = entry;
+            Ok(StoredFile { slots, mask_key, commitment, keyed_commitment })
         };
         let resolve_row = |ManifestRow { number, name, entry }| SelectedFile {
             row: Some(number),

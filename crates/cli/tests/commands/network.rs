@@ -43,10 +43,22 @@ impl Network {
         slot_files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
         configure: impl FnOnce(&mut DevnetConfig),
     ) -> Self {
+        let compute_content =
+            |_, bytes: &[u8]| proof_scheme.compute_content(std::io::Cursor::new(bytes)).unwrap();
+        Self::start_with_contents(proof_scheme, slot_files, compute_content, configure)
+    }
+
+    /// `compute_content` gets the index of each slot, and the bytes of its file.
+    pub fn start_with_contents(
+        proof_scheme: ProofScheme,
+        slot_files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
+        compute_content: impl Fn(usize, &[u8]) -> SlotContent,
+        configure: impl FnOnce(&mut DevnetConfig),
+    ) -> Self {
         let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
         let mut registry = seed.build_registry(2, 1, []);
         for (provider, name, contents) in slot_files {
-            let content = proof_scheme.compute_content(std::io::Cursor::new(&contents)).unwrap();
+            let content = compute_content(registry.slots.len(), &contents);
             registry.slots.push(SlotRecord { provider, content });
             directory.write_file(&name, contents);
         }

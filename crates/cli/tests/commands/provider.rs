@@ -13,6 +13,7 @@ mod reports;
 mod schemes;
 mod spreading;
 mod state_directory;
+mod tuples;
 
 use std::io::{Read, Write};
 use std::net::TcpStream;

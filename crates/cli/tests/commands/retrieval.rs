@@ -4,6 +4,7 @@ mod escalation;
 mod files;
 mod foreign_servers;
 mod server;
+mod tuples;
 
 use std::sync::Arc;
 
@@ -36,6 +37,18 @@ fn generate_file(size_bytes: usize, seed: u64) -> Vec<u8> {
 impl Market {
     /// The slots have their customer from the next period on.
     fn start(sizes: &[usize], extent_quota: u32, configure: fn(&mut DevnetConfig)) -> Self {
+        let compute_content = |_, bytes: &[u8]| {
+            ProofScheme::Compact.compute_content(std::io::Cursor::new(bytes)).unwrap()
+        };
+        Self::start_with_contents(sizes, compute_content, extent_quota, configure)
+    }
+
+    fn start_with_contents(
+        sizes: &[usize],
+        compute_content: impl Fn(usize, &[u8]) -> SlotContent,
+        extent_quota: u32,
+        configure: fn(&mut DevnetConfig),
+    ) -> Self {
         let contents =
             Vec::from_iter(sizes.iter().zip(0..).map(|(&size, seed)| generate_file(size, seed)));
         let names = Vec::from_iter((0..sizes.len()).map(|slot| format!("slots-0/{slot}")));
@@ -43,7 +56,8 @@ impl Market {
             .iter()
             .zip(&contents)
             .map(|(name, bytes)| (ProviderId(0), name.clone(), bytes.clone()));
-        let network = Network::start_with_files(ProofScheme::Compact, files, configure);
+        let network =
+            Network::start_with_contents(ProofScheme::Compact, files, compute_content, configure);
         let directory = &network.directory;
         directory.write_file(
             "commitments.csv",

@@ -34,6 +34,16 @@ pub enum RetrievalError {
         "slot {slot} has an unkeyed commitment, so a part of it needs the file's keyed commitment to check mask_key"
     )]
     UncheckedMaskKey { slot: SlotId },
+    #[error(
+        "slot {slot} has a tuple commitment, so a part of it needs the tuple commitment that you have computed from the file; or download all of it"
+    )]
+    UncheckedTupleCommitment { slot: SlotId },
+    /// The file is stored.
+    #[error(
+        "{} is complete and intact, but the commitment of slot {slot} is not that file's, so its proofs show nothing; keep the file, and have the marketplace replace the slot",
+        path.display()
+    )]
+    ForgedCommitment { slot: SlotId, path: PathBuf },
     #[error("slot {slot} has the scheme {scheme:?}, but only compact slots can be retrieved")]
     UnsupportedScheme { slot: SlotId, scheme: ProofScheme },
     #[error("the range at offset {offset}{} exceeds the file, which has {size_bytes} bytes",

@@ -14,9 +14,10 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use borsh::BorshDeserialize;
 use proofledger_types::compact::{
-    EXTENT_BYTES, ExtentRun, FileKeys, Node, apply_mask, verify_mask_key,
+    CommitmentKind, EXTENT_BYTES, ExtentRun, FileKeys, FileRoots, TUPLE_FILE_BYTES, apply_mask,
+    verify_mask_key,
 };
-use proofledger_types::{Digest, SlotContent, encode};
+use proofledger_types::{Digest, ProofScheme, SlotContent, encode};
 use tempfile::TempPath;
 
 use super::extent_set::ExtentSet;
@@ -44,6 +45,8 @@ pub(super) struct PartialFile {
     identity: Digest,
     next_record_offset: AtomicU64,
     is_mask_key_checked: AtomicBool,
+    /// Whether an extent has shown the slot to have no tuple commitment.
+    lacks_tuple_root: AtomicBool,
     /// Whether `path` names the file, and no record in it is of use.
     is_disposable: AtomicBool,
 }
@@ -65,7 +68,9 @@ impl PartialFile {
                     .unwrap_or(false)
         };
         match fs::symlink_metadata(output) {
-            Ok(_) if has_content(output) => return Ok(OutputState::Complete),
+            Ok(_) if has_content(output) => {
+                return check_stored_file(request, content).map(|()| OutputState::Complete);
+            }
             Ok(it) if request.overwrite && (it.is_file() || it.is_symlink()) => {}
             Ok(_) if request.overwrite => {
                 return Err(to_error(io::Error::other("not a regular file")));
@@ -87,6 +92,7 @@ impl PartialFile {
             identity,
             next_record_offset: AtomicU64::default(),
             is_mask_key_checked: false.into(),
+            lacks_tuple_root: false.into(),
             is_disposable: false.into(),
         };
         // `finish` may have been interrupted after it had removed the records.
@@ -145,16 +151,17 @@ impl PartialFile {
         extents.iter().map(|it| self.clip_extents(it.clone())).map(|it| it.end - it.start).sum()
     }
 
-    /// Checks the mask key and the expected commitment, given the verified `root` of the slot's tree.
-    pub fn check_root(&self, root: Node) -> Result<(), RetrievalError> {
+    /// Checks the mask key and the expected commitment, given the verified `roots` of the slot's trees.
+    pub fn check_roots(&self, roots: FileRoots) -> Result<(), RetrievalError> {
         if self.is_mask_key_checked.load(Relaxed) {
             return Ok(());
         }
-        let (FileRequest { slot, mask_key, commitment, .. }, actual) =
+        let (FileRequest { slot, mask_key, commitment, keyed_commitment, .. }, actual) =
             (&self.request, self.content.commitment);
+        let commitment = keyed_commitment.filter(|_| roots.tuple_root.is_none()).or(*commitment);
         let (slot, mut is_checked) = (*slot, false);
         for commitment in [actual, commitment.unwrap_or(actual)] {
-            match verify_mask_key(SlotContent { commitment, ..self.content }, root, *mask_key) {
+            match verify_mask_key(SlotContent { commitment, ..self.content }, roots, *mask_key) {
                 Some(true) => is_checked = true,
                 Some(false) if is_checked => {
                     return Err(RetrievalError::WrongCommitment {
@@ -170,6 +177,10 @@ impl PartialFile {
         if !is_checked && !self.is_whole() {
             return Err(RetrievalError::UncheckedMaskKey { slot });
         }
+        if roots.tuple_root.is_some() && commitment != Some(actual) && !self.is_whole() {
+            return Err(RetrievalError::UncheckedTupleCommitment { slot });
+        }
+        self.lacks_tuple_root.store(roots.tuple_root.is_none(), Relaxed);
         self.is_mask_key_checked.fetch_or(is_checked, Relaxed);
         Ok(())
     }
@@ -179,7 +190,7 @@ impl PartialFile {
     }
 
     /// Unmasks and stores the verified leaves of `run`, with which `leaves` starts. Returns how many
-    /// bytes of the output they have. [`Self::check_root`] must have succeeded.
+    /// bytes of the output they have. [`Self::check_roots`] must have succeeded.
     pub fn store_run(&self, run: ExtentRun, leaves: &mut [u8]) -> Result<u64, RetrievalError> {
         let range = self.clip_extents(run.get_extents());
         let skipped_count = (range.start - run.first_extent * EXTENT_BYTES) as usize;
@@ -225,7 +236,11 @@ impl PartialFile {
             _ => to_error(failure.error),
         })?;
         self.is_disposable.store(false, Relaxed);
-        File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)
+        File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)?;
+        match self.is_whole() && !self.lacks_tuple_root.load(Relaxed) {
+            true => check_stored_file(&self.request, self.content),
+            false => Ok(()),
+        }
     }
 
     /// Removes the file unless a later download can resume from it.
@@ -244,6 +259,28 @@ impl Drop for PartialFile {
     fn drop(&mut self) {
         self.remove_if_unused();
     }
+}
+
+/// Fails if the slot's commitment may be a tuple commitment that is not that of the whole file at the
+/// request's `output`. An extent fits any tuple root, and with a made-up one the provider passes every proof
+/// without the file. A commitment that the request names is the customer's own, and needs no check.
+fn check_stored_file(request: &FileRequest, content: SlotContent) -> Result<(), RetrievalError> {
+    let FileRequest { slot, output, commitment, keyed_commitment, .. } = request;
+    if [*commitment, *keyed_commitment].contains(&Some(content.commitment))
+        || !TUPLE_FILE_BYTES.contains(&content.size_bytes)
+    {
+        return Ok(());
+    }
+    // The tuple tree takes ten times as long as the other.
+    for kind in [CommitmentKind::Keyed, CommitmentKind::Tuple] {
+        let (_, header) = File::open(output)
+            .and_then(|file| ProofScheme::Compact.compute_content_and_header(kind, file))
+            .map_err(|cause| RetrievalError::Io { path: output.clone(), cause })?;
+        if header.is_some_and(|header| header.has_content(content)) {
+            return Ok(());
+        }
+    }
+    Err(RetrievalError::ForgedCommitment { slot: *slot, path: output.clone() })
 }
 
 /// Returns whether `file` hashes to the salt of `content` and to `mask_key`.

@@ -232,7 +232,7 @@ pub(super) fn store_body(
     body: &mut [u8],
 ) -> Result<(Vec<ExtentRun>, u64), RetrievalError> {
     let Some(verified) = run.verify_body(content, body) else { return Ok(Default::default()) };
-    file.check_root(verified.root)?;
+    file.check_roots(verified.roots)?;
     let mut byte_count = 0;
     for &(part, offset) in &verified.parts {
         byte_count += file.store_run(part, &mut body[offset..])?;

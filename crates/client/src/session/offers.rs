@@ -300,7 +300,7 @@ impl AcceptanceJob {
             Ok(ref evidence) if is_valid(evidence) => Ok(evidence.clone()),
             Ok(evidence) if self.statement.verify_evidence(&config.parameters, &evidence) => {
                 Err(OfferState::EvidenceFailed(format!(
-                    "commitment {} is keyed, which protocol version {} does not support",
+                    "commitment {} is of a kind that protocol version {} does not support",
                     content.commitment, config.version
                 )))
             }

@@ -14,7 +14,11 @@ use crate::upgrades::QUORUM;
 static FILE: [u8; 40_000] = [7; _];
 
 fn compute_header(file: &[u8]) -> IndexHeader {
-    ProofScheme::Compact.compute_content_and_header(Cursor::new(file)).unwrap().1.unwrap()
+    ProofScheme::Compact
+        .compute_content_and_header(Default::default(), Cursor::new(file))
+        .unwrap()
+        .1
+        .unwrap()
 }
 
 /// Returns the unkeyed content, which every version with `compact` can open.

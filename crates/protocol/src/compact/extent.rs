@@ -6,14 +6,14 @@ use std::ops::Range;
 use macro_rules_attribute::apply;
 
 use super::{
-    FileKeys, IndexHeader, LEAF_BYTES, NODE_BYTES, Node, NodeRange, RootLink, apply_mask,
-    compute_depth, count_nodes,
+    FileKeys, FileRoots, LEAF_BYTES, NODE_BYTES, NodeRange, RootLink, apply_mask, compute_depth,
+    count_nodes,
 };
 use crate::{Digest, SlotContent};
 
 /// The level of an extent's top node, in a file with more than one extent.
 pub const EXTENT_LEVEL: u32 = 11;
-const EXTENT_LEAVES: usize = 1 << EXTENT_LEVEL;
+pub(super) const EXTENT_LEAVES: usize = 1 << EXTENT_LEVEL;
 /// The file bytes of every extent but the last.
 pub const EXTENT_BYTES: u64 = (EXTENT_LEAVES * LEAF_BYTES) as u64;
 
@@ -47,25 +47,6 @@ impl ExtentProof {
         Ok(extent_index << EXTENT_LEVEL)
     }
 
-    /// Builds the proof for `commitment` of the file with `keys` and the commitment `unkeyed`.
-    /// `opening` is that of any leaf of the extent, and `read_file` fills its buffer with the bytes
-    /// at an offset. The result is invalid if either is damaged.
-    pub fn build(
-        keys: FileKeys,
-        unkeyed: Digest,
-        commitment: Digest,
-        extent_index: u64,
-        opening: &[u8],
-        read_file: impl FnOnce(u64, &mut [u8]) -> io::Result<()>,
-    ) -> io::Result<Self> {
-        let first_leaf = Self::get_first_leaf(keys.size_bytes, extent_index)?;
-        let siblings = opening.get(LEAF_BYTES + NODE_BYTES * EXTENT_LEVEL as usize..);
-        let mut bytes = keys.read_leaves(first_leaf, EXTENT_LEAVES, read_file)?.into_flattened();
-        bytes.extend(siblings.unwrap_or_default());
-        bytes.extend(keys.build_root_link(unkeyed, commitment).0);
-        Ok(Self(bytes))
-    }
-
     /// Returns the extent, if this is exactly the proof of extent `extent_index` of `content`.
     #[must_use]
     pub fn verify(&self, content: SlotContent, extent_index: u64) -> Option<VerifiedExtent<'_>> {
@@ -86,20 +67,15 @@ impl ExtentProof {
             let pair = NodeRange { first_index: top.first_index & !1, nodes, ..top };
             top = keys.hash_to_level(pair, top.level + 1, |_| {});
         }
-        let root = top.nodes[0];
-        RootLink(link.to_vec()).verify(content.commitment, root).then_some(VerifiedExtent {
-            content,
-            root,
-            range,
-            leaves,
-        })
+        let roots = RootLink::from_bytes(link)?.verify(content, top.nodes[0])?;
+        Some(VerifiedExtent { content, roots, range, leaves })
     }
 }
 
 /// The masked leaves of an extent whose proof is valid.
 pub struct VerifiedExtent<'a> {
     content: SlotContent,
-    root: Node,
+    roots: FileRoots,
     range: Range<u64>,
     leaves: &'a [u8],
 }
@@ -110,14 +86,14 @@ impl VerifiedExtent<'_> {
         self.range.clone()
     }
 
-    /// Returns the root of the file's tree.
-    pub fn get_root(&self) -> Node {
-        self.root
+    /// Returns the roots that the proof shows.
+    pub fn get_roots(&self) -> FileRoots {
+        self.roots
     }
 
     /// Is [`super::verify_mask_key`] for this extent's file.
     pub fn verify_mask_key(&self, mask_key: Digest) -> Option<bool> {
-        super::verify_mask_key(self.content, self.root, mask_key)
+        super::verify_mask_key(self.content, self.roots, mask_key)
     }
 
     /// Returns the file's bytes, or arbitrary ones if `mask_key` is not the file's.
@@ -125,24 +101,5 @@ impl VerifiedExtent<'_> {
         let mut bytes = self.leaves[..(self.range.end - self.range.start) as usize].to_vec();
         apply_mask(mask_key, self.range.start, &mut bytes);
         bytes
-    }
-}
-
-impl IndexHeader {
-    /// Builds the proof of an extent of `content`, which must have one of the indexed file's
-    /// commitments. `read_file` and `read_index` fill their buffer with the bytes at an offset.
-    pub fn build_extent_proof(
-        &self,
-        content: SlotContent,
-        extent_index: u64,
-        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
-        read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
-    ) -> io::Result<ExtentProof> {
-        self.check_content(content)?;
-        let first_leaf = ExtentProof::get_first_leaf(content.size_bytes, extent_index)?;
-        let mut opening = Vec::new();
-        self.append_opening(first_leaf, &mut read_file, read_index, &mut opening)?;
-        let (unkeyed, commitment) = (self.get_content().commitment, content.commitment);
-        ExtentProof::build(self.keys, unkeyed, commitment, extent_index, &opening, read_file)
     }
 }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{
-    EXTENT_BYTES, EXTENT_LEVEL, ExtentProof, FileKeys, LEAF_BYTES, NODE_BYTES, Node, NodeRange,
-    RootLink, compute_depth, count_extents, count_nodes,
+    EXTENT_BYTES, EXTENT_LEVEL, ExtentProof, FileKeys, FileRoots, LEAF_BYTES, NODE_BYTES, Node,
+    NodeRange, RootLink, compute_depth, count_extents, count_nodes,
 };
 use crate::{Digest, SlotContent};
 
@@ -28,7 +28,7 @@ pub struct ExtentRun {
 /// The parts of a body that are valid. The first is the run's first extent.
 #[derive(Debug)]
 pub struct VerifiedRun {
-    pub root: Node,
+    pub roots: FileRoots,
     /// Each with the offset of its masked leaves in the body.
     pub parts: Vec<(ExtentRun, usize)>,
 }
@@ -81,7 +81,7 @@ impl ExtentRun {
         let (length, rest) =
             body.split_first_chunk().filter(|_| self.is_valid(content.size_bytes))?;
         let proof = ExtentProof(rest.get(..u32::from_le_bytes(*length) as usize)?.to_vec());
-        let root = proof.verify(content, first_extent)?.get_root();
+        let roots = proof.verify(content, first_extent)?.get_roots();
         let mut parts = vec![(Self { first_extent, extent_count: 1 }, PREFIX_BYTES)];
 
         // Hashing needs only the salt.
@@ -101,7 +101,7 @@ impl ExtentRun {
             }
             offset = end;
         }
-        Some(VerifiedRun { root, parts })
+        Some(VerifiedRun { roots, parts })
     }
 }
 

@@ -1,14 +1,18 @@
 //! A provider's index of one file: a header, then every ninth level below the root, from level 9.
 //!
 //! The index takes 0.1% of the file. An opening recomputes nine levels from each read: one of
-//! 16 KiB in the file, and one of at most 8 KiB per stored level.
+//! 16 KiB in the file, and one of at most 8 KiB per stored level. The index of a file with a tuple
+//! tree has another tag, the tuple root after the header, and a tuple section at its end.
 
 use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{FileKeys, NODE_BYTES, Node, NodeRange, compute_depth, count_nodes};
-use crate::{Digest, SlotContent};
+use super::{
+    ExtentProof, FileKeys, FileRoots, NODE_BYTES, Node, NodeRange, PathSource, ReadAt, TupleLayout,
+    TupleTree, compute_depth, compute_tuple_content, count_nodes,
+};
+use crate::{Digest, Evidence, Parameters, SlotContent, Statement, encode};
 
 /// The distance between two stored levels.
 pub(super) const LEVEL_STRIDE: u32 = 9;
@@ -17,26 +21,54 @@ const GROUP_SIZE: usize = 1 << LEVEL_STRIDE;
 /// The leaves that indexing hashes together. They are 256 KiB of the file.
 const SEGMENT_LEAVES: usize = 16 * GROUP_SIZE;
 const FORMAT_TAG: [u8; 16] = *b"compact-index/v1";
+const TUPLE_FORMAT_TAG: [u8; 16] = *b"compact-index/v2";
+/// The length of the tag, the keys and the root.
+const HEADER_BYTES: usize = 88;
 
 /// The start of an index. It holds the mask key, so an index is as confidential as its file.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct IndexHeader {
     pub(super) keys: FileKeys,
-    root: Node,
+    pub(super) roots: FileRoots,
 }
 
 impl IndexHeader {
-    /// The encoded length, including the format tag.
-    pub const BYTES: usize = 88;
-
-    /// Reads the first [`Self::BYTES`] bytes of an index.
+    /// Reads the start of an index.
     pub fn read(mut index: impl Read) -> io::Result<Self> {
-        let mut bytes = [0; Self::BYTES];
+        let mut bytes = [0; HEADER_BYTES];
         index.read_exact(&mut bytes)?;
-        let encoded = bytes.strip_prefix(&FORMAT_TAG).ok_or_else(|| {
-            io::Error::new(io::ErrorKind::InvalidData, "not an index of the compact scheme")
-        })?;
-        borsh::from_slice(encoded)
+        let (tag, keys, root) = borsh::from_slice(&bytes)?;
+        let tuple_root = match tag {
+            FORMAT_TAG => None,
+            TUPLE_FORMAT_TAG => Some(Node::deserialize_reader(&mut index)?),
+            _ => {
+                let message = "not an index of the compact scheme";
+                return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+            }
+        };
+        Ok(Self { keys, roots: FileRoots { root, tuple_root } })
+    }
+
+    pub(super) fn to_bytes(self) -> Vec<u8> {
+        match self.roots {
+            FileRoots { root, tuple_root: None } => encode(&(FORMAT_TAG, self.keys, root)),
+            FileRoots { root, tuple_root: Some(tuple_root) } => {
+                encode(&(TUPLE_FORMAT_TAG, self.keys, root, tuple_root))
+            }
+        }
+    }
+
+    /// Returns the length of the header in its index.
+    pub(super) fn count_bytes(&self) -> usize {
+        HEADER_BYTES + self.roots.tuple_root.map_or(0, |root| root.len())
+    }
+
+    pub(super) fn with_tuple_root(self, tuple_root: Node) -> Self {
+        Self { roots: FileRoots { tuple_root: Some(tuple_root), ..self.roots }, ..self }
+    }
+
+    pub fn has_tuple_tree(&self) -> bool {
+        self.roots.tuple_root.is_some()
     }
 
     pub fn keys(&self) -> FileKeys {
@@ -50,21 +82,40 @@ impl IndexHeader {
 
     /// Returns the unkeyed commitment and the size of the indexed file.
     pub fn get_content(&self) -> SlotContent {
-        let commitment = self.keys.build_commitment(self.root);
+        let commitment = self.keys.build_commitment(self.roots.root);
         SlotContent { commitment, size_bytes: self.keys.size_bytes }
     }
 
-    /// Fails unless `content` has the size and one of the commitments of the indexed file.
-    pub fn check_content(&self, content: SlotContent) -> io::Result<()> {
-        if self.get_content() != content && self.compute_keyed_content() != content {
-            let message = "the index has another commitment or size than the slot";
-            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
-        }
-        Ok(())
+    /// Returns the tuple commitment and the size of the indexed file, if the index has its tuple tree.
+    pub fn compute_tuple_content(&self) -> Option<SlotContent> {
+        let tuple_root = self.roots.tuple_root?;
+        compute_tuple_content(self.compute_keyed_content(), tuple_root)
+    }
+
+    /// Returns the tuple content if the index has one, and otherwise the keyed content.
+    pub fn compute_newest_content(&self) -> SlotContent {
+        self.compute_tuple_content().unwrap_or_else(|| self.compute_keyed_content())
+    }
+
+    /// Returns the unkeyed content, the keyed one, and the tuple content if the index has one.
+    pub fn list_contents(&self) -> Vec<SlotContent> {
+        let contents = [self.get_content(), self.compute_keyed_content()];
+        contents.into_iter().chain(self.compute_tuple_content()).collect()
+    }
+
+    /// Returns whether `content` is one of [`Self::list_contents`].
+    pub fn has_content(&self, content: SlotContent) -> bool {
+        self.roots.find_link(self.keys, content).is_some()
     }
 
     /// Returns the length of the whole index.
     pub fn compute_index_bytes(&self) -> u64 {
+        let layout = TupleLayout::new(self.keys.size_bytes).filter(|_| self.has_tuple_tree());
+        self.compute_tuples_offset() + layout.map_or(0, |layout| layout.compute_section_bytes())
+    }
+
+    /// Returns the offset in the index after all stored levels of the file's tree.
+    pub(super) fn compute_tuples_offset(&self) -> u64 {
         self.compute_level_offset(compute_depth(self.keys.size_bytes))
     }
 
@@ -73,7 +124,7 @@ impl IndexHeader {
         let lower_levels = (LEVEL_STRIDE..level).step_by(LEVEL_STRIDE as usize);
         let node_count: u64 =
             lower_levels.map(|lower| count_nodes(self.keys.size_bytes, lower)).sum();
-        Self::BYTES as u64 + node_count * NODE_BYTES as u64
+        self.count_bytes() as u64 + node_count * NODE_BYTES as u64
     }
 
     /// Appends the opening of leaf `leaf_index` to `output`. `read_file` and `read_index` fill their
@@ -106,6 +157,64 @@ impl IndexHeader {
         }
         Ok(())
     }
+
+    /// Builds the proof of an extent of `content`, which must have one of the indexed file's
+    /// commitments. `read_file` and `read_index` fill their buffer with the bytes at an offset.
+    pub fn build_extent_proof(
+        &self,
+        content: SlotContent,
+        extent_index: u64,
+        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+        mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<ExtentProof> {
+        let mut source = StoredIndex { header: self, read_index: &mut read_index };
+        self.open_extent(content, extent_index, &mut read_file, &mut source)
+    }
+}
+
+impl Statement {
+    /// Builds `compact` or `extent` evidence from the slot's file and its index, whose start is `header`.
+    /// `read_file` and `read_index` fill their buffer with the bytes at an offset. The result is
+    /// invalid if either is damaged.
+    pub fn open_leaves(
+        &self,
+        parameters: &Parameters,
+        header: &IndexHeader,
+        mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+        mut read_index: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<Evidence> {
+        let mut source = StoredIndex { header, read_index: &mut read_index };
+        header.build_evidence(self, parameters, &mut read_file, &mut source)
+    }
+}
+
+struct StoredIndex<'a> {
+    header: &'a IndexHeader,
+    read_index: &'a mut ReadAt<'a>,
+}
+
+impl PathSource for StoredIndex<'_> {
+    fn append_leaf_path(
+        &mut self,
+        leaf_index: u64,
+        read_file: &mut ReadAt,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        self.header.append_opening(leaf_index, read_file, &mut self.read_index, output)
+    }
+
+    fn append_tuple_path(
+        &mut self,
+        tree: &TupleTree,
+        tuple_index: u64,
+        read_file: &mut ReadAt,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let start = self.header.compute_tuples_offset();
+        let mut read_section =
+            |offset, buffer: &mut [u8]| (self.read_index)(start + offset, buffer);
+        tree.append_indexed_path(tuple_index, read_file, &mut read_section, output)
+    }
 }
 
 struct DigestReader<R> {
@@ -133,8 +242,12 @@ pub fn index_file(
     let header = write_index(keys, &mut reader, index)?;
     match Digest::from(reader.hasher.finalize()) == digest {
         true => Ok((digest, header)),
-        false => Err(io::Error::other("two reads of the file returned different bytes")),
+        false => Err(describe_changed_file()),
     }
+}
+
+pub(super) fn describe_changed_file() -> io::Error {
+    io::Error::other("two reads of the file returned different bytes")
 }
 
 /// Reads `file`, from which `keys` were derived, and writes its index to `index`. Beside 1 MiB of
@@ -144,7 +257,7 @@ pub fn write_index(
     mut file: impl Read,
     mut index: impl Write + Seek,
 ) -> io::Result<IndexHeader> {
-    index.seek(SeekFrom::Start(IndexHeader::BYTES as u64))?;
+    index.seek(SeekFrom::Start(HEADER_BYTES as u64))?;
     let (leaf_count, depth) = (count_nodes(keys.size_bytes, 0), compute_depth(keys.size_bytes));
     let mut hash_and_write = |mut range: NodeRange, level: u32| {
         while range.level < level {
@@ -170,9 +283,10 @@ pub fn write_index(
         }
         upper.nodes.extend(hash_and_write(group, second_level)?.nodes);
     }
-    let header = IndexHeader { keys, root: hash_and_write(upper, depth)?.nodes[0] };
+    let root = hash_and_write(upper, depth)?.nodes[0];
+    let header = IndexHeader { keys, roots: FileRoots { root, tuple_root: None } };
     index.rewind()?;
-    index.write_all(&crate::encode(&(FORMAT_TAG, header)))?;
+    index.write_all(&header.to_bytes())?;
     index.flush()?;
     Ok(header)
 }

@@ -16,7 +16,7 @@ use crate::{Digest, PublicKey, Signature, SignedMessage, SlotContent};
 const NAMESPACE: &[u8] = b"proofledger/v4/key-proof";
 
 /// What follows the openings in the evidence for a keyed commitment.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct KeyProof {
     pub root: Node,
     public_key: PublicKey,
@@ -31,7 +31,7 @@ impl KeyProof {
         compute_keyed_commitment(unkeyed, self.public_key) == commitment
     }
 
-    pub(super) fn to_signature(&self, token: Digest) -> KeySignature {
+    pub(super) fn to_signature(self, token: Digest) -> KeySignature {
         KeySignature { public_key: self.public_key, token, signature: self.signature }
     }
 }

@@ -5,7 +5,10 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::index::LEVEL_STRIDE;
-use super::{ExtentProof, FileKeys, IndexHeader, Node, NodeRange, compute_depth, count_nodes};
+use super::{
+    FileKeys, FileRoots, IndexHeader, Node, NodeRange, PathSource, ReadAt, TupleSummary, TupleTree,
+    compute_depth, count_nodes,
+};
 use crate::{Digest, Evidence, Parameters, Statement};
 
 /// A summary has at most 2,048 nodes, or 32 KiB. An opening reads the file below one of them.
@@ -26,13 +29,13 @@ impl IndexSummary {
 
     /// Returns `None` if `index` is no index, or no larger than its summary would be.
     pub fn from_index(index: &[u8]) -> Option<Self> {
-        let keys = IndexHeader::read(index).ok()?.keys;
+        let header @ IndexHeader { keys, .. } = IndexHeader::read(index).ok()?;
         let level = compute_depth(keys.size_bytes).saturating_sub(LEVELS_BELOW_ROOT);
         if level <= LEVEL_STRIDE {
             return None;
         }
         let node_count = count_nodes(keys.size_bytes, LEVEL_STRIDE) as usize;
-        let nodes = index[IndexHeader::BYTES..].as_chunks().0.get(..node_count)?.to_vec();
+        let nodes = index[header.count_bytes()..].as_chunks().0.get(..node_count)?.to_vec();
         let lowest = NodeRange { level: LEVEL_STRIDE, first_index: 0, nodes };
         Some(Self { keys, level, nodes: keys.hash_to_level(lowest, level, |_| {}).nodes })
     }
@@ -44,26 +47,24 @@ impl IndexSummary {
         Self { keys: self.keys, level, nodes: self.keys.hash_to_level(stored, level, |_| {}).nodes }
     }
 
-    /// Is [`Statement::open_leaves`] for the summarized file, whose commitment is `unkeyed`.
+    /// Returns the header of the summarized file, which has the commitment `unkeyed`.
+    pub fn build_header(&self, unkeyed: Digest, tuples: Option<&TupleSummary>) -> IndexHeader {
+        let root = *unkeyed.0.last_chunk().expect("a commitment has 32 bytes");
+        let tuple_root = tuples.map(|summary| summary.root);
+        IndexHeader { keys: self.keys, roots: FileRoots { root, tuple_root } }
+    }
+
+    /// Is [`Statement::open_leaves`] for the summarized file, which has the commitment `unkeyed`. A
+    /// tuple commitment needs `tuples`.
     pub fn build_evidence(
         &self,
         statement: &Statement,
         parameters: &Parameters,
-        unkeyed: Digest,
+        (unkeyed, tuples): (Digest, Option<&TupleSummary>),
         mut read_file: impl FnMut(u64, &mut [u8]) -> io::Result<()>,
     ) -> io::Result<Evidence> {
-        let (keys, mut openings) = (self.keys, Vec::new());
-        let Some(extent_index) = statement.extent_index else {
-            for leaf_index in statement.iter_sample_leaves(parameters) {
-                self.append_opening(leaf_index, &mut read_file, &mut openings)?;
-            }
-            return Ok(statement.finish_openings(keys, unkeyed, openings));
-        };
-        let first_leaf = ExtentProof::get_first_leaf(keys.size_bytes, extent_index)?;
-        self.append_opening(first_leaf, &mut read_file, &mut openings)?;
-        let commitment = statement.content.commitment;
-        ExtentProof::build(keys, unkeyed, commitment, extent_index, &openings, read_file)
-            .map(Evidence::Extent)
+        let (header, mut source) = (self.build_header(unkeyed, tuples), SummaryPair(self, tuples));
+        header.build_evidence(statement, parameters, &mut read_file, &mut source)
     }
 
     /// Appends the opening of leaf `leaf_index` to `output`. `read_file` fills its buffer with the
@@ -83,6 +84,30 @@ impl IndexSummary {
         let stored = NodeRange { level, first_index: 0, nodes: self.nodes.clone() };
         keys.hash_to_level(stored, compute_depth(keys.size_bytes), append_sibling);
         Ok(())
+    }
+}
+
+struct SummaryPair<'a>(&'a IndexSummary, Option<&'a TupleSummary>);
+
+impl PathSource for SummaryPair<'_> {
+    fn append_leaf_path(
+        &mut self,
+        leaf_index: u64,
+        read_file: &mut ReadAt,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        self.0.append_opening(leaf_index, read_file, output)
+    }
+
+    fn append_tuple_path(
+        &mut self,
+        tree: &TupleTree,
+        tuple_index: u64,
+        read_file: &mut ReadAt,
+        output: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        let tuples = self.1.expect("only a header with a tuple root opens tuples");
+        tuples.append_path(tree, tuple_index, read_file, output)
     }
 }
 
@@ -133,8 +158,12 @@ mod tests {
                 let (statement, parameters) =
                     (Statement { extent_index, ..sampled }, Parameters::default());
                 let unkeyed = header.get_content().commitment;
-                let evidence =
-                    summary.build_evidence(&statement, &parameters, unkeyed, read_from(file));
+                let evidence = summary.build_evidence(
+                    &statement,
+                    &parameters,
+                    (unkeyed, None),
+                    read_from(file),
+                );
                 assert!(statement.verify_evidence(&parameters, &evidence.unwrap()), "leaf {leaf}");
             }
         }

@@ -1,27 +1,123 @@
 //! Verification of many openings together, level by level.
 
 use std::cmp::Reverse;
+use std::slice::ChunksExact;
 
+use super::root_link::replace_root;
 use super::{
-    KeyProof, KeySignature, LANE_COUNT, LEAF_BYTES, Node, Salt, build_block, compute_opening_bytes,
-    hash_nodes, write_position,
+    KEYED_COMMITMENT_VERSION, KeyProof, KeySignature, LANE_COUNT, LEAF_BYTES, NODE_KEY, Node,
+    RootLink, SAMPLES_PER_TUPLE, Salt, TUPLE_COMMITMENT_VERSION, TUPLE_INPUT_BYTES, TUPLE_LEVEL,
+    TupleLayout, build_block, compute_opening_bytes, truncate_digest, write_position,
 };
-use crate::{Digest, Statement, decode};
+use crate::merkle::hash_blocks;
+use crate::{
+    Digest, Evidence, Obligation, Parameters, ProtocolVersion, SlotContent, Statement, decode,
+};
+
+/// What `compact` evidence consists of. Its length decides that.
+enum Shape<'a> {
+    /// A proof of a tuple commitment.
+    Tuples(TupleLayout),
+    /// Openings of leaves, and what follows them.
+    Leaves(&'a [u8], Suffix),
+}
+
+#[derive(Clone, Copy)]
+enum Suffix {
+    Empty,
+    KeyProof(KeyProof),
+    /// That of a response for a tuple commitment.
+    TupleLink(RootLink),
+}
+
+impl<'a> Shape<'a> {
+    /// Returns `None` if `evidence` has no length that `statement` allows in protocol `version`.
+    fn parse(
+        statement: &Statement,
+        parameters: &Parameters,
+        version: ProtocolVersion,
+        evidence: &'a [u8],
+    ) -> Option<Self> {
+        let (size_bytes, sample_count) =
+            (statement.content.size_bytes, statement.count_samples(parameters));
+        (sample_count > 0).then_some(())?;
+        let is_proof = matches!(statement.obligation, Obligation::Proof { .. });
+        let layout = TupleLayout::new(size_bytes).filter(|_| version >= TUPLE_COMMITMENT_VERSION);
+        let tuple_count = sample_count.div_ceil(SAMPLES_PER_TUPLE) as usize;
+        if let Some(layout) = layout
+            && is_proof
+            && evidence.len() == tuple_count * layout.compute_opening_bytes()
+        {
+            return Some(Self::Tuples(layout));
+        }
+        let (openings, suffix) =
+            evidence.split_at_checked(sample_count as usize * compute_opening_bytes(size_bytes))?;
+        let suffix = match suffix.len() {
+            0 => Suffix::Empty,
+            // A provider that could choose between leaves and tuples would fail only if both do.
+            RootLink::MAX_BYTES if layout.is_some() && !is_proof => {
+                Suffix::TupleLink(RootLink::from_bytes(suffix)?)
+            }
+            _ if version >= KEYED_COMMITMENT_VERSION => Suffix::KeyProof(decode(suffix).ok()?),
+            _ => return None,
+        };
+        Some(Self::Leaves(openings, suffix))
+    }
+}
+
+/// The kind of commitment that valid evidence opens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OpenedCommitment {
+    Unkeyed,
+    Keyed { unkeyed: Digest },
+    Tuple,
+}
+
+impl Statement {
+    /// Returns the kind of the slot's commitment, if `evidence` is valid `compact` evidence.
+    pub fn identify_commitment(
+        &self,
+        parameters: &Parameters,
+        evidence: &Evidence,
+    ) -> Option<OpenedCommitment> {
+        let Evidence::Compact(openings) = evidence else { return None };
+        Some(match Shape::parse(self, parameters, crate::LATEST_PROTOCOL_VERSION, &openings.0)? {
+            Shape::Leaves(_, Suffix::Empty) => OpenedCommitment::Unkeyed,
+            Shape::Leaves(_, Suffix::KeyProof(KeyProof { root, .. })) => {
+                OpenedCommitment::Keyed { unkeyed: replace_root(self.content.commitment, &root) }
+            }
+            Shape::Leaves(_, Suffix::TupleLink(_)) | Shape::Tuples(_) => OpenedCommitment::Tuple,
+        })
+    }
+}
+
+/// What the last node of an opening must be.
+#[derive(Clone, Copy)]
+enum Target {
+    Node(Node),
+    /// A root that the link connects to the content.
+    Linked(RootLink, SlotContent),
+}
 
 /// One opening that awaits verification.
 struct Lane<'a> {
     claim_index: usize,
     leaf_index: u64,
     salt: Salt,
-    root: Node,
-    leaf: &'a [u8; LEAF_BYTES],
+    target: Target,
+    leaf: &'a [u8],
     siblings: &'a [Node],
 }
+
+/// Openings of the tree whose lowest level is `FIRST_LEVEL`, where a hash has `INPUT_BYTES` of input.
+#[derive(Default)]
+struct Lanes<'a, const FIRST_LEVEL: u32, const INPUT_BYTES: usize>(Vec<Lane<'a>>);
 
 /// Collects one result per claim, in the order of the calls.
 #[derive(Default)]
 pub struct OpeningVerifier<'a> {
-    lanes: Vec<Lane<'a>>,
+    leaf_lanes: Lanes<'a, 0, { 32 + LEAF_BYTES }>,
+    tuple_lanes: Lanes<'a, TUPLE_LEVEL, TUPLE_INPUT_BYTES>,
     results: Vec<bool>,
     key_signatures: Vec<(usize, KeySignature)>,
 }
@@ -61,79 +157,114 @@ impl<'a> OpeningVerifier<'a> {
         self.results.push(is_valid);
     }
 
-    /// Adds the claim that `evidence` holds exactly the openings of `leaf_indexes` for `statement`,
-    /// which has `token`.
-    /// If `allows_key_proof`, one can follow them, which shows that the commitment is keyed.
+    /// Adds the claim that `evidence` is valid for `statement` in protocol `version`.
     pub fn push_openings(
         &mut self,
         statement: &Statement,
-        token: Digest,
-        leaf_indexes: impl ExactSizeIterator<Item = u64>,
+        parameters: &Parameters,
+        version: ProtocolVersion,
         evidence: &'a [u8],
-        allows_key_proof: bool,
     ) {
-        let (content, claim_index) = (statement.content, self.results.len());
-        let opening_bytes = compute_opening_bytes(content.size_bytes);
-        let Some((openings @ [_, ..], suffix)) =
-            evidence.split_at_checked(leaf_indexes.len() * opening_bytes)
-        else {
-            return self.push_result(false);
-        };
-        let halves = content.commitment.0.as_chunks().0;
-        let (salt, mut root) = (halves[0], halves[1]);
-        if !suffix.is_empty() {
-            let is_valid =
-                |proof: &KeyProof| allows_key_proof && proof.matches_commitment(content.commitment);
-            let Some(proof) = decode(suffix).ok().filter(is_valid) else {
-                return self.push_result(false);
-            };
-            root = proof.root;
-            self.key_signatures.push((claim_index, proof.to_signature(token)));
-        }
-        self.push_result(true);
-        for (leaf_index, opening) in leaf_indexes.zip(openings.chunks_exact(opening_bytes)) {
-            let (leaf, siblings) = opening.split_first_chunk().expect("an opening has a leaf");
-            let siblings = siblings.as_chunks().0;
-            self.lanes.push(Lane { claim_index, leaf_index, salt, root, leaf, siblings });
-            if self.lanes.len() == LANE_COUNT {
-                self.verify_lanes();
+        let content = statement.content;
+        let mut target = Target::Node(content.commitment.0.as_chunks().0[1]);
+        match Shape::parse(statement, parameters, version, evidence) {
+            None => self.push_result(false),
+            Some(Shape::Tuples(layout)) => {
+                let indexes = statement.iter_sample_tuples(parameters, &layout);
+                let openings = evidence.chunks_exact(layout.compute_opening_bytes());
+                self.tuple_lanes.push_claim(
+                    (content, target),
+                    indexes,
+                    openings,
+                    &mut self.results,
+                );
+            }
+            Some(Shape::Leaves(openings, suffix)) => {
+                let token = statement.compute_token();
+                match suffix {
+                    Suffix::Empty => {}
+                    Suffix::TupleLink(link) => target = Target::Linked(link, content),
+                    Suffix::KeyProof(proof) if proof.matches_commitment(content.commitment) => {
+                        target = Target::Node(proof.root);
+                        self.key_signatures.push((self.results.len(), proof.to_signature(token)));
+                    }
+                    Suffix::KeyProof(_) => return self.push_result(false),
+                }
+                let indexes = statement.draw_leaves(parameters, token);
+                let openings = openings.chunks_exact(compute_opening_bytes(content.size_bytes));
+                self.leaf_lanes.push_claim((content, target), indexes, openings, &mut self.results);
             }
         }
     }
 
     pub fn finish(mut self) -> OpenedClaims {
-        if !self.lanes.is_empty() {
-            self.verify_lanes();
-        }
+        self.leaf_lanes.verify_lanes(&mut self.results);
+        self.tuple_lanes.verify_lanes(&mut self.results);
         let Self { results, mut key_signatures, .. } = self;
         key_signatures.retain(|&(claim_index, _)| results[claim_index]);
         OpenedClaims { results, key_signatures }
     }
+}
 
-    fn verify_lanes(&mut self) {
-        // The deepest trees come first, so the unfinished lanes are always a prefix.
-        self.lanes.sort_unstable_by_key(|lane| Reverse(lane.siblings.len()));
-        let mut blocks = [[0; 64]; LANE_COUNT];
-        for (block, lane) in blocks.iter_mut().zip(&self.lanes) {
-            *block = build_block(&lane.salt, 0, lane.leaf_index, lane.leaf);
+impl<'a, const FIRST_LEVEL: u32, const INPUT_BYTES: usize> Lanes<'a, FIRST_LEVEL, INPUT_BYTES> {
+    /// Appends the result of a claim whose `openings` are those of `leaf_indexes`.
+    /// The result is final after [`Self::verify_lanes`].
+    fn push_claim(
+        &mut self,
+        (content, target): (SlotContent, Target),
+        leaf_indexes: impl Iterator<Item = u64>,
+        openings: ChunksExact<'a, u8>,
+        results: &mut Vec<bool>,
+    ) {
+        let (claim_index, salt) = (results.len(), content.commitment.0.as_chunks().0[0]);
+        results.push(true);
+        for (leaf_index, opening) in leaf_indexes.zip(openings) {
+            let (leaf, siblings) = opening.split_at(INPUT_BYTES - 32);
+            let siblings = siblings.as_chunks().0;
+            self.0.push(Lane { claim_index, leaf_index, salt, target, leaf, siblings });
+            if self.0.len() == LANE_COUNT {
+                self.verify_lanes(results);
+            }
         }
-        let (mut level, mut digests) = (0, [[0; 32]; LANE_COUNT]);
-        while !self.lanes.is_empty() {
-            let nodes = hash_nodes(&blocks[..self.lanes.len()], &mut digests);
-            for ((node, block), lane) in nodes.zip(&mut blocks).zip(&self.lanes) {
-                let Some(&sibling) = lane.siblings.get(level as usize) else {
-                    self.results[lane.claim_index] &= node == lane.root;
+    }
+
+    fn verify_lanes(&mut self, results: &mut [bool]) {
+        let lanes = &mut self.0;
+        if lanes.is_empty() {
+            return;
+        }
+        // The deepest trees come first, so the unfinished lanes are always a prefix.
+        lanes.sort_unstable_by_key(|lane| Reverse(lane.siblings.len()));
+        let build_input = |lane: &Lane| {
+            build_block::<INPUT_BYTES>(&lane.salt, FIRST_LEVEL, lane.leaf_index, lane.leaf)
+        };
+        let (mut blocks, mut digests) = ([[0; 64]; LANE_COUNT], [[0; 32]; LANE_COUNT]);
+        hash_blocks(NODE_KEY, &Vec::from_iter(lanes.iter().map(build_input)), &mut digests);
+        for (block, lane) in blocks.iter_mut().zip(&*lanes) {
+            block[..size_of::<Salt>()].copy_from_slice(&lane.salt);
+        }
+        for height in 0.. {
+            for ((digest, block), lane) in digests.iter().zip(&mut blocks).zip(&*lanes) {
+                let node = truncate_digest(digest);
+                let Some(&sibling) = lane.siblings.get(height as usize) else {
+                    results[lane.claim_index] &= match lane.target {
+                        Target::Node(expected) => node == expected,
+                        Target::Linked(link, content) => link.verify(content, node).is_some(),
+                    };
                     continue;
                 };
                 // The side is an array index, because a branch on it would be unpredictable.
-                let index = lane.leaf_index >> level;
+                let index = lane.leaf_index >> height;
                 // The children go straight into the block: reading them back would stall the CPU.
-                let children = write_position(block, level + 1, index / 2);
+                let children = write_position(block, FIRST_LEVEL + height + 1, index / 2);
                 children[index as usize % 2] = node;
                 children[1 - index as usize % 2] = sibling;
             }
-            level += 1;
-            while self.lanes.pop_if(|lane| lane.siblings.len() < level as usize).is_some() {}
+            while lanes.pop_if(|lane| lane.siblings.len() == height as usize).is_some() {}
+            if lanes.is_empty() {
+                return;
+            }
+            hash_blocks(NODE_KEY, &blocks[..lanes.len()], &mut digests);
         }
     }
 }

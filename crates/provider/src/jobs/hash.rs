@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, index_file};
+use proofledger_types::compact::{
+    CommitmentKind, IndexHeader, TUPLE_FILE_BYTES, add_tuple_tree, index_file,
+};
 use proofledger_types::{Digest, ProofScheme, SlotContent};
 use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use rustix::io::Errno;
@@ -39,17 +41,21 @@ impl VersionReader {
         open_file(path).map(|(file, version)| Self { file: ProgressReader(file), version })
     }
 
-    /// Returns the digest of the file, and its summary under `scheme`. The Bao tree of a large file
+    /// Returns the digest of the file, and its summary under `scheme` and for `kind`. The Bao tree of a large file
     /// goes to `outboard`.
     fn summarize_file(
         &mut self,
-        scheme: ProofScheme,
+        (scheme, kind): (ProofScheme, CommitmentKind),
         outboard: impl Write + Seek,
     ) -> io::Result<(Digest, Summary)> {
         let (size_bytes, mut tree) = (self.version.size_bytes, Cursor::new(Vec::new()));
         let (digest, commitment, nodes) = if scheme == ProofScheme::Compact {
             let (digest, header) = index_file(&mut *self, &mut tree)?;
-            (digest, header.get_content().commitment, SummaryNodes::Tree(tree.into_inner()))
+            let mut index = tree.into_inner();
+            if kind == CommitmentKind::Tuple {
+                index = add_tuple_tree(&mut *self, &index)?.unwrap_or(index);
+            }
+            (digest, header.get_content().commitment, SummaryNodes::Tree(index))
         } else if size_bytes <= MAX_SMALL_FILE_BYTES {
             let digest = write_outboard(&mut *self, size_bytes, &mut tree, |_, _| {})?;
             (digest, digest, SummaryNodes::Tree(tree.into_inner()))
@@ -93,15 +99,15 @@ pub struct HashedFile {
 }
 
 /// Builds the summary of a file, without touching the state directory.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct HashFile(pub ProofScheme);
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct HashFile(pub ProofScheme, pub CommitmentKind);
 
 impl Job for HashFile {
     type Output = HashedFile;
 
     fn run(self, path: &Arc<Path>) -> Result<HashedFile> {
         let mut reader = VersionReader::open(path)?;
-        let (commitment, summary) = reader.summarize_file(self.0, io::empty())?;
+        let (commitment, summary) = reader.summarize_file((self.0, self.1), io::empty())?;
         let record = FileRecord::new(WirePath(path.clone()), commitment, reader.version);
         Ok(HashedFile { record, summary: summary.into() })
     }
@@ -114,7 +120,7 @@ pub struct IndexedFile {
     /// The content under the job's scheme. That of `compact` has the unkeyed commitment.
     pub content: SlotContent,
     /// Present under `compact`.
-    keys: Option<FileKeys>,
+    pub header: Option<IndexHeader>,
     /// Whether the stored tree and summary were intact, so that the file was not read.
     pub was_stored: bool,
 }
@@ -122,7 +128,7 @@ pub struct IndexedFile {
 impl IndexedFile {
     /// Returns `content`, with the keyed commitment under `compact`.
     pub fn compute_keyed_content(&self) -> SlotContent {
-        self.keys.map_or(self.content, |keys| keys.compute_keyed_content(self.content))
+        self.header.map_or(self.content, |header| header.compute_keyed_content())
     }
 }
 
@@ -131,6 +137,8 @@ impl IndexedFile {
 pub struct IndexFile {
     pub file: WirePath,
     pub scheme: ProofScheme,
+    /// Under `compact`, the newest commitment that the result must have.
+    pub kind: CommitmentKind,
     /// Receives the record, the tree and the summary, unless it has intact ones.
     pub store: Option<TreeStore>,
     /// The catalog's record of the file as it is now.
@@ -143,7 +151,20 @@ impl IndexFile {
     /// Returns a job that stores nothing.
     pub fn new(file: &Path, scheme: ProofScheme) -> Self {
         let file = WirePath(file.into());
-        Self { file, scheme, store: None, known: None, bypasses_cache: false }
+        let kind = CommitmentKind::Keyed;
+        Self { file, scheme, kind, store: None, known: None, bypasses_cache: false }
+    }
+
+    /// Returns whether the job needs a tuple tree for a file of `size_bytes`.
+    pub fn needs_tuple_tree(&self, size_bytes: u64) -> bool {
+        (self.scheme, self.kind) == (ProofScheme::Compact, CommitmentKind::Tuple)
+            && TUPLE_FILE_BYTES.contains(&size_bytes)
+    }
+
+    /// Returns whether a stored tree or summary with `header` has all that the job needs.
+    fn is_sufficient(&self, header: Option<IndexHeader>) -> bool {
+        header
+            .is_none_or(|it| it.has_tuple_tree() || !self.needs_tuple_tree(it.keys().size_bytes()))
     }
 
     /// Returns whether a short read agrees with the record `plain`: all of a small file, or the
@@ -164,8 +185,8 @@ impl IndexFile {
         let content = store.verify_tree(scheme, key, plain.size_bytes);
         let summary = (plain.size_bytes > MAX_SMALL_FILE_BYTES).then(|| store.read_summary(key));
         let summary = match (content, summary) {
-            (Ok((content, keys)), None | Some(Ok(_))) => {
-                return Some(IndexedFile { plain, content, keys, was_stored: true });
+            (Ok((content, header)), None | Some(Ok(_))) => {
+                return Some(IndexedFile { plain, content, header, was_stored: true });
             }
             (Ok((content, _)), _) => {
                 store.summarize_tree(scheme, TreeName::Content(key), content).ok()?
@@ -177,7 +198,7 @@ impl IndexFile {
         Some(IndexedFile {
             plain,
             content: summary.content,
-            keys: summary.find_keys(),
+            header: summary.find_header(),
             was_stored: false,
         })
     }
@@ -205,8 +226,10 @@ impl IndexFile {
             outboard = Some(file);
         }
         let (commitment, summary) = match &outboard {
-            Some(outboard) => reader.summarize_file(self.scheme, outboard.as_file())?,
-            None => reader.summarize_file(self.scheme, io::empty())?,
+            Some(outboard) => {
+                reader.summarize_file((self.scheme, self.kind), outboard.as_file())?
+            }
+            None => reader.summarize_file((self.scheme, self.kind), io::empty())?,
         };
         let (content, path) = (summary.content, self.file.clone());
         ensure!(expected.is_none_or(|expected| expected == content), "the file is damaged");
@@ -223,7 +246,7 @@ impl IndexFile {
         Ok(IndexedFile {
             plain: record.get_content(),
             content,
-            keys: summary.find_keys(),
+            header: summary.find_header(),
             was_stored: false,
         })
     }
@@ -236,11 +259,12 @@ impl Job for IndexFile {
         if let Some(store) = &self.store
             && let Some(plain) = self.known.as_ref().map(FileRecord::get_content)
             && let Some(indexed) = self.repair_stored_files(store, plain)
+            && self.is_sufficient(indexed.header)
             && self.confirm_record(store, plain).unwrap_or(false)
         {
             return Ok(indexed);
         }
-        let reader = VersionReader::open(&self.file)?;
+        let mut reader = VersionReader::open(&self.file)?;
         if self.bypasses_cache {
             // The advice drops no dirty page. If the sync fails, the read shows what the disk has.
             let _ = reader.file.0.sync_all();
@@ -251,16 +275,19 @@ impl Job for IndexFile {
             return self.store_file(store, reader, None);
         }
         let size_bytes = reader.version.size_bytes;
-        let (digest, commitment, keys) = if self.scheme == ProofScheme::Compact {
+        let (digest, commitment, header) = if self.needs_tuple_tree(size_bytes) {
+            let (digest, summary) = reader.summarize_file((self.scheme, self.kind), io::empty())?;
+            (digest, summary.content.commitment, summary.find_header())
+        } else if self.scheme == ProofScheme::Compact {
             let (digest, header) = index_file(reader, io::empty())?;
-            (digest, header.get_content().commitment, Some(header.keys()))
+            (digest, header.get_content().commitment, Some(header))
         } else {
             let digest = blake3::Hasher::new().update_reader(reader)?.finalize().into();
             (digest, digest, None)
         };
         let [plain, content] =
             [digest, commitment].map(|commitment| SlotContent { commitment, size_bytes });
-        Ok(IndexedFile { plain, content, keys, was_stored: false })
+        Ok(IndexedFile { plain, content, header, was_stored: false })
     }
 }
 
@@ -274,7 +301,9 @@ impl Job for RebuildTree {
     fn run(self, state_directory: &Arc<Path>) -> Result<bool> {
         let (Self(content, job), store) = (self, TreeStore::new(state_directory));
         let is_intact = |key| {
-            store.verify_tree(job.scheme, key, content.size_bytes).is_ok_and(|it| it.0 == content)
+            store
+                .verify_tree(job.scheme, key, content.size_bytes)
+                .is_ok_and(|(actual, header)| actual == content && job.is_sufficient(header))
         };
         if ContentKey::list_tree_names(job.scheme, content.commitment).into_iter().any(is_intact) {
             return Ok(false);

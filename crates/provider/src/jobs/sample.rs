@@ -101,7 +101,16 @@ impl Job for SampleFile {
                     level.build_evidence(
                         statement,
                         parameters,
-                        summary.content.commitment,
+                        (summary.content.commitment, None),
+                        read_file,
+                    )
+                }
+                SummaryNodes::Tuples(level, tuples) => {
+                    let read_file = |offset, buffer: &mut _| read_at(&mut file, offset, buffer);
+                    level.build_evidence(
+                        statement,
+                        parameters,
+                        (summary.content.commitment, Some(tuples)),
                         read_file,
                     )
                 }

@@ -125,6 +125,7 @@ impl Prover {
         if !request.is_large() {
             return None;
         }
-        self.load_summary(request).await.or_else(|| self.get_coarse_summary(request))?.find_keys()
+        let summary = self.load_summary(request).await.or_else(|| self.get_coarse_summary(request));
+        summary?.find_header().map(|header| header.keys())
     }
 }

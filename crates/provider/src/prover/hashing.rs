@@ -1,4 +1,7 @@
 //! Reads whole files, and limits how often a file that yields nothing of use is read.
+//!
+//! A commitment does not show its kind. So a file gets its tuple tree only after a hash without one has
+//! yielded the salt of a request's commitment, and neither the unkeyed nor the keyed commitment.
 
 use std::collections::HashMap;
 use std::io;
@@ -6,6 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use proofledger_types::compact::{CommitmentKind, TUPLE_FILE_BYTES, TUPLE_PASS_COUNT};
 use proofledger_types::{Digest, ProofScheme};
 
 use super::Prover;
@@ -28,8 +32,10 @@ struct HashEntry {
     is_running: bool,
     /// The version that the last successful hash read.
     hashed_version: Option<FileVersion>,
-    /// The commitments that it yielded.
+    /// The commitments that the hashes of that version yielded.
     commitments: Vec<Digest>,
+    /// Whether the file has a tuple commitment too, which none of those hashes computed.
+    lacks_tuple_commitment: bool,
     version: FileVersion,
     /// When the last hash ended or `version` was first seen, whichever is later.
     unchanged_since: Instant,
@@ -50,18 +56,41 @@ impl HashHistory {
         self.0.get(path).is_some_and(|entry| entry.is_running)
     }
 
-    /// Returns the commitment of this `version` of `path`, if it has the key of `request` and not
-    /// its commitment. No wrong read explains that.
+    /// Returns the entry of this `version` of `path`, if it has the key of `request` and not its commitment.
+    fn find_mismatch(
+        &self,
+        path: &Path,
+        version: FileVersion,
+        request: &Request,
+    ) -> Option<&HashEntry> {
+        let entry = self.0.get(path).filter(|entry| entry.hashed_version == Some(version))?;
+        let (&actual, statement) = (entry.commitments.last()?, request.statement);
+        let has_key = ContentKey::from_commitment(statement.scheme, actual) == request.key;
+        (has_key && !entry.commitments.contains(&statement.content.commitment)).then_some(entry)
+    }
+
+    /// Returns the newest commitment of this `version` of `path`, if it has the key of `request` and no
+    /// kind of its commitment. No wrong read explains that.
     pub fn find_other_commitment(
         &self,
         path: &Path,
         version: FileVersion,
         request: &Request,
     ) -> Option<Digest> {
-        let entry = self.0.get(path).filter(|entry| entry.hashed_version == Some(version))?;
-        let (&actual, statement) = (entry.commitments.last()?, request.statement);
-        let has_key = ContentKey::from_commitment(statement.scheme, actual) == request.key;
-        (has_key && !entry.commitments.contains(&statement.content.commitment)).then_some(actual)
+        let entry = self.find_mismatch(path, version, request)?;
+        entry.commitments.last().copied().filter(|_| !entry.lacks_tuple_commitment)
+    }
+
+    /// Returns whether only the tuple tree of this `version` of `path` can satisfy `request`, and may be
+    /// built now, and then records that.
+    fn try_start_tuple_tree(
+        &mut self,
+        path: &Path,
+        version: FileVersion,
+        request: &Request,
+    ) -> bool {
+        self.find_mismatch(path, version, request).is_some_and(|it| it.lacks_tuple_commitment)
+            && self.0.get_mut(path).is_some_and(|it| !std::mem::replace(&mut it.is_running, true))
     }
 
     /// Returns whether to hash a file that has a hint to other content. If that `is_urgent`, only
@@ -84,6 +113,7 @@ impl HashHistory {
             is_running: false,
             hashed_version: None,
             commitments: Vec::new(),
+            lacks_tuple_commitment: false,
             version,
             unchanged_since,
             delay,
@@ -104,37 +134,48 @@ impl HashHistory {
 }
 
 impl Prover {
-    /// Returns whether the large file at `path` is now being hashed.
+    /// Returns whether the large file at `path` is now being hashed. Unless `request` already `has_summary`,
+    /// that may be for its tuple tree.
     pub(super) fn start_hash(
         self: &Arc<Self>,
         path: &Arc<Path>,
         version: FileVersion,
         request: &Request,
+        has_summary: bool,
     ) -> bool {
         let mut hashes = self.hashes.lock();
-        if hashes.try_start(path, version, Instant::now()) {
+        let needs_tuples = !has_summary && hashes.try_start_tuple_tree(path, version, request);
+        if needs_tuples || hashes.try_start(path, version, Instant::now()) {
+            let kind = if needs_tuples { CommitmentKind::Tuple } else { CommitmentKind::Keyed };
+            let job = (HashFile(request.statement.scheme, kind), version.size_bytes);
             let (prover, path, request) = (self.clone(), path.clone(), *request);
             let demand = Demand::new(Class::Hash, request.deadline_round);
             // It runs to its end, because later periods need the tree.
             tokio::spawn(async move {
                 let is_needed = || prover.search.lock().is_missing(request.key);
-                prover.hash_file(&path, request.statement.scheme, demand, None, is_needed).await;
+                prover.hash_file(&path, job, demand, None, is_needed).await;
             });
         }
         hashes.is_running(path)
     }
 
     /// Runs the hash that [`HashHistory::try_start`] allowed, if it `is_needed` when a worker is free.
-    /// The search passes the `permit` of its step.
+    /// The file has `size_bytes`. The search passes the `permit` of its step.
     pub(super) async fn hash_file(
         self: &Arc<Self>,
         path: &Arc<Path>,
-        scheme: ProofScheme,
+        (job @ HashFile(scheme, kind), size_bytes): (HashFile, u64),
         mut demand: Demand,
         mut permit: Option<&mut StepPermit>,
         is_needed: impl Fn() -> bool,
     ) {
         let (result, duration) = loop {
+            let _tuple_permit = match kind {
+                CommitmentKind::Tuple => {
+                    self.tuple_budget.acquire_permit(&self.scheduler, path, size_bytes).await
+                }
+                CommitmentKind::Keyed => None,
+            };
             let lease = match &mut permit {
                 Some(permit) => self.acquire_for_step(path, demand, permit).await.ok(),
                 None => Some(self.scheduler.acquire_worker(path, demand).await),
@@ -144,7 +185,7 @@ impl Prover {
                 return;
             };
             let started_at = Instant::now();
-            match lease.call(path, &HashFile(scheme)).await {
+            match lease.call(path, &job).await {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut => demand.record_timeout(),
                 result => break (result, started_at.elapsed()),
             }
@@ -165,12 +206,18 @@ impl Prover {
         let commitments = result.as_ref().map(|hashed| hashed.summary.list_commitments(scheme));
         let commitments = commitments.unwrap_or_default();
         if let Some(entry) = self.hashes.lock().0.get_mut(path) {
-            entry.commitments = commitments;
             let previous = if is_useful { Duration::ZERO } else { entry.delay };
             entry.delay =
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
             let version = result.as_ref().ok().map(|hashed| hashed.record.version);
             let is_repeated = std::mem::replace(&mut entry.hashed_version, version) == version;
+            // A hash without the tuple tree must not cause that to be built again.
+            if !(is_repeated && entry.commitments.starts_with(&commitments)) {
+                entry.commitments = commitments;
+                entry.lacks_tuple_commitment = (scheme, kind)
+                    == (ProofScheme::Compact, CommitmentKind::Keyed)
+                    && TUPLE_FILE_BYTES.contains(&size_bytes);
+            }
             let previous = if is_repeated { entry.rehash_delay } else { Duration::ZERO };
             // A wrong read yields neither needed content nor the previous digest.
             let min_delay = if is_useful || is_confirmed { period } else { entry.delay };
@@ -190,18 +237,28 @@ impl Prover {
     /// Records a hashed file, and has its tree stored if its content is needed. Returns whether it is.
     pub(super) fn record_hash(self: &Arc<Self>, scheme: ProofScheme, hashed: &HashedFile) -> bool {
         let HashedFile { record, summary } = hashed;
-        self.count_hashed_bytes(scheme, record.version.size_bytes);
+        let kind = summary.get_commitment_kind();
+        self.count_hashed_bytes((scheme, kind), record.version.size_bytes);
         self.store_record(record.clone());
         let is_needed =
             self.search.lock().is_needed(ContentKey::from_file(scheme, record.get_content()));
-        if is_needed {
+        // A request has asked for the tuple tree, but an offer has none between two periods.
+        if is_needed || kind == CommitmentKind::Tuple {
             self.store_tree(scheme, &record.path, summary.clone());
         }
         is_needed
     }
 
-    pub(super) fn count_hashed_bytes(&self, scheme: ProofScheme, size_bytes: u64) {
-        let pass_count = if scheme == ProofScheme::Compact { 2 } else { 1 };
+    pub(super) fn count_hashed_bytes(
+        &self,
+        (scheme, kind): (ProofScheme, CommitmentKind),
+        size_bytes: u64,
+    ) {
+        let pass_count = match (scheme, kind) {
+            (ProofScheme::Compact, CommitmentKind::Tuple) => 2 + TUPLE_PASS_COUNT,
+            (ProofScheme::Compact, CommitmentKind::Keyed) => 2,
+            _ => 1,
+        };
         self.metrics.hashed_bytes.inc_by(pass_count * size_bytes);
     }
 

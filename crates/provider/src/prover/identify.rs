@@ -12,6 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::{Digest, ProofScheme, Round};
 
 use super::Prover;
@@ -22,7 +23,7 @@ use crate::catalog::{FileRecord, FileVersion};
 use crate::content_key::ContentKey;
 use crate::disk::{Class, Demand};
 use crate::file_index::{FileIndex, hash_suffixes};
-use crate::jobs::{PathKind, ReadFingerprint, ReadPath};
+use crate::jobs::{HashFile, PathKind, ReadFingerprint, ReadPath};
 
 /// A file is tried for at most this many contents with its fingerprint, and is hashed otherwise.
 const MAX_MATCHES_PER_FILE: usize = 4;
@@ -320,7 +321,8 @@ impl Prover {
         {
             let class = if version.is_large() { Class::Hash } else { Class::Background };
             let (demand, is_needed) = (Demand::new(class, Round::MAX), || plan_hash().is_some());
-            self.hash_file(path, plan.scheme, demand, Some(permit), is_needed).await;
+            let job = (HashFile(plan.scheme, CommitmentKind::Keyed), version.size_bytes);
+            self.hash_file(path, job, demand, Some(permit), is_needed).await;
         }
     }
 }

@@ -14,6 +14,7 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use proofledger_client::EvidenceRequest;
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::{
     Digest, Evidence, Obligation, ProofScheme, Round, SlotContent, SlotId, Statement,
 };
@@ -233,7 +234,7 @@ impl Prover {
                 self.report_stall(attempts, true);
                 std::future::pending().await
             };
-            let version = match tokio::select! { biased; it = report_block => it, it = sample => it }
+            let (version, has_summary) = match tokio::select! { biased; it = report_block => it, it = sample => it }
             {
                 Ok(output) => {
                     self.scheduler.add_volume(path, false);
@@ -251,12 +252,13 @@ impl Prover {
                     sleep(SEARCH_TIMEOUT).await;
                     continue;
                 }
-                Err(Failure::NeedsHash(version) | Failure::Damaged(version)) => version,
+                Err(Failure::NeedsHash(version)) => (version, false),
+                Err(Failure::Damaged(version)) => (version, true),
             };
             self.report_stall(attempts, false);
             let cause = self.explain_mismatch(request, path, version);
             let is_explained = cause.is_some() && attempts.has_hashed.load(Relaxed);
-            if is_explained || !self.start_hash(path, version, request) {
+            if is_explained || !self.start_hash(path, version, request, has_summary) {
                 break cause.unwrap_or("the file is damaged or being modified".into());
             }
             attempts.has_hashed.store(true, Relaxed);
@@ -392,7 +394,7 @@ impl Prover {
         path: &Arc<Path>,
         mut summary: Option<Arc<Summary>>,
     ) -> Result<Output, Failure> {
-        let &Request { slot, statement, key, .. } = request;
+        let &Request { slot, statement, .. } = request;
         if request.is_acceptance {
             let version = self.read_version(&mut lease, request, path).await?;
             self.check_location(&mut lease, path, version).await?;
@@ -409,7 +411,7 @@ impl Prover {
             self.run_state_job(TREE_DIRECTORY, request.build_demand(), job).await
             && let Some(evidence) = lease.call(path, &sample(tree)).await?
         {
-            if request.is_large() && !self.summaries.lock().contains_key(&key) {
+            if request.is_large() && self.get_summary(request).is_none() {
                 tokio::spawn(self.clone().preload_summary(*request));
             }
             return Ok((evidence, lease));
@@ -438,7 +440,7 @@ impl Prover {
         match lease.call(path, &sample(TreeSource::Summary(summary.clone()))).await? {
             Some(evidence) => {
                 if is_coarse {
-                    self.rebuild_tree(statement.scheme, path, summary.content);
+                    self.rebuild_tree(statement.scheme, path, &summary);
                 } else {
                     self.store_tree(statement.scheme, path, summary);
                 }
@@ -479,7 +481,7 @@ impl Prover {
             return Err(Failure::NeedsHash(version));
         }
         let (statement, parameters) = (request.statement, self.get_parameters());
-        let hashed = lease.call(path, &HashFile(statement.scheme)).await?;
+        let hashed = lease.call(path, &HashFile(statement.scheme, CommitmentKind::Keyed)).await?;
         self.record_hash(statement.scheme, &hashed);
         request.check_record(&hashed.record)?;
         if !request.matches_summary(&hashed.summary) {

@@ -4,7 +4,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use proofledger_types::{ProofScheme, Round, SlotContent};
+use proofledger_types::{ProofScheme, Round};
 use tokio::sync::OwnedSemaphorePermit;
 
 use super::Prover;
@@ -39,8 +39,10 @@ impl Prover {
         if let (Ok(permit), true) = (permit, summary.content.size_bytes > MAX_SMALL_FILE_BYTES) {
             let mut summaries = self.summaries.lock();
             let cached = summaries.entry(key).or_insert(Vec::with_capacity(1));
-            cached.retain(|(other, _)| other.content != summary.content);
-            cached.push((summary, permit));
+            if !cached.iter().any(|(other, _)| summary.is_outdated_by(other.find_header())) {
+                cached.retain(|(other, _)| other.content != summary.content);
+                cached.push((summary, permit));
+            }
         }
     }
 
@@ -67,7 +69,7 @@ impl Prover {
     /// Loads one summary at a time, while the largest one would fit.
     pub(super) async fn preload_summary(self: Arc<Self>, request: Request) {
         let _permit = self.preload_permits.acquire().await;
-        if self.summary_permits.available_permits() > 64 << 10 {
+        if self.summary_permits.available_permits() > 128 << 10 {
             self.load_summary(&Request { deadline_round: Round::MAX, ..request }).await;
         }
     }
@@ -84,7 +86,7 @@ impl Prover {
         let is_complete = matches!(summary.nodes, SummaryNodes::Tree(_))
             && (is_queued || content.size_bytes <= MAX_SMALL_FILE_BYTES);
         if !is_complete {
-            self.rebuild_tree(scheme, file, content);
+            self.rebuild_tree(scheme, file, &summary);
         }
     }
 
@@ -93,19 +95,20 @@ impl Prover {
         self: &Arc<Self>,
         scheme: ProofScheme,
         file: &Path,
-        content: SlotContent,
+        summary: &Summary,
     ) {
-        let prover = self.clone();
+        let (prover, content, kind) =
+            (self.clone(), summary.content, summary.get_commitment_kind());
         if !self.rebuilt_commitments.lock().insert(content.commitment) {
             return;
         }
         let known = self.index.lock().get_record(file).cloned();
-        let job = RebuildTree(content, IndexFile { known, ..IndexFile::new(file, scheme) });
+        let job = RebuildTree(content, IndexFile { known, kind, ..IndexFile::new(file, scheme) });
         tokio::spawn(async move {
             let _permit = prover.rebuild_permits.acquire().await;
             let demand = Demand::new(Class::Hash, Round::MAX);
             if prover.run_state_job(REBUILD_PART, demand, job).await == Some(true) {
-                prover.count_hashed_bytes(scheme, content.size_bytes);
+                prover.count_hashed_bytes((scheme, kind), content.size_bytes);
             }
         });
     }

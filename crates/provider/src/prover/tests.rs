@@ -1,7 +1,10 @@
+mod tuples;
+
 use std::fs;
 use std::io::Cursor;
 use std::os::unix::fs::PermissionsExt;
 
+use proofledger_types::compact::CommitmentKind;
 use proofledger_types::*;
 use proptest::prelude::*;
 use tempfile::TempDir;
@@ -14,8 +17,25 @@ use crate::test_support::{start_scheduler, wait_until};
 use crate::trees::{MAX_SMALL_FILE_BYTES, SECRET_FILE_MODE, TreeName, TreeStore};
 
 const SLOT: SlotId = SlotId(7);
-const SCHEMES: [ProofScheme; 3] = [ProofScheme::Merkle, ProofScheme::Token, ProofScheme::Compact];
+const TUPLES: Scheme = Scheme(ProofScheme::Compact, CommitmentKind::Tuple);
+const SCHEMES: [Scheme; 4] = [
+    Scheme(ProofScheme::Merkle, CommitmentKind::Keyed),
+    Scheme(ProofScheme::Token, CommitmentKind::Keyed),
+    Scheme(ProofScheme::Compact, CommitmentKind::Keyed),
+    TUPLES,
+];
 const LARGE_BYTES: usize = 3_000_000;
+/// Two passes show that a commitment is neither unkeyed nor keyed, and 23 more build both trees.
+const TUPLE_PASSES: u64 = 25;
+
+#[derive(Clone, Copy, Debug)]
+struct Scheme(ProofScheme, CommitmentKind);
+
+impl From<ProofScheme> for Scheme {
+    fn from(scheme: ProofScheme) -> Self {
+        Self(scheme, CommitmentKind::default())
+    }
+}
 
 /// The slot's file is `slots/7`, and the state directory is `state`. If `other-slots` exists, it is a
 /// second slot directory.
@@ -39,11 +59,16 @@ fn start_prover(directory: &TempDir, parameters: &Parameters) -> Arc<Prover> {
 }
 
 impl Fixture {
-    fn new(scheme: ProofScheme, size_bytes: usize) -> Self {
+    fn new(scheme: impl Into<Scheme>, size_bytes: usize) -> Self {
+        let Scheme(scheme, kind) = scheme.into();
+        Self::with_kind(scheme, kind, size_bytes)
+    }
+
+    fn with_kind(scheme: ProofScheme, kind: CommitmentKind, size_bytes: usize) -> Self {
         let (directory, parameters) =
             (TempDir::new().unwrap(), Parameters::default().with_scheme(scheme));
         let contents: Vec<_> = (0..size_bytes).map(|index| (index % 251) as u8).collect();
-        let content = scheme.compute_content(Cursor::new(&contents)).unwrap();
+        let content = scheme.compute_content_and_header(kind, Cursor::new(&contents)).unwrap().0;
         for name in ["slots", "state/trees-v1"] {
             fs::create_dir_all(directory.path().join(name)).unwrap();
         }
@@ -58,12 +83,15 @@ impl Fixture {
     }
 
     /// Returns a fixture whose state directory is complete, and whose prover has just started.
-    async fn restart_after_proof(scheme: ProofScheme, size_bytes: usize) -> Self {
-        let mut fixture = Self::new(scheme, size_bytes);
-        fixture.prove_period(0).await.unwrap();
-        fixture.wait_for_stored_state().await;
-        fixture.prover = start_prover(&fixture.directory, &fixture.parameters);
-        fixture
+    async fn restart_after_proof(scheme: impl Into<Scheme>, size_bytes: usize) -> Self {
+        Self::new(scheme, size_bytes).prove_and_restart().await
+    }
+
+    async fn prove_and_restart(mut self) -> Self {
+        self.prove_period(0).await.unwrap();
+        self.wait_for_stored_state().await;
+        self.prover = start_prover(&self.directory, &self.parameters);
+        self
     }
 
     async fn wait_for_writes(&self) {
@@ -246,8 +274,11 @@ async fn deleted_tree_cache_is_rebuilt_and_an_unwritable_one_costs_no_proof() {
 
 #[tokio::test]
 async fn large_file_is_hashed_once_without_a_state_directory_and_gets_its_tree_later() {
-    for (scheme, pass_count) in [(ProofScheme::Merkle, 1), (ProofScheme::Compact, 2)] {
-        let fixture = Fixture::new(scheme, LARGE_BYTES);
+    use {CommitmentKind::*, ProofScheme::*};
+    for (scheme, kind, pass_count) in
+        [(Merkle, Keyed, 1), (Compact, Keyed, 2), (Compact, Tuple, TUPLE_PASSES)]
+    {
+        let fixture = Fixture::with_kind(scheme, kind, LARGE_BYTES);
         fs::remove_dir_all(fixture.get_path("state")).unwrap();
         fs::write(fixture.get_path("state"), "not a directory").unwrap();
         for period in 0..5 {
@@ -600,9 +631,19 @@ async fn damaged_tree_or_summary_costs_no_hash_after_a_restart() {
 
 #[tokio::test]
 async fn large_compact_file_has_a_small_summary_that_replaces_its_index() {
-    let fixture = Fixture::restart_after_proof(ProofScheme::Compact, 70_000_000).await;
+    check_summary_replaces_index(CommitmentKind::Keyed, 70_000_000, 33_000).await;
+}
+
+#[tokio::test]
+async fn large_file_with_a_tuple_tree_has_a_small_summary_that_replaces_its_index() {
+    check_summary_replaces_index(CommitmentKind::Tuple, 42_000_000, 74_000).await;
+}
+
+async fn check_summary_replaces_index(kind: CommitmentKind, size_bytes: usize, max_bytes: u64) {
+    let fixture =
+        Fixture::with_kind(ProofScheme::Compact, kind, size_bytes).prove_and_restart().await;
     let summary_path = fixture.get_store().get_summary_path(fixture.get_key());
-    assert!(fs::metadata(summary_path).unwrap().len() < 33_000);
+    assert!(fs::metadata(summary_path).unwrap().len() < max_bytes);
     let index = fs::read(fixture.get_tree_path()).unwrap();
     fixture.block_rebuilds();
     fs::remove_file(fixture.get_tree_path()).unwrap();
@@ -623,7 +664,7 @@ async fn acceptance_needs_the_whole_file_and_the_whole_commitment() {
         SCHEMES.into_iter().flat_map(|scheme| [(scheme, 50_000), (scheme, LARGE_BYTES)])
     {
         let mut fixture = Fixture::restart_after_proof(scheme, size_bytes).await;
-        if scheme == ProofScheme::Compact {
+        if scheme.0 == ProofScheme::Compact {
             fixture.content.commitment.0[31] ^= 1;
             assert!(
                 fixture
@@ -707,7 +748,7 @@ async fn summary_of_a_read_only_slot_directory_is_copied_to_another() {
 
 #[tokio::test]
 async fn file_without_room_for_its_summary_anywhere_is_proved_from_a_coarse_one() {
-    let cases = [(ProofScheme::Merkle, LARGE_BYTES), (ProofScheme::Compact, 40_000_001)];
+    let cases = [(SCHEMES[0], LARGE_BYTES), (SCHEMES[2], 40_000_001), (TUPLES, 40_000_001)];
     for (scheme, size_bytes) in cases {
         let mut fixture = Fixture::new(scheme, size_bytes);
         fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
@@ -766,9 +807,14 @@ async fn content_without_a_summary_costs_no_job_per_slot_directory() {
 /// `has_summary_memory` the state is lost at a restart, and otherwise while the coarse summary is made.
 #[tokio::test]
 async fn file_without_any_stored_tree_is_hashed_at_most_once() {
-    let cases = [(ProofScheme::Compact, 2, true), (ProofScheme::Merkle, 1, false)];
-    for (scheme, pass_count, has_summary_memory) in cases {
-        let mut fixture = Fixture::new(scheme, LARGE_BYTES);
+    use {CommitmentKind::*, ProofScheme::*};
+    let cases = [
+        (Compact, Keyed, 2, true),
+        (Compact, Tuple, TUPLE_PASSES, true),
+        (Merkle, Keyed, 1, false),
+    ];
+    for (scheme, kind, pass_count, has_summary_memory) in cases {
+        let mut fixture = Fixture::with_kind(scheme, kind, LARGE_BYTES);
         fs::write(fixture.get_path("slots").join(COPY_DIRECTORY), "not a directory").unwrap();
         fixture.prove_period(0).await.unwrap();
         fixture.wait_for_stored_state().await;

@@ -70,8 +70,8 @@ impl ReferenceTree {
 }
 
 pub struct IndexedFile {
-    file: Vec<u8>,
-    index: Vec<u8>,
+    pub file: Vec<u8>,
+    pub index: Vec<u8>,
     pub statement: Statement,
 }
 
@@ -114,7 +114,7 @@ impl IndexedFile {
     }
 }
 
-fn read_at(source: &[u8], offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+pub fn read_at(source: &[u8], offset: u64, buffer: &mut [u8]) -> io::Result<()> {
     io::Read::read_exact(&mut &source[offset as usize..], buffer)
 }
 

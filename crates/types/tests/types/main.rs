@@ -16,5 +16,6 @@ mod restarts;
 mod retrieval;
 mod signatures;
 mod trees;
+mod tuples;
 mod vectors;
 mod verdict_details;

@@ -53,6 +53,29 @@ fn describe_compact_file(size_bytes: usize, is_keyed: bool) -> Value {
     })
 }
 
+/// Describes a file with a tuple commitment. With `size_bytes` above 40 MiB, a row has several pages.
+fn describe_tuple_file(size_bytes: usize) -> Value {
+    let (indexed, parameters) =
+        (IndexedFile::with_tuple_tree(build_file(size_bytes)), build_compact_parameters(9));
+    let (proof, content) = (indexed.statement, indexed.statement.content);
+    let (terms, _) = build_shared_challenge();
+    let layout = compact::TupleLayout::new(content.size_bytes).unwrap();
+    let tuple_indexes = Vec::from_iter(proof.iter_sample_tuples(&parameters, &layout));
+    let describe = |statement: Statement| {
+        let evidence = describe_value(&indexed.open(&statement, &parameters).unwrap());
+        json!({ "token": statement.compute_token(), "evidence": evidence })
+    };
+    json!({
+        "file": "byte i of the file is i % 251",
+        "content": content,
+        "keyed_commitment": indexed.build_keyed_statement().content.commitment,
+        "proof_sample_count": parameters.proof_sample_count,
+        "tuple_indexes": tuple_indexes,
+        "proof": describe(proof),
+        "response": describe(terms.to_statement(content, ProofScheme::Compact)),
+    })
+}
+
 /// Describes the last extent of a file, for both commitments.
 fn describe_last_extent(size_bytes: usize) -> [Value; 2] {
     let indexed = IndexedFile::new(build_file(size_bytes));
@@ -423,6 +446,7 @@ fn build_vectors() -> Value {
         "deposit": describe_deposit(&chain),
         "extent_challenge": describe_extent_challenge(),
         "extents": ([10, 4 * 65_536 + 100].map(describe_last_extent).concat()),
+        "tuple_files": ([(1 << 20) + 3, (40 << 20) + 3].map(describe_tuple_file)),
         "keyed_files": ([0, 2500].map(|size_bytes| describe_compact_file(size_bytes, true))),
         "submissions": submissions.collect::<Vec<_>>(),
         "receipt": describe_value(&receipt),

@@ -23,8 +23,9 @@ fn build_network() -> (Genesis, Registry) {
 
 /// Returns proofs of provider 0 for `period`. That of `forged_slot` has an invalid signature.
 fn build_proofs(chain: &Chain, period: Period, slots: &[u32], forged_slot: u32) -> SubmissionBody {
-    let (content, header) =
-        ProofScheme::Compact.compute_content_and_header(Cursor::new(FILE)).unwrap();
+    let (content, header) = ProofScheme::Compact
+        .compute_content_and_header(Default::default(), Cursor::new(FILE))
+        .unwrap();
     let proofs = slots.iter().map(|&slot| {
         let obligation = Obligation::Proof { slot: SlotId(slot), period };
         let statement = Statement::new(obligation, chain.id(), content, ProofScheme::Compact);

@@ -4,16 +4,16 @@
 //! continues from its best loss.
 
 use clap::Parser;
+use proofledger_protocol::compact::{LAYER_COUNT, TUPLE_WIDTH};
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use short_proofs::banded_tuples::{LAYER_COUNT, TUPLE_WIDTH};
 
 #[derive(Parser)]
 struct Arguments {
     #[arg(long, default_value_t = TUPLE_WIDTH)]
     tuple_width: usize,
-    #[arg(long, default_value_t = LAYER_COUNT)]
+    #[arg(long, default_value_t = LAYER_COUNT as usize)]
     layer_count: usize,
     /// A multiple of --tuple-width
     #[arg(long, default_value_t = 1300)]

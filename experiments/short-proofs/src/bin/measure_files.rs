@@ -91,7 +91,7 @@ fn main() -> io::Result<()> {
             measure_step("commit", 1, file, |file| index_file(file, Cursor::new(Vec::new())))?;
         }
         Candidate::FlatTuples => measure_prover(file, FlatTuples::commit_file),
-        Candidate::BandedTuples => measure_prover(file, BandedTuples::commit_file),
+        Candidate::BandedTuples => measure_prover(file, |_, file| BandedTuples::commit_file(file)),
         Candidate::Schedule => measure_prover(file, Schedule::commit_file),
     }
     Ok(())

@@ -12,7 +12,7 @@ use super::hints::{LARGE_BYTES, generate_file};
 use crate::harness::{Process, wait_until};
 use crate::network::Network;
 
-const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
+pub const METRICS_OPTION: &str = "--metrics-address 127.0.0.1:0";
 
 /// Provider 0 owes one slot for each of `files`, which are named by their index.
 fn start_network(scheme: ProofScheme, files: &[Vec<u8>]) -> Network {
@@ -26,7 +26,7 @@ fn compute_content(scheme: ProofScheme, contents: &[u8]) -> SlotContent {
     scheme.compute_content(std::io::Cursor::new(contents)).unwrap()
 }
 
-fn offer_slots(network: &Network, first_slot: u32, contents: &[SlotContent]) {
+pub fn offer_slots(network: &Network, first_slot: u32, contents: &[SlotContent]) {
     let mut table = String::from("slot,provider,commitment,size_bytes\n");
     for (slot, SlotContent { commitment, size_bytes }) in (first_slot..).zip(contents) {
         table += &format!("{slot},0,{commitment},{size_bytes}\n");
@@ -38,7 +38,12 @@ fn offer_slots(network: &Network, first_slot: u32, contents: &[SlotContent]) {
 
 /// Waits until `agent` owes `owed_count` slots and declines `declined_count` offers, and asserts that
 /// the next period changes neither.
-fn assert_slot_counts(network: &Network, agent: &Process, owed_count: u64, declined_count: u64) {
+pub fn assert_slot_counts(
+    network: &Network,
+    agent: &Process,
+    owed_count: u64,
+    declined_count: u64,
+) {
     let fetch_counts = || ["owed_slots", "pending_offers"].map(|name| fetch_metric(agent, name));
     wait_until(|| {
         assert!(fetch_metric(agent, "owed_slots") <= owed_count, "too many slots are owed");
