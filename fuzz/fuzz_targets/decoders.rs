@@ -120,6 +120,13 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         22 => _ = decode_body::<HeartbeatRequest>(bytes),
         23 => _ = decode_prefix::<Export>(bytes),
         24 => _ = decode_prefix::<Bundle>(bytes).map(derive_manifest),
+        25 => {
+            _ = decode_body::<PublishedExtent>(bytes).map(|extent| {
+                let verified = extent.proof.verify(extent.content, extent.extent_index);
+                verified.map(|verified| verified.unmask(Digest::default()))
+            })
+        }
+        26 => _ = decode_body::<DetailChunk>(bytes),
         _ => execute_payload(bytes),
     }
 });

@@ -15,6 +15,7 @@ pub(crate) use certificates::CertificateLag;
 pub use verdicts::SlashCause;
 
 use crate::history::History;
+use crate::measurements::Measurements;
 use crate::scenario::Scenario;
 
 /// The most examples that are kept for one counter.
@@ -83,6 +84,12 @@ pub(crate) fn check_history(scenario: &Scenario, chain: &Chain, history: &Histor
     let causes = deadlines::Causes::new(&scenario.workload, history);
     deadlines::check_deadlines(chain, period_count, &causes, ledger, &mut findings);
     verdicts::check_verdicts(scenario, chain, history, ledger, &mut findings);
+    let Measurements { counts, extent, .. } = &history.measurements;
+    if let lost_count @ 1.. = counts.filed_extents - counts.missed_extents - extent.count_samples()
+    {
+        let message = format!("{lost_count} extent challenges gave neither the extent nor a miss");
+        findings.errors.push(message);
+    }
     findings
 }
 

@@ -6,6 +6,7 @@
 
 mod challenges;
 mod child;
+mod extents;
 mod extras;
 mod filings;
 mod growth;

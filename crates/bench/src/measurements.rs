@@ -20,6 +20,10 @@ pub(crate) struct Counts {
     pub confirmed_without_receipt: u64,
     pub offered_challenges: u64,
     pub refused_challenges: u64,
+    pub offered_extents: u64,
+    pub filed_extents: u64,
+    /// The filed ones that their customer has seen certified as missed.
+    pub missed_extents: u64,
     /// Duplicated challenges to which honest validators gave different identifiers.
     pub replayed_challenges: u64,
     /// Offered slots that are owed in the period after the load.
@@ -76,6 +80,8 @@ pub(crate) struct Measurements {
     pub status_wait_seconds: Vec<f64>,
     pub confirmation: LatencyHistogram,
     pub challenge: LatencyHistogram,
+    /// Until the customer has the verified extent.
+    pub extent: LatencyHistogram,
     pub commit: LatencyHistogram,
     pub generator_lag: LatencyHistogram,
     pub counts: Counts,
@@ -98,6 +104,7 @@ impl Measurements {
         }
         self.confirmation.merge(&other.confirmation);
         self.challenge.merge(&other.challenge);
+        self.extent.merge(&other.extent);
         self.commit.merge(&other.commit);
         self.generator_lag.merge(&other.generator_lag);
         self.counts += other.counts;

@@ -82,6 +82,8 @@ pub struct LoadFigures {
     pub confirmed_without_receipt: u64,
     pub refused_challenges: u64,
     pub refused_challenge_fraction: f64,
+    pub extents: ExtentCounts,
+    pub extent_latency_ms: LatencySummary,
     pub offers_accepted: u64,
     pub duplicates_sent: u64,
     pub invalid_sent: u64,
@@ -108,6 +110,26 @@ pub struct CertificateLagSummary {
     /// The maximum over the checkpoints that close a period.
     pub max_at_period_deadline: u64,
     pub unmeasured_checkpoints: u64,
+}
+
+/// The extent challenges, as their customers saw them.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct ExtentCounts {
+    pub offered: u64,
+    pub filed: u64,
+    pub retrieved: u64,
+    pub missed: u64,
+}
+
+impl ExtentCounts {
+    fn new(Measurements { counts, extent, .. }: &Measurements) -> Self {
+        Self {
+            offered: counts.offered_extents,
+            filed: counts.filed_extents,
+            retrieved: extent.count_samples(),
+            missed: counts.missed_extents,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -204,6 +226,8 @@ fn summarize_load(scenario: &Scenario, measurements: &Measurements) -> LoadFigur
         // Not rounded, so that it is 0 only without a refusal.
         refused_challenge_fraction: counts.refused_challenges as f64
             / counts.offered_challenges.max(1) as f64,
+        extents: ExtentCounts::new(measurements),
+        extent_latency_ms: summarize_latency(&measurements.extent),
         offers_accepted: counts.offers_accepted,
         duplicates_sent: counts.duplicates_sent,
         invalid_sent: counts.invalid_sent,

@@ -217,6 +217,11 @@ impl Scenario {
         self.response_cheating.draw_fraction(challenge.0)
             < self.workload.cheaters.unanswered_challenge_fraction
     }
+
+    pub fn is_extent_withheld(&self, challenge: ChallengeId) -> bool {
+        self.response_cheating.draw_fraction(challenge.0)
+            < self.workload.cheaters.withheld_extent_fraction
+    }
 }
 
 /// Draws `client_count` regions by the weights of `client_regions`, or none if it is empty.

@@ -10,8 +10,8 @@ use std::ops::Range;
 use std::path::Path;
 
 use proofledger_types::compact::{
-    self, CommitmentKind, FileKeys, FileRoots, KeySigner, LEAF_BYTES, NodeRange, TUPLE_FILE_BYTES,
-    TupleTree,
+    self, CommitmentKind, EXTENT_BYTES, EXTENT_LEVEL, ExtentProof, FileKeys, FileRoots, KeySigner,
+    LEAF_BYTES, NODE_BYTES, NodeRange, TUPLE_FILE_BYTES, TupleTree,
 };
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
@@ -109,6 +109,14 @@ impl SlotFiles {
             Some((_, Tree::Merkle { file, outboard })) => statement
                 .open_chunks(&self.parameters, *file, Cursor::new(outboard))
                 .expect(NO_IO_ERROR),
+            Some((_, Tree::Tuples(trees))) if let Some(index) = statement.extent_index => {
+                trees.0.open_extent(index, &trees.2)
+            }
+            Some((content, Tree::Compact(tree))) if let Some(index) = statement.extent_index => {
+                let link =
+                    FileRoots { root: tree.root, tuple_root: None }.find_link(tree.keys, *content);
+                tree.open_extent(index, &link.expect("the content has this root").to_bytes())
+            }
             Some((_, Tree::Tuples(trees))) => {
                 let (tree, tuples, link) = &**trees;
                 Evidence::Compact(LeafOpenings(match statement.obligation {
@@ -141,6 +149,9 @@ impl SlotFiles {
             return trees.1.samples_lost_symbol(statement, &self.parameters, is_lost);
         }
         match statement.scheme {
+            _ if let Some(index) = statement.extent_index => {
+                is_lost(index * EXTENT_BYTES, EXTENT_BYTES)
+            }
             ProofScheme::Token => false,
             ProofScheme::Merkle => statement
                 .iter_sample_offsets(&self.parameters)
@@ -269,6 +280,16 @@ impl CompactTree {
         openings
     }
 
+    fn open_extent(&self, extent_index: u64, link: &[u8]) -> Evidence {
+        let (first_leaf, mut opening) = (extent_index << EXTENT_LEVEL, Vec::new());
+        self.append_opening(first_leaf, &mut opening);
+        let siblings = opening.get(LEAF_BYTES + NODE_BYTES * EXTENT_LEVEL as usize..);
+        let leaves = self.read_leaves(first_leaf, 1 << EXTENT_LEVEL);
+        Evidence::Extent(ExtentProof(
+            [leaves.as_flattened(), siblings.unwrap_or_default(), link].concat(),
+        ))
+    }
+
     fn read_leaves(&self, first_leaf: u64, max_count: usize) -> Vec<[u8; LEAF_BYTES]> {
         let read_file = |position, buffer: &mut [u8]| {
             SyntheticFile { position, ..self.file }.read_exact(buffer)
@@ -340,7 +361,8 @@ mod tests {
                     .0
             );
             let obligation = Obligation::Response { challenge: Default::default() };
-            for statement in [proof, Statement { obligation, ..proof }] {
+            let response = Statement { obligation, ..proof };
+            for statement in [proof, response, Statement { extent_index: Some(15), ..response }] {
                 let mut evidence = files.build_evidence(SlotId(4), &statement);
                 assert!(statement.verify_evidence(&files.parameters, &evidence), "{statement:?}");
                 forge_evidence(&mut evidence);

@@ -47,7 +47,8 @@ pub struct Workload {
     pub(crate) node: toml::Table,
     #[serde(rename = "fault")]
     pub(crate) faults: Vec<Fault>,
-    /// The first period of the load. The earlier ones add the slots of `market.added_slot_fraction`.
+    /// The first period of the load. The earlier ones add the slots of `market.added_slot_fraction`, and
+    /// the customers and quotas that extent challenges need.
     #[serde(skip)]
     pub(crate) first_period: Period,
     /// What was parsed.
@@ -93,12 +94,16 @@ impl Workload {
                 fault.validate(workload.count_validators() + successor_count, &workload.market);
             result.with_context(|| format!("[[fault]] number {}", index + 1))?;
         }
-        workload.first_period = workload.count_growth_periods();
+        workload.first_period = workload.count_growth_periods().max(workload.has_extents().into());
         let first_round = workload.get_opening_round(workload.first_period);
         for round in workload.faults.iter_mut().filter_map(|fault| fault.at_round.as_mut()) {
             *round = round.saturating_add(first_round.0);
         }
         Ok(workload)
+    }
+
+    pub(crate) fn has_extents(&self) -> bool {
+        self.load.extent_challenges_per_second > 0.0
     }
 
     pub(crate) fn count_added_slots(&self) -> u32 {
@@ -174,7 +179,7 @@ impl Workload {
         check_range("market.providers", market.providers, 1..=10_000_000)?;
         check_range("market.slots", market.slots, market.providers..=200_000_000)?;
         check_range("market.slot_bytes", market.slot_bytes, 1..=1 << 36)?;
-        let min_customers = u32::from(load.challenges_per_second > 0.0);
+        let min_customers = u32::from(load.challenges_per_second > 0.0 || self.has_extents());
         check_range("market.offers", market.offers, 0..=100_000)?;
         check_range("market.daemons", market.daemons, 0..=market.providers - 1)?;
         ensure!(
@@ -193,6 +198,12 @@ impl Workload {
         let proof_counts = 1..=MAX_PROOFS_PER_SUBMISSION;
         check_range("load.proofs_per_submission", load.proofs_per_submission, proof_counts)?;
         check_range("load.challenges_per_second", load.challenges_per_second, 0.0..=1e7)?;
+        let extent_rate = load.extent_challenges_per_second;
+        check_range("load.extent_challenges_per_second", extent_rate, 0.0..=1e5)?;
+        ensure!(
+            !self.has_extents() || self.protocol.proof_scheme == ProofScheme::Compact,
+            "load.extent_challenges_per_second needs protocol.proof_scheme = \"compact\""
+        );
         let period_rounds = self.protocol.period_rounds as i64;
         let margins = -period_rounds..=period_rounds - 1;
         check_range("load.deadline_margin_rounds", load.deadline_margin_rounds.into(), margins)?;
@@ -207,6 +218,7 @@ impl Workload {
             ("cheaters.silent_slot_fraction", cheaters.silent_slot_fraction),
             ("cheaters.forged_proof_fraction", cheaters.forged_proof_fraction),
             ("cheaters.unanswered_challenge_fraction", cheaters.unanswered_challenge_fraction),
+            ("cheaters.withheld_extent_fraction", cheaters.withheld_extent_fraction),
             ("cheaters.partial_loss_slot_fraction", cheaters.partial_loss_slot_fraction),
             ("cheaters.lost_fraction", cheaters.lost_fraction),
         ]
@@ -278,6 +290,7 @@ impl Workload {
             gc_depth: protocol.gc_depth.unwrap_or(defaults.gc_depth),
             max_pause_rounds: protocol.max_pause_rounds,
             heartbeat_sample_size: protocol.heartbeat_sample_size,
+            provider_extent_limit: protocol.provider_extent_limit,
             ..defaults
         }
         .with_scheme(protocol.proof_scheme)
@@ -322,7 +335,7 @@ impl Workload {
     pub(crate) fn get_peak_rate(&self) -> f64 {
         let proof_count = f64::from(self.market.slots) * self.load.stampede_fraction;
         proof_count / self.get_stampede_duration().as_secs_f64()
-            + 2.0 * self.load.challenges_per_second
+            + 2.0 * (self.load.challenges_per_second + self.load.extent_challenges_per_second)
     }
 
     pub(crate) fn has_fault(&self, kind: FaultKind) -> bool {

@@ -30,6 +30,10 @@ pub struct ChallengeArguments {
     /// The slot to challenge
     #[arg(long, required_unless_present = "from_csv")]
     slot: Option<SlotId>,
+    /// Demand this 64 KiB extent of the slot's file, from 0, instead of a sample. It needs the slot's
+    /// customer, and uses its extent_quota
+    #[arg(long, value_name = "INDEX", conflicts_with = "from_csv")]
+    extent: Option<u64>,
     /// Challenge each slot in the column `slot` of this file, and list the challenges and their verdicts
     #[arg(long, value_name = "FILE", conflicts_with_all = ["slot", "output"])]
     from_csv: Option<PathBuf>,
@@ -68,8 +72,13 @@ impl ChallengeArguments {
         if fetch_maintenance_end(&client, slot).await.is_ok_and(|end| end.is_some()) {
             check_maintenance(&self.options.network, slot).await?;
         }
-        let result = client.file_challenge(customer, &key, slot).await;
-        if matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded))) {
+        let result = match self.extent {
+            Some(index) => client.file_extent_challenge(customer, &key, slot, index).await,
+            None => client.file_challenge(customer, &key, slot).await,
+        };
+        if self.extent.is_none()
+            && matches!(result, Err(ClientError::Rejected(Rejection::QuotaExceeded)))
+        {
             check_quota_start(&client, customer).await?;
         }
         let challenge = result.with_context(|| {

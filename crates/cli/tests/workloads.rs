@@ -95,6 +95,22 @@ fn load_follows_the_periods_that_add_its_slots() {
 }
 
 #[test]
+fn extents_are_retrieved_or_slashed_beside_a_censor() {
+    let workload = r#"
+        protocol = { proof_scheme = "compact", min_round_interval_ms = 50, period_rounds = 80, response_window_rounds = 120 }
+        market = { providers = 20, slots = 200, slot_bytes = 200000, added_slot_fraction = 0.5, offers = 5 }
+        load = { periods = 1, stampede_rounds = 10, deadline_margin_rounds = 50, challenges_per_second = 20, extent_challenges_per_second = 40 }
+        cheaters = { silent_slot_fraction = 0.0, withheld_extent_fraction = 0.3 }
+        fault = [{ at_round = 1, kind = "censor", validators = [0] }]
+    "#;
+    let report = Bench::new(workload).run_for_report("", 0);
+    assert_exercised(&report, 1, 3);
+    let [offered, filed, retrieved, missed] = ["offered", "filed", "retrieved", "missed"]
+        .map(|key| report["extents"][key].as_u64().unwrap());
+    assert!(offered > filed && retrieved > 0 && missed > 0, "{report:#}");
+}
+
+#[test]
 fn validator_cut_off_before_the_deadline_breaks_no_receipt() {
     let slashes = &run_repository_workload("receipts", 4)["slashes"];
     assert!(slashes["observed"].as_u64() > slashes["expected"].as_u64(), "no proof was late");

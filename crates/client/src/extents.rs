@@ -1,9 +1,12 @@
 //! Gets an extent through the ledger, when its provider does not deliver it.
 
+use std::time::Duration;
+
 use proofledger_types::api::{ItemResult, PublishedExtent, Rejection};
 use proofledger_types::compact::ExtentProof;
 use proofledger_types::{
-    ChallengeId, ChallengeRequest, CustomerId, Obligation, SigningKey, SlotContent, SlotId, Verdict,
+    ChallengeId, ChallengeRequest, CustomerId, Obligation, SigningKey, SlotContent, SlotId,
+    StakeTally, Verdict,
 };
 use tokio::time::{Instant, sleep};
 
@@ -23,8 +26,30 @@ impl Client {
         slot: SlotId,
         extent_index: u64,
     ) -> Result<ChallengeId, ClientError> {
-        let (timing, parameters) = (self.shared.timing, self.chain().latest_epoch().parameters());
-        let max_wait = timing.get_min_duration(2 * parameters.response_window_rounds);
+        let window_rounds = self.chain().latest_epoch().parameters().response_window_rounds;
+        let max_wait = self.shared.timing.get_min_duration(2 * window_rounds);
+        self.file_extent(customer, key, (slot, extent_index), max_wait).await
+    }
+
+    /// Like [`Self::file_extent_challenge`], but does not wait for room.
+    pub async fn try_file_extent_challenge(
+        &self,
+        customer: CustomerId,
+        key: &SigningKey,
+        slot: SlotId,
+        extent_index: u64,
+    ) -> Result<ChallengeId, ClientError> {
+        self.file_extent(customer, key, (slot, extent_index), Duration::ZERO).await
+    }
+
+    async fn file_extent(
+        &self,
+        customer: CustomerId,
+        key: &SigningKey,
+        (slot, extent_index): (SlotId, u64),
+        max_wait: Duration,
+    ) -> Result<ChallengeId, ClientError> {
+        let timing = self.shared.timing;
         let deadline = Instant::now() + max_wait + self.shared.config.retry_timeout;
         let deliver = |expiry_round| async move {
             let (nonce, extent_index) = (rand::random(), Some(extent_index));
@@ -39,7 +64,7 @@ impl Client {
                         reason: Rejection::Overloaded | Rejection::Undecided
                     })
                 );
-                if !is_limited || Instant::now() >= deadline {
+                if !is_limited || max_wait.is_zero() || Instant::now() >= deadline {
                     return (result, expiry_round);
                 }
                 sleep((timing.poll_interval / 8).mul_f64(rand::random_range(0.5..1.5))).await;
@@ -92,15 +117,12 @@ impl Client {
                 continue;
             };
             let pinned = self.with_validator(validator);
-            let error = match pinned.get_extent(challenge, content, extent_index).await {
+            let verdict = match pinned.get_extent(challenge, content, extent_index).await {
                 Ok(proof) => return Ok(Some(proof)),
-                Err(error) => error,
+                Err(error @ ClientError::Transport { .. }) => Err(error),
+                Err(_) => pinned.fetch_verdict(Obligation::Response { challenge }).await,
             };
-            let verdict = match error {
-                ClientError::Transport { .. } => Err(error),
-                _ => pinned.fetch_verdict(Obligation::Response { challenge }).await,
-            };
-            match verdict {
+            let error = match verdict {
                 Ok(info) => {
                     let actual = info.proof.find_challenged_extent().map(|it| it.extent_index);
                     if actual != Some(extent_index) {
@@ -110,35 +132,45 @@ impl Client {
                     } else if info.verdict == Verdict::Missing {
                         return Ok(None);
                     }
-                    return self.search_extent(challenge, content, extent_index).await.map(Some);
+                    match self.search_extent(challenge, content, extent_index).await {
+                        Err(error) if !error.is_not_found() => error,
+                        result => return result.map(Some),
+                    }
                 }
-                Err(error) if error.is_not_found() => answered_at = Instant::now(),
-                Err(error) if answered_at.elapsed() >= self.shared.config.retry_timeout => {
-                    return Err(error);
-                }
-                Err(_) => {}
+                Err(error) => error,
+            };
+            if error.is_not_found() {
+                answered_at = Instant::now();
+            } else if answered_at.elapsed() >= self.shared.config.retry_timeout {
+                return Err(error);
             }
             let max_interval = timing.checkpoint_interval.max(timing.query_interval) * 2;
             sleep((started_at.elapsed() / 8).clamp(timing.query_interval, max_interval)).await;
         }
     }
 
-    /// Asks every validator, because any number of honest ones can have skipped the extent's commit.
+    /// Asks every validator, because honest ones can have skipped the extent's commit. The error is
+    /// `not_found` only if a quorum has answered so.
     async fn search_extent(
         &self,
         challenge: ChallengeId,
         content: SlotContent,
         extent_index: u64,
     ) -> Result<ExtentProof, ClientError> {
-        let mut result = self.get_extent(challenge, content, extent_index).await;
-        let mut validators = self.list_candidates().into_iter();
-        while let (Err(error), Some(validator)) = (&result, validators.next()) {
-            let next =
-                self.with_validator(validator).get_extent(challenge, content, extent_index).await;
-            if next.is_ok() || !error.is_not_found() {
-                result = next;
+        let roster = self.chain().latest_epoch().roster();
+        let (mut lacking, mut absence, mut failure) = (StakeTally::new(roster), None, None);
+        for validator in self.list_candidates() {
+            match self.with_validator(validator).get_extent(challenge, content, extent_index).await
+            {
+                Ok(proof) => return Ok(proof),
+                Err(error) if error.is_not_found() => {
+                    lacking.insert(roster, validator);
+                    absence = Some(error);
+                }
+                Err(error) => failure = Some(error),
             }
         }
-        result
+        let failure = failure.filter(|_| !roster.is_quorum(lacking.stake()));
+        Err(failure.or(absence).expect("a query has a candidate"))
     }
 }

@@ -356,6 +356,7 @@ impl<'a> Verifier<'a> {
             obligation: proof.obligation,
             verdict,
             slot: proof.find_challenged_slot(),
+            extent_index: proof.find_challenged_extent().map(|extent| extent.extent_index),
             provider: proof.find_missing_provider(proof.obligation),
             identity,
         });

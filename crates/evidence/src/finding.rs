@@ -31,6 +31,9 @@ pub enum Finding {
         /// The slot of a challenge, if the evidence shows it.
         #[serde(skip_serializing_if = "Option::is_none")]
         slot: Option<SlotId>,
+        /// The extent that an extent challenge has demanded.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        extent_index: Option<u64>,
         /// Who owed a missing proof or response, if the evidence shows it.
         #[serde(skip_serializing_if = "Option::is_none")]
         provider: Option<ProviderId>,
@@ -175,10 +178,17 @@ impl Finding {
             ),
             Self::Unproved { cause } => format!("NOT PROVED: {cause}."),
             Self::Checkpoint(checkpoint) => describe_checkpoint(checkpoint),
-            Self::Verdict { obligation, verdict, slot, provider, .. } => {
+            Self::Verdict { obligation, verdict, slot, extent_index, provider, .. } => {
                 let verdict = describe_verdict(*obligation, *verdict, *slot);
+                let extent = extent_index.zip(*slot).map(|(index, slot)| {
+                    format!(" The challenge demanded extent {index} of slot {slot}.")
+                });
                 let owner = provider.map(|provider| format!(" Provider {provider} owed it."));
-                format!("Valid verdict: {verdict}.{}", owner.unwrap_or_default())
+                format!(
+                    "Valid verdict: {verdict}.{}{}",
+                    owner.unwrap_or_default(),
+                    extent.unwrap_or_default()
+                )
             }
             Self::Slash(Slash { sequence, slot, period, provider, amount, time_ms, .. }) => {
                 let time =

@@ -58,9 +58,12 @@ impl Ledger {
     }
 
     /// A closed epoch passes no further deadline, so only its successor can tell whether an item is late.
+    /// The successor can also have another `provider_extent_limit`.
     pub(crate) fn limit_to_epoch(&self, check: ItemCheck) -> ItemCheck {
         let reject = |reason| ItemCheck::Decided(ItemResult::Rejected { reason });
-        match self.is_closed() && check == reject(Rejection::TooLate) {
+        match self.is_closed()
+            && [Rejection::TooLate, Rejection::ExtentsDisabled].map(reject).contains(&check)
+        {
             true => reject(Rejection::NotReady),
             false => check,
         }

@@ -2,6 +2,7 @@
 
 mod damage;
 mod directory;
+mod extents;
 mod fixtures;
 mod fragments;
 mod history;

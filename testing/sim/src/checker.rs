@@ -60,6 +60,8 @@ pub struct Checker<'a> {
     /// The encodings of the certificates that have passed verification.
     valid_certificates: BTreeSet<Vec<u8>>,
     penalties: PenaltyChecker,
+    /// The challenges whose extent some validator has stored.
+    stored_extents: BTreeSet<ChallengeId>,
     /// The items that an honest validator has rejected for a final reason, with the last commit by then.
     rejected_items: BTreeMap<(ItemKey, Option<Digest>), (Rejection, CommitIndex)>,
     /// The round of the last leader that any validator has committed.
@@ -94,6 +96,7 @@ impl<'a> Checker<'a> {
             ordered_positions: BTreeSet::new(),
             valid_certificates: BTreeSet::new(),
             penalties: PenaltyChecker::default(),
+            stored_extents: BTreeSet::new(),
             rejected_items: BTreeMap::new(),
             leader_round: Round(0),
             ledger: ReferenceLedger::new(chain.clone(), registry),
@@ -220,7 +223,11 @@ impl<'a> Checker<'a> {
     ) -> Checked<Option<ArchiveWrite>> {
         Ok(Some(match command {
             // Only the API reads them.
-            ArchiveCommand::AddChallengeCustomers { .. } | ArchiveCommand::AddExtent(_) => {
+            ArchiveCommand::AddChallengeCustomers { .. } => return Ok(None),
+            ArchiveCommand::AddExtent(extent) => {
+                let is_valid = extent.proof.verify(extent.content, extent.extent_index).is_some();
+                ensure!(Verdict, is_valid, "a validator stores the invalid {extent:?}");
+                self.stored_extents.insert(extent.challenge);
                 return Ok(None);
             }
             ArchiveCommand::AddRecord(record) => ArchiveWrite::Record(self.check_record(*record)?),
@@ -254,6 +261,19 @@ impl<'a> Checker<'a> {
         let uncounted = self.ledger.check_record(&record)?;
         self.check_finality()?;
         self.check_amounts(&record)?;
+        for extent in record.details.chunks.iter().flat_map(DetailChunk::get_extents) {
+            let is_missed = uncounted.challenges.iter().any(|it| it.challenge == extent.challenge);
+            let is_stored = self.stored_extents.contains(&extent.challenge);
+            // An extent can count in a manifest, whose archive commands the checker does not see.
+            let is_restarted = record.checkpoint.get_incarnation().generation > 0;
+            ensure!(
+                Verdict,
+                is_missed != is_stored || is_restarted,
+                "no validator stores {extent:?}, or it is missed"
+            );
+            self.report.counters.add(Counter::ClosedExtents, 1);
+            self.report.counters.add(Counter::MissedExtents, is_missed.into());
+        }
         let filed_count = std::mem::take(&mut self.ledger.filed_other_count);
         self.report.counters.add(Counter::FiledOtherChallenges, filed_count);
         for customer in self.ledger.limited_customers.drain(..) {

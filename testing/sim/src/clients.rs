@@ -1,5 +1,6 @@
 //! Providers, customers and the market operator.
 
+mod extents;
 mod lifecycle;
 mod upgrades;
 
@@ -232,7 +233,8 @@ impl Clients {
                 &self.provider_keys[provider.to_usize()]
             }
             SubmissionBody::Challenge { customer, .. }
-            | SubmissionBody::Challenges { customer, .. } => {
+            | SubmissionBody::Challenges { customer, .. }
+            | SubmissionBody::ExtentChallenge { customer, .. } => {
                 &self.customer_keys[customer.to_usize()]
             }
             _ => &self.market_key,
@@ -272,6 +274,9 @@ impl Clients {
         let round = next_epoch.map_or(round, |next| round.min(next.first_round + RETRY_ROUNDS));
         self.round = round;
         self.plan_challenges(ledger);
+        if self.load.extents_per_round > 0 {
+            self.plan_extent_challenges(ledger);
+        }
         self.plan_upgrade(ledger);
         self.plan_committee(ledger);
         if self.load.has_market_operations && self.random.random_bool(0.3) {
@@ -283,6 +288,7 @@ impl Clients {
         self.plan_acceptances(ledger);
         let later_tasks = self.tasks.split_off(&(round + 1));
         let mut requests = Vec::from_iter(self.take_deposits(ledger));
+        requests.extend(self.draw_customer_request(ledger));
         for mut task in std::mem::replace(&mut self.tasks, later_tasks).into_values().flatten() {
             if get_view(task.target).is_some_and(|view| task.is_confirmed(view)) {
                 continue;

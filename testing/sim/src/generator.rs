@@ -9,7 +9,9 @@ mod upgrades;
 
 use std::time::Duration;
 
-use proofledger_types::{Limits, Parameters, Roster, Round, SignatureMode, Stake, ValidatorId};
+use proofledger_types::{
+    Limits, Parameters, ProofScheme, Roster, Round, SignatureMode, Stake, ValidatorId,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 
@@ -33,6 +35,8 @@ const RESTART_STREAM: u64 = 1 << 62;
 const MACHINE_STREAM: u64 = 1 << 61;
 /// Selects a fifth one, for the rotations and exits.
 const LIFECYCLE_STREAM: u64 = 1 << 57;
+/// Selects another one, for the extent challenges.
+const EXTENT_STREAM: u64 = 1 << 53;
 
 /// Selects a fifth one, for the committees.
 const COMMITTEE_STREAM: u64 = 1 << 60;
@@ -111,6 +115,11 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     }
     if Random::seed_from_u64(seed ^ LIFECYCLE_STREAM).random_bool(0.3) {
         schedule.add_lifecycle_operations();
+    }
+    let mut generator = Generator(Random::seed_from_u64(seed ^ EXTENT_STREAM));
+    if schedule.parameters.proof_scheme == ProofScheme::Compact && generator.0.random_bool(0.5) {
+        schedule
+            .add_extents(generator.choose_value([1, 1, 3]), generator.choose_value([1, 2, 4, 9]));
     }
     schedule
 }

@@ -57,6 +57,9 @@ struct RunArguments {
     /// Skip the schedules without a migration or a recovery.
     #[arg(long)]
     restarts_only: bool,
+    /// Skip the schedules without extent challenges.
+    #[arg(long)]
+    extents_only: bool,
     /// Count only violations of this property as failures, to test its checker.
     #[arg(long)]
     only: Option<Property>,
@@ -112,7 +115,9 @@ fn run_seeds(arguments: &RunArguments) -> bool {
             && let Some(seed) = seeds.next()
         {
             let schedule = build_schedule(seed, arguments.schedule.as_deref());
-            if arguments.restarts_only && !schedule.has_restart() {
+            if arguments.restarts_only && !schedule.has_restart()
+                || arguments.extents_only && schedule.load.extents_per_round == 0
+            {
                 continue;
             }
             start_times.insert(seed, Instant::now());

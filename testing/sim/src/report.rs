@@ -46,6 +46,9 @@ pub enum Counter {
     NonCoveringReceipts,
     Slashes,
     Refunds,
+    /// Closed extent challenges, and the missed ones among them.
+    ClosedExtents,
+    MissedExtents,
     /// Replaced keys of providers and customers.
     Rotations,
     MarketRotations,

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::{
-    Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProtocolVersion,
-    ProviderId, Registry, RestartKind, Roster, Round, SignatureMode, SlotId, Stake, ValidatorId,
+    Chain, EpochIndex, LATEST_PROTOCOL_VERSION, Limits, Parameters, Period, ProofScheme,
+    ProtocolVersion, ProviderId, Registry, RestartKind, Roster, Round, SignatureMode, SlotId,
+    Stake, ValidatorId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -108,6 +109,9 @@ pub struct Load {
     /// operations. Providers that use the SDK take no part.
     #[serde(default)]
     pub has_lifecycle_operations: bool,
+    /// The extent challenges of each round, once the market has given slots their customers.
+    #[serde(default)]
+    pub extents_per_round: u32,
     /// The probability that a proof or response is omitted or has a wrong token.
     pub cheating_probability: f64,
     /// The probability that a submission is sent only once, within `late_rounds` of its deadline.
@@ -416,6 +420,16 @@ impl Schedule {
         self.parameters.unbonding_periods = Some(1);
     }
 
+    /// Sets `extents_per_round`, with the scheme and the size of a request that extents need.
+    pub fn add_extents(&mut self, extents_per_round: u32, provider_extent_limit: u32) {
+        self.load.extents_per_round = extents_per_round;
+        self.load.period_count = self.load.period_count.max(2);
+        self.parameters.provider_extent_limit = Some(provider_extent_limit);
+        self.parameters.proof_sample_count = Some(1);
+        self.parameters = self.parameters.clone().with_scheme(ProofScheme::Compact);
+        self.limits.submit_bytes = self.limits.submit_bytes.max(4400);
+    }
+
     /// Returns a fault-free schedule with equal stakes, a fast network and punctual clients.
     pub fn new(seed: u64, validator_count: usize) -> Self {
         Self {
@@ -461,6 +475,7 @@ impl Schedule {
                 customer_count: 1,
                 has_market_operations: false,
                 has_lifecycle_operations: false,
+                extents_per_round: 0,
                 cheating_probability: 0.1,
                 late_probability: 0.0,
                 late_rounds: 8,

@@ -1,4 +1,5 @@
-//! The periods before the load, in which operations add the slots that genesis lacks.
+//! The periods before the load, in which operations add the slots that genesis lacks, and
+//! the customers and quotas for extent challenges.
 //!
 //! The sessions accept the offers, and prove the slots that they already owe. Nothing of this is measured.
 
@@ -21,6 +22,8 @@ impl Worker {
             self.assign_slots(workload.count_slots_at(period)..workload.count_slots_at(period + 1))
                 .await;
         }
+        let first_index = workload.count_added_slots().into();
+        self.apply_operations(first_index, workload.list_extent_operations()).await;
     }
 
     /// Spreads the proofs over the first half of each period.

@@ -31,19 +31,34 @@ impl Worker {
 
     /// Offers `slots`, which follow those that exist.
     pub(super) async fn assign_slots(&self, slots: Range<u32>) {
-        let (scenario, chain) = (self.scenario(), self.client.chain());
-        let key = scenario.seed.derive_market_seed().to_signing_key();
-        let first_sequence = scenario.workload.list_upgrades().len() as u64;
-        let sign_assignment = |&slot: &SlotId| {
-            let index = slot.0 - scenario.workload.count_slots_at(0);
+        let scenario = self.scenario();
+        // The operations for extent challenges precede the offers that follow the added slots.
+        let extent_operations = scenario.workload.list_extent_operations();
+        let skipped_count =
+            if slots.start < scenario.workload.market.slots { 0 } else { extent_operations.len() };
+        let first_index = u64::from(slots.start - scenario.workload.count_slots_at(0));
+        let assignments = slots.map(SlotId).map(|slot| {
             let provider = scenario.market.get_provider(slot);
             let record = SlotRecord { provider, content: scenario.get_files().get_content(slot) };
-            let operation = MarketOperation::AssignSlot { slot, record };
-            SubmissionBody::Market { sequence: first_sequence + u64::from(index), operation }
-                .sign(chain, &key)
-        };
-        for slots in Vec::from_iter(slots.map(SlotId)).chunks(OPERATIONS_PER_REQUEST) {
-            let submissions: Vec<_> = slots.iter().map(sign_assignment).collect();
+            MarketOperation::AssignSlot { slot, record }
+        });
+        self.apply_operations(first_index + skipped_count as u64, assignments.collect()).await;
+    }
+
+    /// Applies `operations`, which follow `first_index` others of the generator.
+    pub(super) async fn apply_operations(
+        &self,
+        first_index: u64,
+        operations: Vec<MarketOperation>,
+    ) {
+        let (scenario, chain) = (self.scenario(), self.client.chain());
+        let key = scenario.seed.derive_market_seed().to_signing_key();
+        let mut sequences = scenario.workload.list_upgrades().len() as u64 + first_index..;
+        for operations in operations.chunks(OPERATIONS_PER_REQUEST) {
+            let numbered = operations.iter().cloned().zip(&mut sequences);
+            let submissions = Vec::from_iter(numbered.map(|(operation, sequence)| {
+                SubmissionBody::Market { sequence, operation }.sign(chain, &key)
+            }));
             loop {
                 let outcomes = self.client.submit(submissions.clone()).await.unwrap_or_default();
                 if outcomes.last().is_some_and(|last| last.result == ItemResult::Applied) {

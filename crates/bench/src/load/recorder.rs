@@ -202,12 +202,30 @@ impl Recorder {
     ) {
         let obligation = Obligation::Response { challenge: opening.first_challenge };
         if self.obligations.get_flags(obligation).is_empty() {
-            let flags = self.decide_response(opening.first_challenge, slot, is_lost);
+            let is_ignored = self.context.scenario.is_challenge_ignored(opening.first_challenge);
+            let flags = self.decide_response(opening.first_challenge, slot, is_lost || is_ignored);
             self.start_submission(obligation, opening.challenge_count, flags, region, now);
             let notification = Notification { time: now, flags };
             for (challenge, due) in self.filings.add_opening(slot, opening, notification) {
                 self.record_match(challenge, due, notification);
             }
+        }
+    }
+
+    /// The same for an extent challenge, whose customer follows it by itself.
+    pub fn record_extent_notification(
+        &mut self,
+        challenge: ChallengeId,
+        slot: SlotId,
+        region: Option<usize>,
+        is_lost: bool,
+        now: Instant,
+    ) {
+        let obligation = Obligation::Response { challenge };
+        if self.obligations.get_flags(obligation).is_empty() {
+            let is_silent = is_lost || self.context.scenario.is_extent_withheld(challenge);
+            let flags = self.decide_response(challenge, slot, is_silent);
+            self.start_submission(obligation, 1, flags, region, now);
         }
     }
 
@@ -252,11 +270,11 @@ impl Recorder {
         self.measurements.challenge.record_latency(latency);
     }
 
-    fn decide_response(&mut self, challenge: ChallengeId, slot: SlotId, is_lost: bool) -> Flags {
+    fn decide_response(&mut self, challenge: ChallengeId, slot: SlotId, is_silent: bool) -> Flags {
         let LoadContext { scenario, monitor, .. } = &*self.context;
         let flags = if monitor.faults.is_offline(scenario.market.get_provider(slot)) {
             Flags::OFFLINE
-        } else if is_lost || scenario.is_challenge_ignored(challenge) {
+        } else if is_silent {
             Flags::SILENT
         } else {
             return Flags::ON_TIME;

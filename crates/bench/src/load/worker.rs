@@ -52,8 +52,8 @@ pub(super) struct Worker {
     pub earlier_sends: Mutex<(u64, u64)>,
     /// Absent if the SDK chooses.
     validator_sampler: Option<IndexSampler>,
-    /// The openings of slots with a partial loss, and when they were learned. Whether they are
-    /// answered depends on their seed, which comes with the request for evidence.
+    /// The openings that may be extents or sample a lost part, and when they were learned. Whether they are
+    /// answered depends on their statement, which comes with the request for evidence.
     undecided_openings: Mutex<HashMap<ChallengeId, (Opening, Instant)>>,
     choice_source: RandomSource,
     /// The last period that each session has learned.
@@ -200,6 +200,9 @@ impl Worker {
         }
         tokio::spawn(self.clone().record_status_waits(sessions));
         self.tasks.spawn(self.clone().offer_challenges());
+        if self.scenario().workload.has_extents() {
+            self.tasks.spawn(self.clone().offer_extent_challenges());
+        }
         for fault_index in 0..self.scenario().workload.faults.len() {
             self.tasks.spawn(self.clone().offer_burst(fault_index));
             if self.shard.is_primary(self.scenario()) {
@@ -240,9 +243,13 @@ impl EvidenceSource for SessionHandler {
         };
         let mut recorder = self.0.recorder.lock();
         if let Some((opening, learned_at)) = self.0.undecided_openings.lock().remove(&challenge) {
-            let (region, is_lost) =
-                (self.0.get_region(provider), self.0.scenario().samples_lost_part(statement));
-            recorder.record_notification(opening, slot, region, is_lost, learned_at);
+            let (region, scenario) = (self.0.get_region(provider), self.0.scenario());
+            let is_lost = scenario.has_partial_loss(slot) && scenario.samples_lost_part(statement);
+            match statement.extent_index {
+                Some(_) => recorder
+                    .record_extent_notification(challenge, slot, region, is_lost, learned_at),
+                None => recorder.record_notification(opening, slot, region, is_lost, learned_at),
+            }
         }
         if !recorder.is_answered(challenge) {
             return Err(EvidenceError::Declined);
@@ -285,7 +292,8 @@ impl SessionObserver for SessionHandler {
                 self.0.session_periods.lock()[self.0.get_local_index(provider)] = Some(period);
             }
             SessionEvent::ChallengeLearned { slot, opening, .. }
-                if self.0.scenario().has_partial_loss(slot) =>
+                if self.0.scenario().has_partial_loss(slot)
+                    || self.0.scenario().workload.has_extents() =>
             {
                 self.0
                     .undecided_openings

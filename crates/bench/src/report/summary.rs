@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{LatencySummary, Report};
+use super::{ExtentCounts, LatencySummary, Report};
 use crate::latency::INFINITE_MS;
 
 const MAX_GENERATOR_LAG_MS: f64 = 100.0;
@@ -73,6 +73,13 @@ impl Display for Report {
         ];
         for (label, text) in rows {
             writeln!(formatter, "{label:13} {text}")?;
+        }
+        if let ExtentCounts { offered: offered @ 1.., filed, retrieved, missed } = load.extents {
+            writeln!(
+                formatter,
+                "extents       {offered} offered, {filed} filed, {missed} missed, {retrieved} retrieved in {}",
+                load.extent_latency_ms
+            )?;
         }
         if !load.receipt_p99_by_client_region_ms.is_empty() {
             let p99s = &load.receipt_p99_by_client_region_ms;

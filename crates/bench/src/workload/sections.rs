@@ -42,6 +42,7 @@ pub(crate) struct ProtocolSection {
     pub(super) gc_depth: Option<u64>,
     pub(super) max_pause_rounds: Option<u64>,
     pub(super) heartbeat_sample_size: Option<u32>,
+    pub(super) provider_extent_limit: Option<u32>,
     pub(super) upgrade_period: Option<Period>,
 }
 
@@ -68,6 +69,7 @@ pub(crate) struct LoadSection {
     pub deadline_margin_rounds: i32,
     pub proofs_per_submission: usize,
     pub challenges_per_second: f64,
+    pub extent_challenges_per_second: f64,
     pub challenge_distribution: Distribution,
     pub validator_distribution: ValidatorChoice,
     pub duplicate_fraction: f64,
@@ -82,6 +84,7 @@ pub(crate) struct CheaterSection {
     pub silent_slot_fraction: f64,
     pub forged_proof_fraction: f64,
     pub unanswered_challenge_fraction: f64,
+    pub withheld_extent_fraction: f64,
     pub partial_loss_slot_fraction: f64,
     pub lost_fraction: f64,
 }
@@ -119,6 +122,7 @@ impl Default for ProtocolSection {
             gc_depth: None,
             max_pause_rounds: None,
             heartbeat_sample_size: None,
+            provider_extent_limit: None,
             upgrade_period: None,
         }
     }
@@ -149,6 +153,7 @@ impl Default for LoadSection {
             deadline_margin_rounds: 20,
             proofs_per_submission: 1,
             challenges_per_second: 100.0,
+            extent_challenges_per_second: 0.0,
             challenge_distribution: Distribution { exponent: 1.0 },
             validator_distribution: ValidatorChoice::Drawn(Distribution::UNIFORM),
             duplicate_fraction: 0.0,
@@ -165,6 +170,7 @@ impl Default for CheaterSection {
             silent_slot_fraction: 0.001,
             forged_proof_fraction: 0.0,
             unanswered_challenge_fraction: 0.001,
+            withheld_extent_fraction: 0.0,
             partial_loss_slot_fraction: 0.0,
             lost_fraction: 0.5,
         }

@@ -4,6 +4,7 @@ mod challenges;
 mod committee;
 mod customer;
 mod deployment;
+mod extents;
 mod founding;
 mod harness;
 mod history_archive;

@@ -6,6 +6,7 @@ mod bounded_work;
 mod chain_model;
 mod confirmation;
 mod copies;
+mod extents;
 mod heartbeats;
 mod hidden_checkpoints;
 mod openings;

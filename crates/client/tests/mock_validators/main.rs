@@ -5,6 +5,7 @@ mod bounded_answers;
 mod connections;
 mod corruption;
 mod customer;
+mod extents;
 mod heartbeats;
 mod keys;
 mod network;

@@ -34,13 +34,17 @@ fn list_keys(validators: &[u16]) -> Vec<SigningKey> {
 impl Harness {
     /// Starts four equal validators, whose periods have 100 rounds.
     fn start_proposal_test(registry: Registry) -> Self {
+        Self::start_proposal_test_with(build_parameters(), registry)
+    }
+
+    fn start_proposal_test_with(parameters: Parameters, registry: Registry) -> Self {
         let parameters = Parameters {
             period_rounds: 100,
             response_window_rounds: 50,
             exit_notice_periods: Some(1),
             unbonding_periods: Some(2),
             heartbeat_sample_size: Some(0),
-            ..build_parameters()
+            ..parameters
         };
         let genesis = SEED.build_genesis(parameters, &[Stake(1); 4], &registry);
         let mut harness = Self::from_genesis(Chain::new(genesis).unwrap().into(), registry.into());
@@ -284,4 +288,43 @@ fn open_challenge_gets_a_whole_window_from_the_next_committee() {
     harness.start_next_epoch();
     harness.commit_reports(close_round + 1, 4, &[]);
     assert!(get_deadline(&harness).is_some_and(|round| round > close_round + 50));
+}
+
+#[test]
+fn proposal_enables_extents_after_the_notice_and_no_earlier_rejection_contradicts_it() {
+    let parameters = Parameters { provider_extent_limit: Some(0), ..build_parameters() };
+    let mut harness = Harness::start_proposal_test_with(
+        parameters.with_scheme(ProofScheme::Compact),
+        build_registry(),
+    );
+    let (customer, slot) = (CustomerId(0), SlotId(0));
+    let operations = harness.build_operations(&[
+        MarketOperation::SetSlotCustomer { customer: Some(customer), slots: vec![slot] },
+        MarketOperation::SetQuota { customer, challenge_quota: 1, extent_quota: 1 },
+    ]);
+    harness.commit_bodies(Round(12), &operations);
+    let committee_digest = harness.get_committee_digest();
+    for (limit, expected) in
+        [(4097, ItemCheck::from_rejection(Rejection::InvalidProposal)), (5, APPLIED)]
+    {
+        let proposal = ParameterProposal {
+            committee_digest,
+            provider_extent_limit: Some(limit),
+            ..Default::default()
+        };
+        let action = AuthorityAction::ProposeParameters(proposal);
+        assert_eq!(harness.commit_authority(action, &list_keys(&[1, 2, 3])), expected);
+    }
+    let build_body = |harness: &Harness| {
+        let expiry_round = harness.get_status().commit_round + 20;
+        SubmissionBody::ExtentChallenge { customer, slot, extent_index: 0, nonce: 0, expiry_round }
+    };
+    for _ in 0..2 {
+        assert_eq!(harness.close_with_reports(4, &[]), None);
+        harness.assert_rejected(&build_body(&harness), Rejection::ExtentsDisabled);
+    }
+    assert!(harness.close_with_reports(4, &[]).is_some());
+    harness.assert_rejected(&build_body(&harness), Rejection::NotReady);
+    harness.start_next_epoch();
+    assert!(harness.check_item(&build_body(&harness)).is_admissible());
 }

@@ -139,6 +139,25 @@ fn corrupted_formats_of_version_5_never_verify() {
 }
 
 #[test]
+fn corrupted_formats_of_extents_never_verify() {
+    let indexed = crate::compact::IndexedFile::new(build_file(65_536 + 40));
+    let (content, extent_index) = (indexed.build_keyed_statement().content, 1);
+    let proof = indexed.open_extent(content, extent_index).unwrap();
+    let (terms @ OpenChallenge { challenge, slot, .. }, _) = build_shared_challenge();
+    let extent = PublishedExtent { challenge, slot, content, extent_index, proof: proof.clone() };
+    check_decoders(extent, |changed| {
+        // A size that differs only within the last leaf gives the same tree, so it comes from the slot.
+        let is_valid = changed.proof.verify(changed.content, changed.extent_index).is_some();
+        assert!(
+            !is_valid || (changed.proof, changed.extent_index) == (proof.clone(), extent_index)
+        );
+    });
+    check_decoders(OpenChallenge { extent_index: Some(extent_index), ..terms }, drop);
+    let extents = vec![ChallengedExtent { challenge, slot, extent_index }];
+    check_decoders(DetailChunk::ChallengedExtents { slots_digest: Digest([1; 32]), extents }, drop);
+}
+
+#[test]
 fn corrupted_query_responses_and_events_decode_canonically_or_not_at_all() {
     /// Zeros encode a value of each of these types.
     fn build_zero_value<T: BorshDeserialize>() -> T {

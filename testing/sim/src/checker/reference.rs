@@ -5,6 +5,7 @@ mod challenges;
 mod committees;
 mod details;
 mod events;
+mod extents;
 mod lifecycle;
 mod market;
 mod offers;
@@ -55,6 +56,8 @@ pub struct ReferenceLedger {
     market: offers::Market,
     pub lifecycle: Lifecycle,
     challenges: Vec<Challenge>,
+    extent_quotas: BTreeMap<CustomerId, u32>,
+    next_extent_quotas: BTreeMap<CustomerId, u32>,
     pub filed_nonces: BTreeSet<(CustomerId, u64)>,
     /// The customer of each ordered challenge that the limit under overload rejected.
     pub limited_customers: Vec<CustomerId>,
@@ -111,6 +114,8 @@ impl ReferenceLedger {
             customer_keys: registry.customers.iter().map(|record| record.public_key).collect(),
             slots: slots.collect(),
             challenges: Vec::new(),
+            extent_quotas: BTreeMap::new(),
+            next_extent_quotas: BTreeMap::new(),
             filed_nonces: BTreeSet::new(),
             limited_customers: Vec::new(),
             filed_other_count: 0,

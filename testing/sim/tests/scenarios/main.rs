@@ -6,6 +6,7 @@ mod catch_up;
 mod certificates;
 mod committees;
 mod epochs;
+mod extents;
 mod latency;
 mod lifecycle;
 mod manifests;

@@ -23,6 +23,8 @@ fn random_schedules_keep_every_promise() {
         SaturatedCommits,
         Slashes,
         Refunds,
+        ClosedExtents,
+        MissedExtents,
         Rotations,
         MarketRotations,
         EndedNotices,

@@ -9,8 +9,9 @@ use crate::violation::Checked;
 #[derive(Clone)]
 pub struct Challenge {
     pub miss: MissedChallenge,
-    customer: CustomerId,
-    commit_round: Round,
+    pub customer: CustomerId,
+    pub extent_index: Option<u64>,
+    pub commit_round: Round,
     commit_time_ms: u64,
     interval_end: Round,
     /// The number of reveals after the commit that ended the interval.
@@ -41,13 +42,8 @@ impl Challenge {
 }
 
 impl ReferenceLedger {
-    pub(super) fn file_challenge(
-        &mut self,
-        customer: CustomerId,
-        slot: SlotId,
-        nonce: u64,
-        expiry_round: Round,
-    ) {
+    pub(super) fn file_challenge(&mut self, request: ChallengeRequest) {
+        let ChallengeRequest { customer, slot, nonce, expiry_round, extent_index } = request;
         let (.., leader_round) = self.last_commit;
         let max_expiry_round = leader_round + self.epoch.parameters().challenge_lifetime_rounds;
         let Some(provider) = self.slots.get(slot.to_usize()).and_then(|slot| slot.owner) else {
@@ -58,7 +54,8 @@ impl ReferenceLedger {
         let is_end = |round: &Round| round % length == u64::from(slot.0) % length;
         let interval_end =
             Round::iter(leader_round + 1..).find(is_end).expect("the range is unbounded");
-        let mut earlier = self.challenges[self.closed_challenge_count..].iter();
+        let earlier = self.challenges[self.closed_challenge_count..].iter();
+        let mut earlier = earlier.filter(|other| other.extent_index.or(extent_index).is_none());
         let latest =
             earlier.rfind(|other| (other.miss.slot, other.miss.period) == (slot, self.period));
         let joined = latest.filter(|other| {
@@ -69,7 +66,10 @@ impl ReferenceLedger {
             || self.lifecycle.is_in_maintenance(provider, leader_round)
             || !(leader_round..=max_expiry_round).contains(&expiry_round)
             || !self.has_challenge_capacity(customer)
-            || (joined.is_none() && !self.has_provider_capacity(customer, provider))
+            || match extent_index {
+                Some(_) => !self.allows_extent(request, provider),
+                None => joined.is_none() && !self.has_provider_capacity(customer, provider),
+            }
             || self.filed_nonces.contains(&(customer, nonce))
         {
             return;
@@ -89,6 +89,7 @@ impl ReferenceLedger {
         self.challenges.push(Challenge {
             miss,
             customer,
+            extent_index,
             commit_round: leader_round,
             commit_time_ms: self.seeds.commit_state.time_ms(),
             interval_end: joined.map_or(interval_end, |other| other.interval_end),
@@ -150,9 +151,10 @@ impl ReferenceLedger {
         let delay_reveals = self.epoch.config().seed_delay_reveals;
         let unclosed = &mut self.challenges[self.closed_challenge_count..];
         for challenge in unclosed.iter_mut() {
-            if challenge.interval_end <= leader_round
-                && reveal_count
-                    >= *challenge.reveal_count.get_or_insert(reveal_count) + delay_reveals
+            if challenge.extent_index.is_some()
+                || challenge.interval_end <= leader_round
+                    && reveal_count
+                        >= *challenge.reveal_count.get_or_insert(reveal_count) + delay_reveals
             {
                 challenge.seed.get_or_insert_with(|| self.seeds.derive_seed("opening"));
             }
@@ -173,13 +175,14 @@ impl ReferenceLedger {
 
     /// Returns the statement of `challenge`, if it is seeded and not closed.
     pub(super) fn find_open_statement(&self, challenge: ChallengeId) -> Option<Statement> {
-        let &Challenge { miss, seed, .. } = self.challenges.get(challenge.to_usize())?;
+        let &Challenge { miss, seed, extent_index, .. } =
+            self.challenges.get(challenge.to_usize())?;
         let seed = seed.filter(|_| challenge.to_usize() >= self.closed_challenge_count)?;
         let (obligation, content) =
             (Obligation::Response { challenge }, self.slots[miss.slot.to_usize()].content);
         let statement =
             Statement::new(obligation, seed, content, self.epoch.parameters().proof_scheme);
-        Some(Statement { shared_slot: Some(miss.slot), ..statement })
+        Some(Statement { shared_slot: Some(miss.slot), extent_index, ..statement })
     }
 
     pub(super) fn apply_response(

@@ -25,6 +25,8 @@ impl ReferenceLedger {
             &unowed_slots,
             challenges.map(|challenge| challenge.miss.slot).collect(),
         );
+        let closed = self.closed_challenge_count..checkpoint.closed_challenge_end.to_usize();
+        self.add_extents(&mut expected, self.challenges.get(closed).unwrap_or_default());
         let slots = Vec::from_iter((0..).map(SlotId).zip(&self.slots));
         let groups = slots.chunks(VERDICT_CHUNK_SPAN as usize);
         for (chunk, slots) in expected.chunks.iter_mut().zip(groups) {

@@ -38,8 +38,10 @@ impl ReferenceLedger {
                 EventBody::SlotChanged(change) => {
                     let previous = log.owners.remove(&change.slot);
                     log.owners.extend(change.provider.map(|provider| (change.slot, provider)));
-                    let is_change =
-                        previous == change.previous_provider && previous != change.provider;
+                    let is_change = previous == change.previous_provider
+                        && (previous != change.provider
+                            || change.previous_customer != change.customer)
+                        && change.customer == self.slots[change.slot.to_usize()].customer;
                     ensure!(
                         Verdict,
                         is_change && event.period == self.period,

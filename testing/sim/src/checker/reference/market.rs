@@ -10,24 +10,49 @@ pub struct Slot {
     pub owner: Option<ProviderId>,
     /// The owner that a market operation has set for the next period.
     pub next_owner: Option<Option<ProviderId>>,
+    pub customer: Option<CustomerId>,
+    pub next_customer: Option<CustomerId>,
     pub is_proved: bool,
     pub consecutive_miss_count: u32,
 }
 
 impl Slot {
     pub fn new(content: SlotContent, owner: Option<ProviderId>) -> Self {
-        Self { content, owner, next_owner: None, is_proved: false, consecutive_miss_count: 0 }
+        Self {
+            content,
+            owner,
+            next_owner: None,
+            customer: None,
+            next_customer: None,
+            is_proved: false,
+            consecutive_miss_count: 0,
+        }
+    }
+
+    /// Returns the slot as it starts with another owner.
+    pub fn transfer(&self, owner: Option<ProviderId>) -> Self {
+        Self {
+            customer: self.customer,
+            next_customer: self.next_customer,
+            ..Self::new(self.content, owner)
+        }
     }
 
     pub fn get_state(&self) -> SlotState {
         let SlotContent { commitment, size_bytes } = self.content;
-        SlotState { provider: self.owner, customer: None, commitment, size_bytes }
+        SlotState { provider: self.owner, customer: self.customer, commitment, size_bytes }
     }
 }
 
 impl ReferenceLedger {
     /// Judges the `operation` that has the next sequence number.
     pub(super) fn judge_operation(&mut self, operation: MarketOperation) {
+        // A restart can have abandoned the slot.
+        if let MarketOperation::SetSlotCustomer { slots, .. } = &operation
+            && slots.iter().any(|slot| slot.0 >= self.count_slots())
+        {
+            return;
+        }
         // The other operations that simulated clients get rejected exceed a limit or name a version.
         let uses_sequence_if_rejected = operation != MarketOperation::CancelUpgrade;
         let is_applied = self.apply_operation(operation.clone());
@@ -71,10 +96,14 @@ impl ReferenceLedger {
                 let request = ScheduledUpgrade { protocol_version, first_period };
                 return self.apply_schedule(Some(request));
             }
+            MarketOperation::SetSlotCustomer { customer, slots } => {
+                slots.iter().for_each(|slot| self.slots[slot.to_usize()].next_customer = customer)
+            }
+            MarketOperation::SetQuota { customer, extent_quota, .. } => {
+                self.next_extent_quotas.insert(customer, extent_quota);
+            }
             MarketOperation::AdoptCompactScheme(_)
             | MarketOperation::Deposit { .. }
-            | MarketOperation::SetSlotCustomer { .. }
-            | MarketOperation::SetQuota { .. }
             | MarketOperation::EndGrace => {
                 unreachable!("no simulated client sends it")
             }

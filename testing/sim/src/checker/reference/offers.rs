@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::*;
 
-use super::{ReferenceLedger, Slot};
+use super::ReferenceLedger;
 use crate::violation::Checked;
 
 #[derive(Clone, Default)]
@@ -233,7 +233,7 @@ impl ReferenceLedger {
                 && let Some(slot) = slots.pop()
             {
                 let state = &mut self.slots[slot.to_usize()];
-                *state = Slot::new(state.content, None);
+                *state = state.transfer(None);
                 released.insert(slot, provider);
             }
         }

@@ -85,7 +85,7 @@ impl ReferenceLedger {
         for slot in &mut self.slots {
             let owner = slot.next_owner.take().unwrap_or(slot.owner.filter(|_| !is_evicted(slot)));
             if owner != slot.owner {
-                *slot = Slot::new(slot.content, owner);
+                *slot = slot.transfer(owner);
             }
         }
         self.raise_withdrawn_totals();
@@ -101,6 +101,7 @@ impl ReferenceLedger {
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
         self.settle_exits();
+        self.apply_customer_schedule();
         self.overload.reset_period();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;
         self.postpone_unannounced_period();

@@ -155,7 +155,7 @@ impl ReferenceLedger {
                 }
                 SubmissionBody::Authority(_) => authority.push(submission),
                 SubmissionBody::Provider(ref signed) => others.push((signed.sequence, submission)),
-                SubmissionBody::Challenge { .. } | SubmissionBody::Challenges { .. } => {}
+                _ if body.get_customer().is_some() => {}
                 _ => others.push((u64::MAX, submission)),
             }
         }

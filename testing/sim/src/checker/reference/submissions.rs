@@ -108,14 +108,12 @@ impl ReferenceLedger {
             SubmissionBody::Response { challenge, evidence, .. } => {
                 self.apply_response(challenge, evidence, is_delayed)
             }
-            SubmissionBody::Challenge { customer, slot, nonce, expiry_round } => {
-                self.file_challenge(customer, slot, nonce, expiry_round)
-            }
-            SubmissionBody::Challenges { customer, slots, first_nonce, expiry_round } => {
-                for (slot, index) in slots.into_iter().zip(0..) {
-                    let nonce = first_nonce.wrapping_add(index);
-                    self.file_challenge(customer, slot, nonce, expiry_round);
-                }
+            SubmissionBody::Challenge { .. }
+            | SubmissionBody::Challenges { .. }
+            | SubmissionBody::ExtentChallenge { .. } => {
+                let requests =
+                    (0..body.count_items()).filter_map(|index| body.get_challenge(index));
+                requests.for_each(|request| self.file_challenge(request));
             }
             SubmissionBody::Market { sequence, operation } if sequence == self.market_sequence => {
                 self.judge_operation(operation);
