@@ -173,9 +173,12 @@ impl View {
 
     /// Returns whether `floor` is above the earlier announcements of `validator`.
     pub fn record_floor(&mut self, validator: ValidatorIndex, floor: Round) -> bool {
+        let previous_floor = self.get_shared_floor();
         let is_new =
             self.shared_floor.record_announcement(self.epoch.committee(), validator, floor);
-        self.evict_old_rounds();
+        if self.get_shared_floor() > previous_floor {
+            self.evict_old_rounds();
+        }
         is_new
     }
 

@@ -119,11 +119,13 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
-    /// Only a broadcast block waits for [`Self::advance`]. The other messages are settled at once:
+    /// Only the broadcast blocks and floors wait for [`Self::advance`]. The other messages are settled at once:
     /// an answer is charged before the next request, and accepted blocks are refunded.
     fn route_consensus_message(&mut self, now: Duration, from: ValidatorIndex, message: Message) {
         let fetched_count = match &message {
-            Message::Block(_) => return self.follower.handle_consensus_message(now, from, message),
+            Message::Block(_) | Message::Floor(_) => {
+                return self.follower.handle_consensus_message(now, from, message);
+            }
             Message::FetchResponse(envelopes) => envelopes.len(),
             _ => 0,
         };

@@ -22,6 +22,8 @@ const SATURATION_ROUNDS: u64 = 8;
 /// The round and the author of a block.
 type Position = (Round, ValidatorIndex);
 
+const NO_POSITION: Position = (Round::MAX, ValidatorIndex(0));
+
 /// The list of the first committed block at a position.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Entry {
@@ -92,7 +94,7 @@ fn merge_votes<'a>(
 /// A pure function of the commits of an epoch. Before protocol version 3 it orders nothing, and
 /// every round is settled.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(init = index_digests)]
+#[borsh(init = build_indexes)]
 pub struct PayloadOrder {
     version: FormatVersion,
     leader_round: Round,
@@ -104,6 +106,9 @@ pub struct PayloadOrder {
     /// The inverse of `ordered_digests`.
     #[borsh(skip)]
     ordering_rounds: HashMap<Digest, Round>,
+    /// The first entry that has fragments. Most entries precede it, and are not scanned.
+    #[borsh(skip)]
+    first_unordered: Position,
 }
 
 impl PayloadOrder {
@@ -118,13 +123,20 @@ impl PayloadOrder {
             entries: BTreeMap::new(),
             ordered_digests: BTreeMap::new(),
             ordering_rounds: HashMap::new(),
+            first_unordered: NO_POSITION,
         }
     }
 
-    fn index_digests(&mut self) {
+    fn build_indexes(&mut self) {
+        self.skip_ordered_entries();
         for (&round, digests) in &self.ordered_digests {
             self.ordering_rounds.extend(digests.iter().map(|&digest| (digest, round)));
         }
+    }
+
+    fn skip_ordered_entries(&mut self) {
+        let first = self.iter_unordered().next().map(|(round, author, _)| (round, author));
+        self.first_unordered = first.unwrap_or(NO_POSITION);
     }
 
     /// The highest round that the committed blocks of a quorum have cleared.
@@ -139,7 +151,8 @@ impl PayloadOrder {
 
     /// Iterates, by round and author, over the committed lists that still need votes.
     pub fn iter_unordered(&self) -> impl Iterator<Item = (Round, ValidatorIndex, &[FragmentRef])> {
-        let unordered = self.entries.iter().filter(|(_, entry)| !entry.fragments.is_empty());
+        let entries = self.entries.range(self.first_unordered..);
+        let unordered = entries.filter(|(_, entry)| !entry.fragments.is_empty());
         unordered.map(|(&(round, author), entry)| (round, author, &entry.fragments[..]))
     }
 
@@ -158,6 +171,7 @@ impl PayloadOrder {
         self.leader_round = commit.leader().round();
         let lists = self.order_entries(epoch.committee());
         self.remove_expired(epoch.config());
+        self.skip_ordered_entries();
         self.update_settled_round(epoch.committee());
         let [saturated_stake, outage_stake] = [QueueDelay::SATURATED, OUTAGE_DELAY]
             .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
@@ -171,6 +185,9 @@ impl PayloadOrder {
         match self.entries.entry((block.round(), block.author())) {
             btree_map::Entry::Occupied(mut entry) => entry.get_mut().is_conflicting = true,
             btree_map::Entry::Vacant(entry) => {
+                if !fragments.is_empty() {
+                    self.first_unordered = self.first_unordered.min(*entry.key());
+                }
                 let voters = Bitmap::new(epoch.committee().size());
                 entry.insert(Entry {
                     fragments,
@@ -205,7 +222,7 @@ impl PayloadOrder {
         // Most entries are ordered or empty. A table of the others makes a vote one array access.
         let mut rows: BTreeMap<Round, Vec<Option<&mut Entry>>> = BTreeMap::new();
         let build_row = || epoch.committee().iter_validators().map(|_| None).collect();
-        for (&(round, author), entry) in &mut self.entries {
+        for (&(round, author), entry) in self.entries.range_mut(self.first_unordered..) {
             if !entry.fragments.is_empty() {
                 rows.entry(round).or_insert_with(build_row)[author.to_usize()] = Some(entry);
             }
@@ -240,7 +257,7 @@ impl PayloadOrder {
 
     fn order_entries(&mut self, committee: &Committee) -> Vec<OrderedList> {
         let mut lists = Vec::new();
-        for entry in self.entries.values_mut() {
+        for (_, entry) in self.entries.range_mut(self.first_unordered..) {
             if entry.fragments.is_empty() || !committee.is_quorum(entry.voter_stake) {
                 continue;
             }
@@ -262,7 +279,11 @@ impl PayloadOrder {
     /// for as long. So no list that contains a forgotten digest can reach a quorum.
     fn remove_expired(&mut self, config: &ProtocolConfig) {
         let first_round = self.leader_round.saturating_sub(config.payload_lifetime_rounds);
-        self.entries = self.entries.split_off(&(first_round, ValidatorIndex(0)));
+        while let Some(entry) = self.entries.first_entry()
+            && entry.key().0 < first_round
+        {
+            entry.remove();
+        }
         while let Some(digests) = self.ordered_digests.first_entry()
             && *digests.key() + config.get_fragment_expiry_rounds() < self.leader_round
         {
