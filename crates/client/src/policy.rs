@@ -14,6 +14,7 @@ mod openings;
 mod route;
 mod sender;
 mod session;
+mod slow_validators;
 mod status_poller;
 #[cfg(test)]
 mod tests;

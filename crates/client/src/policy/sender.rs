@@ -308,6 +308,11 @@ impl Sender {
             view.record_latency(now, latency, answer.certified.is_some());
             let link_latency = latency.saturating_sub(answer.get_evidence_delay().to_duration());
             self.uplink.record_receipt(now, attempt, link_latency);
+            if answer.certified.is_some() {
+                let latency = link_latency
+                    .saturating_sub(copies::get_bounded_ping(context, attempt.validator));
+                view.slow_validators.record_receipt(now, attempt.validator, latency);
+            }
         }
         window.flight_bytes -= byte_count;
         if !is_refused(Rejection::NotReady) {

@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 
 use super::chain_clock::{ChainClock, CheckpointPosition};
 use super::route::NEARBY_MARGIN;
+use super::slow_validators::SlowValidators;
 use super::{Attempt, Backoff, DownloadRates, Timing};
 
 /// The validators in a sample, per account of the client. All of them are faulty with a probability
@@ -88,6 +89,8 @@ pub struct NetworkView {
     backlog_times: Arc<[[AtomicU64; 2]; MAX_VALIDATORS]>,
     /// Shared with the clones.
     pub download_rates: Arc<DownloadRates>,
+    /// Shared with the clones.
+    pub(super) slow_validators: Arc<SlowValidators>,
     /// By identifier.
     is_failing: Arc<Vec<bool>>,
     stake_orders: Arc<[Vec<ValidatorId>]>,
@@ -118,6 +121,7 @@ impl NetworkView {
             input_time: Arc::new(u64::MAX.into()),
             backlog_times: Arc::new(std::array::from_fn(|_| [u64::MAX; 2].map(AtomicU64::new))),
             download_rates: Arc::default(),
+            slow_validators: Arc::default(),
             is_failing: Arc::default(),
         }
     }

@@ -223,6 +223,6 @@ impl Sender {
 }
 
 /// A faulty validator chooses its ping.
-fn get_bounded_ping(context: Context, validator: ValidatorId) -> Duration {
+pub(super) fn get_bounded_ping(context: Context, validator: ValidatorId) -> Duration {
     context.view.get_ping(validator).unwrap_or_default().min(MIN_TIMEOUT)
 }

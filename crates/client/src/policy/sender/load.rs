@@ -177,7 +177,7 @@ impl LoadView {
     /// another one may not know them yet.
     pub fn choose_validator(
         &mut self,
-        context @ Context { view, .. }: Context,
+        context @ Context { now, view }: Context,
         route: &Route,
         (byte_count, flight_bytes): (usize, usize),
         is_response: bool,
@@ -185,6 +185,7 @@ impl LoadView {
         let has_room = |validator| self.has_room(view, validator, byte_count);
         let is_eligible = |validator, bound| {
             route.is_usable(view, validator)
+                && (bound > AVOIDED_DELAY || !view.slow_validators.contains(now, validator))
                 && self.is_below(context, validator, bound)
                 && has_room(validator)
         };

@@ -23,6 +23,21 @@ fn silent_validator_costs_one_timeout_and_one_copy_however_slow_the_network_is()
     }
 }
 
+/// It answers pings and reports no queue, and another session has had its slow receipts.
+#[test]
+fn first_send_avoids_a_validator_whose_receipts_are_slow() {
+    let mut script = Script::new(0, 2);
+    let attempt = script.request_proofs(0..1).remove(0);
+    script.certify_attempt(&attempt, 0);
+    for validator in NEARBY.repeat(60) {
+        script.advance_time(Duration::from_millis(5));
+        let latency = Duration::from_millis(if validator == attempt.validator { 400 } else { 200 });
+        script.view.slow_validators.record_receipt(script.now, validator, latency);
+    }
+    let validator = script.request_proofs(1..2)[0].validator;
+    assert!(validator != attempt.validator && NEARBY.contains(&validator), "{validator}");
+}
+
 #[test]
 fn silent_region_costs_no_second_timeout() {
     let mut script = Script::new(0, 1);
