@@ -47,7 +47,7 @@ one hash.
 
 ## Results
 
-The figures and their command are in [docs/guides/providers.md](../docs/guides/providers.md#capacity). Not tried: `io_uring`, a real hung NFS
+The figures and their command are in [docs/guides/providers.md](../docs/reference/provider.md#capacity). Not tried: `io_uring`, a real hung NFS
 mount, and rotating disks. The faults were injected with `LD_PRELOAD`, on one device.
 
 Isolation has a price for small files. Without a state directory, `provider index` of 60,000 files of 32 KiB takes 2.2 s instead of

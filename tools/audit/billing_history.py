@@ -107,7 +107,7 @@ def verify_history(record: BillingRecord, chain: Chain) -> History:
 def compute_statement(
     history: History, role: str, periods: range
 ) -> dict[int | None, Counter[str]]:
-    """Returns the columns of docs/guides/market.md that are not 0, by provider or by customer."""
+    """Returns the columns of docs/reference/market.md that are not 0, by provider or by customer."""
     totals: dict[int | None, Counter[str]] = defaultdict(Counter)
     for period in periods:
         for _, verdict, state in history.slot_results[period]:
