@@ -214,6 +214,26 @@ class Chain:
             expiry_round=expiry_round,
         )
 
+    def sign_extent_challenge(
+        self,
+        key: SigningKey,
+        customer: int,
+        slot: int,
+        extent_index: int,
+        nonce: int,
+        expiry_round: int,
+    ) -> Submission:
+        return self._sign_body(
+            key,
+            pack("<BIIQQQ", 8, customer, slot, extent_index, nonce, expiry_round),
+            "extent_challenge",
+            customer=customer,
+            slot=slot,
+            extent_index=extent_index,
+            nonce=nonce,
+            expiry_round=expiry_round,
+        )
+
     def sign_response(
         self, key: SigningKey, provider: int, challenge: int, evidence: Evidence
     ) -> Submission:
@@ -222,7 +242,7 @@ class Chain:
             key,
             message,
             "response",
-            is_ordered_unsigned=evidence.scheme == "compact",
+            is_ordered_unsigned=evidence.scheme != "token",
             provider=provider,
             challenge=challenge,
             evidence=evidence.build_json(),

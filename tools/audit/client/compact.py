@@ -10,6 +10,8 @@ CONTEXT = "proofledger/v3/compact-tree/"
 LEAF_SIZE = 32
 NODE_SIZE = 16
 ABSENT_NODE = bytes(NODE_SIZE)
+EXTENT_LEVEL = 11
+EXTENT_SIZE = LEAF_SIZE << EXTENT_LEVEL
 
 
 class CompactTree:
@@ -53,4 +55,11 @@ class CompactTree:
             parts += (
                 nodes[(index >> level) ^ 1] for level, nodes in enumerate(self._levels)
             )
+        return b"".join(parts)
+
+    def open_extent(self, extent_index: int) -> bytes:
+        """Returns the proof of an extent, up to its root link."""
+        parts = self._leaves[extent_index << EXTENT_LEVEL :][: 1 << EXTENT_LEVEL]
+        for height, nodes in enumerate(self._levels[EXTENT_LEVEL:]):
+            parts.append(nodes[(extent_index >> height) ^ 1])
         return b"".join(parts)

@@ -30,15 +30,25 @@ def compute_commitment(salt: bytes, tuple_index: int, opening: bytes) -> bytes:
     return salt + node
 
 
+def compute_layout(size_bytes: int) -> tuple[int, int]:
+    """Returns `row_symbols` and `band_count`."""
+    symbol_count = -(-size_bytes // SYMBOL_SIZE)
+    row_symbols = 1 << (-(-symbol_count // 2560) - 1).bit_length()
+    return row_symbols, -(-symbol_count // (WIDTH * row_symbols))
+
+
+def count_tuples(size_bytes: int) -> int:
+    row_symbols, band_count = compute_layout(size_bytes)
+    return LAYER_COUNT * band_count * row_symbols
+
+
 class FileTuples:
     def __init__(self, file: bytes) -> None:
         self._file = file
         self._mask_key = blake3(file, derive_key_context=CONTEXT + "mask").digest()
-        symbol_count = -(-len(file) // SYMBOL_SIZE)
-        self._row_symbols = 1 << (-(-symbol_count // 2560) - 1).bit_length()
-        self._band_count = -(-symbol_count // (WIDTH * self._row_symbols))
+        self._row_symbols, self._band_count = compute_layout(len(file))
         self.page_symbols = min(self._row_symbols, 2048)
-        self.tuple_count = LAYER_COUNT * self._band_count * self._row_symbols
+        self.tuple_count = count_tuples(len(file))
         self._row_orders = [
             self._shuffle_indexes(0, layer, WIDTH * self._band_count)
             for layer in range(LAYER_COUNT)

@@ -17,6 +17,7 @@ from ..client import formats
 from ..client.chain import Chain, Submission, VerificationError, verify_opening
 from ..client.compact import CompactTree
 from ..client.events import REJECTION_CODES, Event
+from ..client.extents import verify_extent
 from ..client.openings import OpeningEvent
 from ..client.operations import (
     AdoptCompactScheme,
@@ -111,6 +112,7 @@ def test_verdict_details_cannot_be_changed_or_omitted(vector):
         (VECTORS["shared_opening"]["missed_challenge"], formats.MissedChallenge),
         (VERSION_3["open_challenge"], formats.OpenChallenge),
         (COMPACT["genesis"], formats.Genesis),
+        (VECTORS["extent_challenge"]["terms"], formats.OpenChallenge),
     ],
 )
 def test_binary_encoding(vector, vector_type):
@@ -213,6 +215,37 @@ def test_tuple_commitment_and_response():
     openings = tree.open_samples(bytes.fromhex(case["token"]), 1)
     expected = openings + public_key + tuple_root
     assert case["evidence"]["json"]["compact"] == expected.hex()
+
+
+@pytest.mark.parametrize("vector", VECTORS["extents"])
+def test_extent_proof(vector):
+    content = msgspec.convert(vector["content"], formats.SlotContent)
+    file, index = build_vector_file(vector), vector["extent_index"]
+    tree, proof = CompactTree(file), bytes.fromhex(vector["proof"])
+    link = b"" if tree.content == content else derive_public_key(file)
+    assert tree.open_extent(index) + link == proof
+    assert len(verify_extent(content, index, proof)) == len(file) % 65536
+    variants = [proof[1:], proof + bytes(16), proof + bytes(32)]
+    for offset in range(0, len(proof), 16):
+        variants.append(proof[:offset] + bytes(16) + proof[offset + 16 :])
+    for variant in set(variants) - {proof}:
+        with pytest.raises(VerificationError):
+            verify_extent(content, index, variant)
+
+
+def test_extent_challenge_and_its_response():
+    vectors, key = VECTORS["extent_challenge"], SigningKey(bytes(32))
+    evidence = formats.Evidence("extent", bytes.fromhex(VECTORS["extents"][0]["proof"]))
+    request = CHAIN.sign_extent_challenge(key, 1, 3, 0, 7, 300)
+    response = CHAIN.sign_response(key, 2, 1409, evidence)
+    for name, submission, suffix in [
+        ("request", request, "01" + request.signature),
+        ("response", response, "00"),
+    ]:
+        assert submission.body == vectors[name]["json"]
+        assert submission.ordered_encoding.hex() == vectors[name]["binary"] + suffix
+    details = msgspec.convert(vectors["details"]["json"], formats.DetailChunk)
+    assert details.encode_challenges().hex() == vectors["details"]["binary"]
 
 
 def test_version_3_submissions():
