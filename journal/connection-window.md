@@ -9,7 +9,7 @@ proofs on the connections. No validator could report that backlog, and it blocke
 | --- | --- | --- |
 | No scan of overdue batches for a report without a near deadline (161768f) | The scan had taken 60% of the client's CPU | Not measured |
 | At most 8 open load queries per validator (7a66bf5) | At 50 a second they had saturated the validators, and late answers closed connections | Not measured |
-| A [window for proofs](../docs/guides/sdk.md#windows) that all sessions share (c9b11e1) | Exact verdicts, below | The backlog moved into the client, where the sessions did not see it either. Validators looked idle, so after a partition sessions queued up to 12,600 copies a second |
+| A [window for proofs](../docs/design/client.md#windows) that all sessions share (c9b11e1) | Exact verdicts, below | The backlog moved into the client, where the sessions did not see it either. Validators looked idle, so after a partition sessions queued up to 12,600 copies a second |
 | The wait for that window counts as the validator's queue delay (2beb436) | At most 7,100 copies a second there, and [the proofs are answered 4 s sooner](partition-backlog.md#a-regression-and-three-fixes). 1.09 sends instead of 1.20 with limited links | A second lock of the queue per proof. No loss of goodput, below |
 
 We did not build the first three separately, and the failing run was not repeated.

@@ -38,7 +38,7 @@ Each machine has one vCPU without IFMA, and packets have 1,500 bytes. There is n
 | 52d8e0b (0.3.0) | 134 to 135 | 283 to 286 | 777 to 954 | 283 to 286 | 0.22 to 0.25 | 123 to 125 |
 | 216de4c | 133 to 138 | 283 to 288 | 776 to 978 | 4,159 to 4,219 | 0.20 to 0.37 | 129 to 134 |
 
-A response is now [confirmed](../docs/guides/sdk.md#confirmation) only under certified terms, where 0.3.0 trusted one validator's. 216de4c runs version 4 with [keyed commitments](../docs/reference/formats.md#keyed-commitments),
+A response is now [confirmed](../docs/reference/sdk.md#confirmation) only under certified terms, where 0.3.0 trusted one validator's. 216de4c runs version 4 with [keyed commitments](../docs/reference/formats.md#keyed-commitments),
 and sends its peers 5% more bytes. Its median CPU time is 17% higher, which three runs do not establish: it has both the lowest and the highest figure.
 
 ## A partition on slow links
