@@ -1,5 +1,5 @@
 //! The pending changes of the committee and of the parameters, and when they close the epoch.
-//! `docs/guides/committee.md` has the argument.
+//! `docs/design/epochs.md` has the argument.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

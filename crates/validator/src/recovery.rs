@@ -1,7 +1,7 @@
 //! Decides, at every start, from which round the validator may sign blocks.
 //!
 //! A disk cannot show that it is stale, so the validator asks its peers. No timeout ends the wait
-//! of a validator that knows its disk to be lost. `docs/guides/recovery.md` has the safety argument.
+//! of a validator that knows its disk to be lost. `docs/design/disk-loss.md` has the safety argument.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

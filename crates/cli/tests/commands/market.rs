@@ -169,7 +169,7 @@ fn validator_without_its_data_does_not_complete_a_quorum_for_a_deposit() {
     assert_eq!(network.directory.query_json(command)["first_sequence"], 0);
 }
 
-/// Follows "Moving to compact" in docs/guides/market.md, while both providers' daemons run.
+/// Follows "Moving to compact" in docs/reference/market.md, while both providers' daemons run.
 #[test]
 fn file_moves_to_a_compact_slot_without_a_slash() {
     let network =

@@ -1,4 +1,4 @@
-//! What a restart manifest means for a running node. `docs/guides/recovery.md` has the argument.
+//! What a restart manifest means for a running node. `docs/design/epochs.md` has the argument.
 //!
 //! A node that has applied the manifest holds its state, and only lacks the certificate. Any other
 //! node may hold commits that the manifest has abandoned, so it keeps only the handovers.

@@ -83,7 +83,7 @@ impl StoredNetwork {
         wait_until(|| directory.query_json("slot 10")["provider"] == 0);
     }
 
-    /// Replaces slot 1 with a `compact` slot of the same file, as docs/guides/market.md describes.
+    /// Replaces slot 1 with a `compact` slot of the same file, as docs/reference/market.md describes.
     fn move_slot_to_compact(&self) {
         let directory = &self.directory;
         wait_until(|| directory.run_command("status").contains("new slots are compact"));
