@@ -149,6 +149,15 @@ is slashed for up to 7.4 hours instead of 17 minutes. Today's market needs only 
 
 The product's code commits 1.5 GB in 32 s of CPU time and 23 passes, including today's tree, proves in 320 µs and verifies in 1.1 µs, on a busy machine.
 
+BLAKE3 has only 30% of that commit's profile. The symbols' shuffle has 17%, the copy of each page out of its band 14%, and the kernel's reads 18%.
+
+| Change, for 1.5 GB in the development profile on a busy machine | Its own effect | Kept |
+| --- | --- | --- |
+| Up to five threads hash bands, while the caller reads | Alternating runs took 38.9, 38.6 and 38.7 s on one core, where it starts no thread, and 34.0, 33.0 and 31.3 s on two shared ones. One run on all cores took 17.2 s. The CPU time rose by 3 to 10% | Yes |
+| Write each hash input in place | I blamed those inputs for `memmove`, whose share stayed at 13%. `hash_payloads` fell from 4.9 to 2.2% | Yes |
+
+The keyed commitment took 4.0 s there. Neither change helps a file that a hard disk must read 23 times.
+
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | How a verifier learns the kind | From the length of the evidence, as for keyed commitments. A test covers all sizes and sample counts | A new variant of evidence needs a second path through ordering, receipts and the SDK |

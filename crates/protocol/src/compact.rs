@@ -105,14 +105,28 @@ pub fn compute_salt(file_digest: Digest, size_bytes: u64) -> Salt {
 }
 
 /// Returns the input of the hash of node `index` at `level`. `payload` is a leaf, a tuple or two children.
+#[inline(always)]
 fn build_block<const N: usize>(salt: &Salt, level: u32, index: u64, payload: &[u8]) -> [u8; N] {
     let mut block = [0; N];
-    block[..16].copy_from_slice(salt);
-    write_position(&mut block, level, index).as_flattened_mut().copy_from_slice(payload);
+    write_block(&mut block, salt, level, index, payload);
     block
 }
 
+/// Is [`build_block`] in place. Inlining gives the copies a constant length.
+#[inline(always)]
+fn write_block<const N: usize>(
+    block: &mut [u8; N],
+    salt: &Salt,
+    level: u32,
+    index: u64,
+    payload: &[u8],
+) {
+    block[..16].copy_from_slice(salt);
+    write_position(block, level, index).as_flattened_mut().copy_from_slice(payload);
+}
+
 /// Sets the `level` and the `index` of a `block`, and returns its payload.
+#[inline(always)]
 fn write_position<const N: usize>(block: &mut [u8; N], level: u32, index: u64) -> &mut [Node] {
     block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
     block[24..32].copy_from_slice(&index.to_le_bytes());
@@ -231,7 +245,7 @@ impl FileKeys {
         for group in payloads.chunks(LANE_COUNT) {
             let indexes = first_index + nodes.len() as u64..;
             for ((block, payload), index) in blocks.iter_mut().zip(group).zip(indexes) {
-                *block = build_block(&self.salt, level, index, payload);
+                write_block(block, &self.salt, level, index, payload);
             }
             nodes.extend(hash_nodes(&blocks[..group.len()], &mut digests));
         }

@@ -3,10 +3,14 @@
 //! The tuple section of an index has the root of each group, and then the root of each band unless a
 //! band is one group. It takes 0.1% of a large file. An opening reads one page of each of 20 rows.
 
+use std::collections::VecDeque;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::sync::Arc;
+use std::thread::{self, ScopedJoinHandle};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::index::describe_changed_file;
 use super::{
     IndexHeader, LAYER_COUNT, NODE_BYTES, Node, NodeRange, ReadAt, TUPLE_LEVEL, TUPLE_WIDTH, Tuple,
     TupleLayout, TupleTree, compute_salt, tuple_layout::Band,
@@ -14,6 +18,12 @@ use super::{
 
 /// The passes over a file that [`add_tuple_tree`] makes.
 pub const TUPLE_PASS_COUNT: u64 = LAYER_COUNT + 1;
+
+/// With more, they would wait for the thread that reads.
+const MAX_HASH_THREADS: usize = 5;
+const MAX_BUFFER_BYTES: usize = 160 << 20;
+/// A smaller band takes less time than starting a thread.
+const MIN_THREAD_BAND_BYTES: usize = 256 << 10;
 
 impl TupleLayout {
     /// Returns the offset of the bands' roots in the tuple section.
@@ -27,8 +37,8 @@ impl TupleLayout {
     }
 }
 
-/// Returns the index with a tuple section, from the `index` of `file` without one. It holds one band in
-/// memory, which is at most 80 MiB, and reads only whole rows.
+/// Returns the index with a tuple section, from the `index` of `file` without one. It reads only whole rows, in
+/// the calling thread, and holds at most 160 MiB of them.
 ///
 /// It returns `None` for a size that has no tuple commitment. It fails if any read differs from the
 /// indexed file, because the commitment would be that of no file.
@@ -37,43 +47,12 @@ pub fn add_tuple_tree(mut file: impl Read + Seek, index: &[u8]) -> io::Result<Op
     let Some(tree @ TupleTree { keys, layout }) = TupleTree::new(header.keys) else {
         return Ok(None);
     };
-    let (row_bytes, page_bytes) = (layout.get_row_bytes(), layout.get_page_bytes());
     let mut read_file = |offset, buffer: &mut [u8]| {
         file.seek(SeekFrom::Start(offset))?;
         file.read_exact(buffer)
     };
-    let mut rows = vec![vec![0; row_bytes]; TUPLE_WIDTH];
-    let (mut hasher, mut checksums) = (blake3::Hasher::new(), Vec::new());
-    for offset in (0..keys.size_bytes).step_by(row_bytes) {
-        let byte_count = tree.read_padded(&mut read_file, offset, &mut rows[0])?;
-        hasher.update(&rows[0][..byte_count]);
-        checksums.push(crc32fast::hash(&rows[0]));
-    }
-    if compute_salt(hasher.finalize().into(), keys.size_bytes) != keys.salt {
-        return Err(super::index::describe_changed_file());
-    }
-
-    let mut group_roots = Vec::new();
-    for band_index in 0..layout.count_nodes(layout.band_height) {
-        let band = tree.draw_band(band_index);
-        // In ascending order, a hard disk seeks less far.
-        let mut reads = Vec::from_iter(band.rows.into_iter().zip(&mut rows));
-        reads.sort_unstable_by_key(|&(row, _)| row);
-        for (row, bytes) in reads {
-            tree.read_padded(&mut read_file, row * row_bytes as u64, bytes)?;
-            if checksums.get(row as usize).is_some_and(|&it| it != crc32fast::hash(bytes)) {
-                return Err(super::index::describe_changed_file());
-            }
-        }
-        for group in (band_index * layout.count_band_groups()..).take(row_bytes / page_bytes) {
-            let tuples = tree.build_group(group, |member, page| {
-                let offset = band.get_page(group, member) * page_bytes;
-                page.copy_from_slice(&rows[member][offset..][..page_bytes]);
-                Ok(())
-            })?;
-            group_roots.push(tree.hash_group(group, &tuples, |_| {}));
-        }
-    }
+    let checksums = tree.compute_checksums(&mut read_file)?;
+    let group_roots = tree.hash_bands(&mut read_file, &checksums, count_hash_threads(layout))?;
     let level = TUPLE_LEVEL + layout.group_height;
     let groups = NodeRange { level, first_index: 0, nodes: group_roots };
     let mut section =
@@ -85,7 +64,107 @@ pub fn add_tuple_tree(mut file: impl Read + Seek, index: &[u8]) -> io::Result<Op
     Ok(Some([&header.with_tuple_root(root).to_bytes(), levels, &section].concat()))
 }
 
+/// Returns how many threads hash bands beside the one that reads them.
+fn count_hash_threads(layout: TupleLayout) -> usize {
+    let band_bytes = TUPLE_WIDTH * layout.get_row_bytes();
+    let core_count = thread::available_parallelism().map_or(1, usize::from);
+    let thread_count = core_count.min(MAX_BUFFER_BYTES / band_bytes) - 1;
+    if band_bytes < MIN_THREAD_BAND_BYTES { 0 } else { thread_count.min(MAX_HASH_THREADS) }
+}
+
 impl TupleTree {
+    /// Returns the checksum of each padded row. It fails unless the file has the tree's salt.
+    fn compute_checksums(&self, read_file: &mut ReadAt) -> io::Result<Vec<u32>> {
+        let (size_bytes, mut row) = (self.keys.size_bytes, vec![0; self.layout.get_row_bytes()]);
+        let (mut hasher, mut checksums) = (blake3::Hasher::new(), Vec::new());
+        for offset in (0..size_bytes).step_by(row.len()) {
+            let byte_count = self.read_padded(read_file, offset, &mut row)?;
+            hasher.update(&row[..byte_count]);
+            checksums.push(crc32fast::hash(&row));
+        }
+        let is_same_file = compute_salt(hasher.finalize().into(), size_bytes) == self.keys.salt;
+        is_same_file.then_some(checksums).ok_or_else(describe_changed_file)
+    }
+
+    /// Returns the root of each group. Up to `thread_count` further threads hash the bands.
+    ///
+    /// The calling thread hashes a band itself instead of waiting, because a daemon takes a worker that
+    /// sleeps for one whose disk hangs, and may forbid further threads.
+    fn hash_bands(
+        &self,
+        read_file: &mut ReadAt,
+        checksums: &[u32],
+        thread_count: usize,
+    ) -> io::Result<Vec<Node>> {
+        let (row_bytes, layout) = (self.layout.get_row_bytes(), self.layout);
+        let mut band_roots = vec![Vec::new(); layout.count_nodes(layout.band_height) as usize];
+        thread::scope(|scope| {
+            let mut running = VecDeque::<(usize, Arc<Vec<u8>>, ScopedJoinHandle<_>)>::new();
+            let mut buffers = Vec::new();
+            for band_index in 0..band_roots.len() {
+                let mut rows =
+                    buffers.pop().unwrap_or_else(|| Arc::new(vec![0; TUPLE_WIDTH * row_bytes]));
+                let band = Arc::new(self.draw_band(band_index as u64));
+                // In ascending order, a hard disk seeks less far.
+                let buffer = Arc::make_mut(&mut rows).chunks_mut(row_bytes);
+                let mut reads = Vec::from_iter(band.rows.into_iter().zip(buffer));
+                reads.sort_unstable_by_key(|&(row, _)| row);
+                for (row, bytes) in reads {
+                    self.read_padded(read_file, row * row_bytes as u64, bytes)?;
+                }
+
+                while let Some((index, rows, thread)) =
+                    running.pop_front_if(|it| it.2.is_finished())
+                {
+                    band_roots[index] = thread.join().expect("hashing does not panic")?;
+                    buffers.push(rows);
+                }
+                let build_job = || {
+                    let (band, rows) = (band.clone(), rows.clone());
+                    move || self.hash_band(band_index as u64, &band, &rows, checksums)
+                };
+                let spawn_thread = || thread::Builder::new().spawn_scoped(scope, build_job());
+                match (running.len() < thread_count).then(spawn_thread) {
+                    Some(Ok(thread)) => running.push_back((band_index, rows, thread)),
+                    _ => {
+                        band_roots[band_index] = build_job()()?;
+                        buffers.push(rows);
+                    }
+                }
+            }
+            for (index, _, thread) in running {
+                band_roots[index] = thread.join().expect("hashing does not panic")?;
+            }
+            Ok(band_roots.concat())
+        })
+    }
+
+    /// Returns the roots of the groups of `band`, from its members' `rows`. It fails if a row lacks its checksum.
+    fn hash_band(
+        &self,
+        band_index: u64,
+        band: &Band,
+        rows: &[u8],
+        checksums: &[u32],
+    ) -> io::Result<Vec<Node>> {
+        let (row_bytes, group_count) =
+            (self.layout.get_row_bytes(), self.layout.count_band_groups());
+        for (row, bytes) in band.rows.into_iter().zip(rows.chunks(row_bytes)) {
+            if checksums.get(row as usize).is_some_and(|&it| it != crc32fast::hash(bytes)) {
+                return Err(describe_changed_file());
+            }
+        }
+        let hash_group = |group| {
+            let tuples = self.build_group(group, |member, page| {
+                let offset = member * row_bytes + band.get_page(group, member) * page.len();
+                page.copy_from_slice(&rows[offset..][..page.len()]);
+                Ok(())
+            })?;
+            Ok(self.hash_group(group, &tuples, |_| {}))
+        };
+        (band_index * group_count..(band_index + 1) * group_count).map(hash_group).collect()
+    }
+
     /// Fills `buffer` with the bytes at `offset`, and with zeros after the file's end. Returns the
     /// number of bytes that are the file's.
     fn read_padded(
@@ -234,5 +313,27 @@ impl TupleSummary {
         tree.append_siblings(tuple_index, groups, self.height, output);
         tree.append_siblings(tuple_index, self.to_range(), layout.compute_depth(), output);
         Ok(())
+    }
+}
+
+#[test]
+fn threads_change_no_root_and_hide_no_wrong_read() {
+    let file = Vec::from_iter((0..1 << 20).map(|index: u32| (index % 251) as u8));
+    let tree = TupleTree::new(super::FileKeys::derive(&file[..]).unwrap().0).unwrap();
+    let hash_bands = |thread_count, wrong_read: usize| {
+        let mut read_count = 0;
+        let mut read_file = |offset, buffer: &mut [u8]| {
+            buffer.copy_from_slice(&file[offset as usize..][..buffer.len()]);
+            read_count += 1;
+            buffer[0] ^= u8::from(read_count == wrong_read);
+            Ok(())
+        };
+        let checksums = tree.compute_checksums(&mut read_file)?;
+        tree.hash_bands(&mut read_file, &checksums, thread_count)
+    };
+    assert!(hash_bands(3, 0).unwrap() == hash_bands(0, 0).unwrap());
+    // A pass has 2,048 reads. The first band goes to a thread.
+    for wrong_read in [2049, 21 * 2048] {
+        assert!(hash_bands(3, wrong_read).is_err(), "read {wrong_read}");
     }
 }

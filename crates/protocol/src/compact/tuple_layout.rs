@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 
 use blake3::Hasher;
 
-use super::{FileKeys, LANE_COUNT, NODE_KEY, NodeRange, build_block, truncate_digest};
+use super::{FileKeys, LANE_COUNT, NODE_KEY, NodeRange, truncate_digest, write_block};
 use crate::merkle::hash_blocks;
 
 /// The sizes of the files that have a tuple commitment.
@@ -221,7 +221,7 @@ impl TupleTree {
         for batch in tuples.chunks(LANE_COUNT) {
             let indexes = first_index + nodes.len() as u64..;
             for ((input, tuple), index) in inputs.iter_mut().zip(batch).zip(indexes) {
-                *input = build_block(&self.keys.salt, TUPLE_LEVEL, index, tuple);
+                write_block(input, &self.keys.salt, TUPLE_LEVEL, index, tuple);
             }
             hash_blocks(NODE_KEY, &inputs[..batch.len()], &mut digests);
             nodes.extend(digests[..batch.len()].iter().map(truncate_digest));
