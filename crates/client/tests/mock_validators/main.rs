@@ -9,6 +9,7 @@ mod extents;
 mod heartbeats;
 mod keys;
 mod network;
+mod openings;
 mod queries;
 mod restarts;
 mod session;
