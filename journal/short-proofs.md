@@ -158,6 +158,9 @@ BLAKE3 has only 30% of that commit's profile. The symbols' shuffle has 17%, the 
 
 The keyed commitment took 4.0 s there. Neither change helps a file that a hard disk must read 23 times.
 
+Keyed commitments share the verifier. In three alternating runs of `measure_compact`, a proof of eight samples in batches of 1,000 took 5.1, 5.8 and 6.2 µs before, and 6.1, 6.2 and 6.2 after.
+A response took 3.1, 3.3 and 2.7 µs before, and 2.7, 3.0 and 2.7 after. The machine was too busy to show a difference of under 10%.
+
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | How a verifier learns the kind | From the length of the evidence, as for keyed commitments. A test covers all sizes and sample counts | A new variant of evidence needs a second path through ordering, receipts and the SDK |
