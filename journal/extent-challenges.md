@@ -43,3 +43,14 @@ crash recovery and pruning. Extents are not backfilled: a client verifies one ag
 ## Measuring
 
 The generator prepares one period first, because quotas are delayed. It counts extents apart from sampled challenges, so that their rejections at a limit do not hide a lost sample.
+
+`workloads/retrieval.toml` ran three times, alternating with the same workload without extents. Ten validators and the generator shared three cores of a busy machine. Every verdict was exact.
+
+| | Without extents | With extents |
+| --- | --- | --- |
+| Receipt p99 | 296, 290, 298 ms | 303, 297, 296 ms |
+| Sent per validator | 2.7 MB/s | 3.6 MB/s |
+| Extents filed, of 3,062 offered | | 981 to 984 |
+| From filing to the verified extent | | p50 2.1 s, p99 6.9 to 8.3 s |
+
+An earlier run with extents had a receipt p99 of 312 ms. The cost at 100 validators has not been measured.
