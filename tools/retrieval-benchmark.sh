@@ -10,7 +10,8 @@ directory=$PWD pids=()
 trap 'kill "${pids[@]}"; wait; rm -r "$directory"' EXIT
 
 wait_until() {
-    for _ in $(seq 600); do
+    local deadline=$((SECONDS + 120))
+    while ((SECONDS < deadline)); do
         "$@" >/dev/null 2>&1 && return
         sleep 0.2
     done
@@ -37,13 +38,15 @@ cd ../..
 daemon=$!
 pids+=("$daemon")
 
-is_proved() { "$binary" provider status --provider 0 --json | grep "\"proved_count\": $1,"; }
+is_proved() { "$binary" slot "$1" --json | grep '"is_proved": true'; }
 assign_slots() {
     sed '1s/^/provider,slot_customer,/; 2,$s/^/0,0,/' "$1" >slots.csv
     "$binary" market assign --from-csv slots.csv >/dev/null 2>&1
     wait_until is_proved "$2"
+    # The offers may have been accepted in two periods.
+    sleep 12
 }
-assign_slots large.csv 2
+assign_slots large.csv 1
 
 cat >nginx.conf <<END
 daemon off; master_process off; pid nginx.pid; error_log stderr; events {}
@@ -82,7 +85,7 @@ mkdir small
 head --bytes 20000000 /dev/urandom | split --bytes 20000 --suffix-length 3 - small/
 "$binary" commitment small/* >../../small.csv
 cd ../..
-assign_slots small.csv 1002
+assign_slots small.csv 1001
 for _ in 1 2 3; do
     time_command "1,000 files of 20 KB" "${retrieve[@]}" --manifest small.csv --output-directory copies
     diff --recursive copies/small provider-0/slots/small

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use proofledger_types::compact::{ExtentRun, MAX_RUN_EXTENTS};
 use proofledger_types::{
     Account, Digest, ProofScheme, ProviderId, Requester, SigningKey, SlotContent, SlotId,
 };
@@ -203,6 +204,13 @@ impl Retriever {
         })
         .await?;
         Ok(transfer.report)
+    }
+
+    /// A buffer has room for any run from the start, because growing it would leave unused copies.
+    fn take_buffer(&self) -> Vec<u8> {
+        let longest = ExtentRun { first_extent: 0, extent_count: MAX_RUN_EXTENTS };
+        let create_buffer = || Vec::with_capacity(longest.compute_max_body_bytes(u64::MAX));
+        self.idle_buffers.lock().pop().unwrap_or_else(create_buffer)
     }
 
     /// Without this, the refusals of a wrong key would look like a provider that withholds the file.

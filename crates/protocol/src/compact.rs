@@ -148,11 +148,14 @@ fn truncate_digest(digest: &[u8; 32]) -> Node {
 
 /// Masks the `bytes` at `offset` of a file, or unmasks those of its masked leaves.
 pub fn apply_mask(mask_key: Digest, offset: u64, bytes: &mut [u8]) {
-    let mut mask = vec![0; bytes.len()];
-    let mut key_stream = Hasher::new_keyed(&mask_key.0).finalize_xof();
+    let (mut mask, mut key_stream) = ([0; 4096], Hasher::new_keyed(&mask_key.0).finalize_xof());
     key_stream.set_position(offset);
-    key_stream.fill(&mut mask);
-    bytes.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= mask_byte);
+    for chunk in bytes.chunks_mut(mask.len()) {
+        let mask = &mut mask[..chunk.len()];
+        key_stream.fill(mask);
+        // A zip of two slices is vectorized.
+        chunk.iter_mut().zip(mask).for_each(|(byte, mask_byte)| *byte ^= *mask_byte);
+    }
 }
 
 /// What the tree of one file derives from the whole file. The mask key is as secret as the file.

@@ -18,7 +18,7 @@ use super::target::{Server, Target};
 type ConnectionError = Box<dyn std::error::Error + Send + Sync>;
 
 /// It also limits the headers of an answer.
-const MAX_READ_BUFFER_BYTES: usize = 256 << 10;
+const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
 
 pub(crate) struct ProviderTarget {
     settings: ConnectionSettings,

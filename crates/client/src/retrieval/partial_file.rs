@@ -195,10 +195,7 @@ impl PartialFile {
         let range = self.clip_extents(run.get_extents());
         let skipped_count = (range.start - run.first_extent * EXTENT_BYTES) as usize;
         let bytes = &mut leaves[skipped_count..][..(range.end - range.start) as usize];
-        let offsets = (range.start..).step_by(EXTENT_BYTES as usize);
-        for (chunk, offset) in bytes.chunks_mut(EXTENT_BYTES as usize).zip(offsets) {
-            apply_mask(self.request.mask_key, offset, chunk);
-        }
+        apply_mask(self.request.mask_key, range.start, bytes);
         let record = encode(&(run, self.hash_run(run, bytes)));
         let record_offset = self.next_record_offset.fetch_add(RECORD_BYTES, Relaxed);
         self.file

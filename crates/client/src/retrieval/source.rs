@@ -150,7 +150,6 @@ impl ProviderSource {
                 StatusCode::OK => (body, max_bytes),
                 _ => (&mut error_body, MAX_ERROR_BYTES),
             };
-            buffer.reserve_exact(max_bytes);
             while let Some(frame) = response.frame().await {
                 let data =
                     frame.map_err(|error| to_failure(&error))?.into_data().unwrap_or_default();

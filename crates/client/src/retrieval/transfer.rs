@@ -202,7 +202,7 @@ impl<'a> Transfer<'a> {
                 nonce: rand::random(),
             };
             let signed = request.sign(client.chain().identity(), &retriever.key);
-            let mut body = retriever.idle_buffers.lock().pop().unwrap_or_default();
+            let mut body = retriever.take_buffer();
             let (max_bytes, started_at) =
                 (run.compute_max_body_bytes(content.size_bytes), Instant::now());
             let fetched =
