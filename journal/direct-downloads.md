@@ -70,4 +70,4 @@ After a missed challenge the client files no more for that file. The file cannot
 `commitment` already printed the mask key, but not the slot, which the market chooses later. Asking customers to merge two tables would have been the main way to lose a file.
 `retrieve` finds the slots by commitment in the customer's events instead, so that output is the manifest.
 
-A mask key cannot be checked against an unkeyed commitment until the whole file is there, and a wrong key would silently give a range of garbage. Such a range needs the manifest's keyed commitment, which does check the key.
+A mask key cannot be checked against an unkeyed commitment until the whole file is there, and a wrong key would silently give a range of garbage. That was only half of the problem: a slot's own commitment and size [can be forged](bugs/commands/download-of-a-forged-slot.md), so every range needs the customer's commitment.

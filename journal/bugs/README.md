@@ -30,6 +30,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Amounts with a decimal comma were misread](commands/decimal-comma.md)
 - [A deposit exited with 1 if only its output failed](commands/deposit-fails-on-its-output.md)
 - [A deposit file that was repeated without the journal paid twice](commands/deposit-repeated-without-journal.md)
+- [A download stored a truncated or zeroed file, and reported success](commands/download-of-a-forged-slot.md)
 - [An endless list from one validator hung `fetch_all`](commands/endless-list.md)
 - [The advice for a new network that waits for `operator` kept it halted](commands/founding-advice-loops.md)
 - [One validator hid a slash from `history` and `explain`, or made them fail](commands/history-trusts-absent-slash.md)

@@ -132,6 +132,7 @@ impl RetrieveArguments {
                 let build_request = |&slot| FileRequest {
                     commitment: file.commitment,
                     keyed_commitment: file.keyed_commitment,
+                    size_bytes: file.size_bytes,
                     offset: self.offset.unwrap_or(0),
                     length: self.length,
                     overwrite: self.overwrite,
@@ -219,7 +220,11 @@ async fn retrieve_from_any(
         let has_alternative = index + 1 < sources.len()
             && matches!(
                 outcome,
-                Err(RetrievalError::Incomplete { .. } | RetrievalError::NoProvider { .. })
+                Err(RetrievalError::Incomplete { .. }
+                    | RetrievalError::NoProvider { .. }
+                    | RetrievalError::WrongCommitment { .. }
+                    | RetrievalError::WrongSize { .. }
+                    | RetrievalError::WrongMaskKey { .. })
             );
         if let (Err(error), true) = (&outcome, has_alternative) {
             progress.clear_line();

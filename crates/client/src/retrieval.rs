@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use proofledger_types::compact::{ExtentRun, MAX_RUN_EXTENTS};
+use proofledger_types::compact::{ExtentRun, LEAF_BYTES, MAX_RUN_EXTENTS};
 use proofledger_types::{
     Account, Digest, ProofScheme, ProviderId, Requester, SigningKey, SlotContent, SlotId,
 };
@@ -54,12 +54,14 @@ pub struct FileRequest {
     pub slot: SlotId,
     /// As `proofledger commitment` printed it.
     pub mask_key: Digest,
-    /// The commitment that the file must have. A part of a slot with an unkeyed commitment needs the
-    /// keyed one here, because nothing else can check `mask_key`. A part of a slot with a tuple
-    /// commitment needs that one, and without it a whole file is hashed again to check the slot's.
+    /// The commitment that the caller has computed from the file, and never one from the ledger. A byte
+    /// range needs it. Without it and `size_bytes`, a whole file is hashed again to check `mask_key`.
     pub commitment: Option<Digest>,
     /// Replaces a tuple `commitment` for a slot of an earlier kind.
     pub keyed_commitment: Option<Digest>,
+    /// The size of the file, likewise. A slot can have the right commitment with a wrong size, so a byte
+    /// range that reaches the file's last 32 bytes needs it.
+    pub size_bytes: Option<u64>,
     /// The offset of the first byte to store.
     pub offset: u64,
     /// The number of bytes to store. With `None`, all from `offset` on.
@@ -79,6 +81,7 @@ impl FileRequest {
             mask_key,
             commitment: None,
             keyed_commitment: None,
+            size_bytes: None,
             offset: 0,
             length: None,
             output,
@@ -86,9 +89,18 @@ impl FileRequest {
         }
     }
 
+    /// Fails for a part of a file that the request's own values cannot authenticate.
     fn get_byte_range(&self, size_bytes: u64) -> Result<Range<u64>, RetrievalError> {
+        let slot = self.slot;
         let end = self.length.map_or(Some(size_bytes), |length| self.offset.checked_add(length));
         match end.filter(|&end| self.offset <= end && end <= size_bytes) {
+            Some(end) if (self.offset, end) == (0, size_bytes) => Ok(0..end),
+            Some(_) if self.commitment.or(self.keyed_commitment).is_none() => {
+                Err(RetrievalError::UncheckedMaskKey { slot })
+            }
+            Some(end) if self.size_bytes.is_none() && size_bytes - end < LEAF_BYTES as u64 => {
+                Err(RetrievalError::UncheckedSize { slot })
+            }
             Some(end) => Ok(self.offset..end),
             None => Err(RetrievalError::InvalidRange {
                 offset: self.offset,
@@ -171,9 +183,12 @@ impl Retriever {
             (terms.content, request.get_byte_range(terms.content.size_bytes)?);
         let size_bytes = byte_range.end - byte_range.start;
         let mut copy = request.clone();
-        // A provider's daemon checks the commitment before it accepts the slot.
-        if matches!(requester, Requester::Grantee(_)) {
-            copy.commitment.get_or_insert(content.commitment);
+        // A provider's daemon checks a tuple root before it accepts the slot. The file is still hashed.
+        if matches!(requester, Requester::Grantee(_))
+            && copy.commitment.is_none()
+            && size_bytes == content.size_bytes
+        {
+            (copy.commitment, copy.size_bytes) = (Some(content.commitment), None);
         }
         let (file, pending) = match run_blocking(move || {
             PartialFile::open(&copy, content, byte_range)
@@ -258,14 +273,17 @@ impl Retriever {
 
 /// Fails unless the slot can have the requested file. The first extent shows the rest.
 fn check_content(request: &FileRequest, terms: &SlotTerms) -> Result<(), RetrievalError> {
-    let (slot, SlotContent { commitment: actual, .. }) = (request.slot, terms.content);
+    let (slot, SlotContent { commitment: actual, size_bytes }) = (request.slot, terms.content);
     if terms.scheme != ProofScheme::Compact {
         return Err(RetrievalError::UnsupportedScheme { slot, scheme: terms.scheme });
     }
     // All commitments of one file share their first half.
     match request.commitment.filter(|expected| expected.0[..16] != actual.0[..16]) {
         Some(expected) => Err(RetrievalError::WrongCommitment { slot, expected, actual }),
-        None => Ok(()),
+        None => match request.size_bytes.filter(|&expected| expected != size_bytes) {
+            Some(expected) => Err(RetrievalError::WrongSize { slot, expected, actual: size_bytes }),
+            None => Ok(()),
+        },
     }
 }
 

@@ -27,6 +27,7 @@ pub struct ManifestEntry {
     pub mask_key: Digest,
     pub commitment: Option<Digest>,
     pub keyed_commitment: Option<Digest>,
+    pub size_bytes: Option<u64>,
     /// See [`get_salt`].
     pub salt: Option<[u8; 16]>,
 }
@@ -52,6 +53,10 @@ impl ManifestEntry {
             mask_key: Digest(mask_key.context("mask_key is not valid")?),
             commitment,
             keyed_commitment: parse_optional(KEYED_COLUMN)?,
+            size_bytes: row
+                .has_value("size_bytes")
+                .then(|| row.parse_integer("size_bytes"))
+                .transpose()?,
             salt: commitment.or(parse_optional(UNKEYED_COLUMN)?).map(get_salt),
         };
         let has_key = entry.slot.is_some() || entry.salt.is_some();

@@ -39,9 +39,13 @@ pub struct Selection {
     /// The slot's mask key. Other users of the machine can see a command's arguments
     #[arg(long, value_name = "HEX")]
     mask_key: Option<Digest>,
-    /// Fail unless the slot has the file with this commitment
+    /// The commitment that you have computed from the file. A part of a file needs it, unless
+    /// --mask-key-file is a manifest
     #[arg(long, value_name = "HEX", conflicts_with = "manifest")]
     commitment: Option<Digest>,
+    /// The size of the file, likewise for a part that reaches its end
+    #[arg(long, value_name = "BYTES", conflicts_with = "manifest")]
+    size_bytes: Option<u64>,
 }
 
 pub struct SelectedFile {
@@ -56,6 +60,7 @@ pub struct StoredFile {
     pub mask_key: Digest,
     pub commitment: Option<Digest>,
     pub keyed_commitment: Option<Digest>,
+    pub size_bytes: Option<u64>,
 }
 
 impl Selection {
@@ -87,6 +92,7 @@ impl Selection {
             mask_key,
             commitment: self.commitment.or(commitment),
             keyed_commitment: None,
+            size_bytes: self.size_bytes,
         };
         let Some(path) = &self.mask_key_file else {
             return Ok(build_file(self.mask_key.expect("clap requires one of them"), None));
@@ -107,7 +113,12 @@ impl Selection {
             ErrorCode::InvalidInput.attach_to(message)
         })?;
         let keyed_commitment = entry.keyed_commitment.filter(|_| self.commitment.is_none());
-        Ok(StoredFile { keyed_commitment, ..build_file(entry.mask_key, entry.commitment) })
+        let size_bytes = self.size_bytes.or(entry.size_bytes);
+        Ok(StoredFile {
+            keyed_commitment,
+            size_bytes,
+            ..build_file(entry.mask_key, entry.commitment)
+        })
     }
 
     async fn resolve_manifest(&self, client: &Client, path: &Path) -> Result<Vec<SelectedFile>> {
@@ -145,8 +156,8 @@ impl Selection {
                 "no slot of customer {customer} has this commitment; a new slot counts once its \
                  provider has accepted it and the next period has opened"
             );
-            let ManifestEntry { mask_key, commitment, keyed_commitment, .. } = entry;
-            Ok(StoredFile { slots, mask_key, commitment, keyed_commitment })
+            let ManifestEntry { mask_key, commitment, keyed_commitment, size_bytes, .. } = entry;
+            Ok(StoredFile { slots, mask_key, commitment, keyed_commitment, size_bytes })
         };
         let resolve_row = |ManifestRow { number, name, entry }| SelectedFile {
             row: Some(number),

@@ -3,6 +3,7 @@
 mod escalation;
 mod files;
 mod foreign_servers;
+mod forged_slots;
 mod server;
 mod tuples;
 

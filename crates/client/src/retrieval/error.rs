@@ -26,14 +26,24 @@ pub enum RetrievalError {
     WrongCustomer { slot: SlotId, customer: CustomerId },
     #[error("the permission for slot {slot} {cause}; ask the customer for a new one")]
     InvalidPermission { slot: SlotId, cause: PermissionFault },
-    #[error("mask_key is not that of slot {slot}")]
+    #[error(
+        "mask_key is not that of slot {slot}: either the key is wrong, or the slot has another file"
+    )]
     WrongMaskKey { slot: SlotId },
     #[error("slot {slot} has commitment {actual}, expected {expected}")]
     WrongCommitment { slot: SlotId, expected: Digest, actual: Digest },
     #[error(
-        "slot {slot} has an unkeyed commitment, so a part of it needs the file's keyed commitment to check mask_key"
+        "a part of slot {slot} needs the file's keyed commitment, as `proofledger commitment` has printed it; or download all of it"
     )]
     UncheckedMaskKey { slot: SlotId },
+    #[error(
+        "a part of slot {slot} that reaches its end needs the file's size_bytes, as `proofledger commitment` has printed it"
+    )]
+    UncheckedSize { slot: SlotId },
+    #[error(
+        "slot {slot} has {actual} bytes, but the file has size_bytes {expected}; keep your copy, and have the marketplace replace the slot"
+    )]
+    WrongSize { slot: SlotId, expected: u64, actual: u64 },
     #[error(
         "slot {slot} has a tuple commitment, so a part of it needs the tuple commitment that you have computed from the file; or download all of it"
     )]

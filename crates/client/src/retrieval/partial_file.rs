@@ -44,7 +44,9 @@ pub(super) struct PartialFile {
     /// The key of the records' hashes. It covers everything that determines the output.
     identity: Digest,
     next_record_offset: AtomicU64,
-    is_mask_key_checked: AtomicBool,
+    /// Whether an extent has shown the mask key and the tree to be those of the request's own commitment.
+    /// The slot's commitment cannot show that: a provider knows the keys, and can hash any bytes under them.
+    is_tree_authenticated: AtomicBool,
     /// Whether an extent has shown the slot to have no tuple commitment.
     lacks_tuple_root: AtomicBool,
     /// Whether `path` names the file, and no record in it is of use.
@@ -91,7 +93,7 @@ impl PartialFile {
             byte_range,
             identity,
             next_record_offset: AtomicU64::default(),
-            is_mask_key_checked: false.into(),
+            is_tree_authenticated: false.into(),
             lacks_tuple_root: false.into(),
             is_disposable: false.into(),
         };
@@ -153,7 +155,7 @@ impl PartialFile {
 
     /// Checks the mask key and the expected commitment, given the verified `roots` of the slot's trees.
     pub fn check_roots(&self, roots: FileRoots) -> Result<(), RetrievalError> {
-        if self.is_mask_key_checked.load(Relaxed) {
+        if self.is_tree_authenticated.load(Relaxed) {
             return Ok(());
         }
         let (FileRequest { slot, mask_key, commitment, keyed_commitment, .. }, actual) =
@@ -181,7 +183,7 @@ impl PartialFile {
             return Err(RetrievalError::UncheckedTupleCommitment { slot });
         }
         self.lacks_tuple_root.store(roots.tuple_root.is_none(), Relaxed);
-        self.is_mask_key_checked.fetch_or(is_checked, Relaxed);
+        self.is_tree_authenticated.fetch_or(is_checked && commitment.is_some(), Relaxed);
         Ok(())
     }
 
@@ -211,9 +213,9 @@ impl PartialFile {
         let (FileRequest { slot, mask_key, output, .. }, to_error) =
             (&self.request, |cause| self.to_io_error(cause));
         self.file.set_len(self.byte_range.end - self.byte_range.start).map_err(to_error)?;
-        // The key of an unkeyed commitment is checked as the hash of the file that it is.
+        // The mask key is a hash of the file. It decides unless the request has vouched for the tree and the size.
         if self.is_whole()
-            && !self.is_mask_key_checked.load(Relaxed)
+            && !(self.is_tree_authenticated.load(Relaxed) && self.request.size_bytes.is_some())
             && !has_keys(&self.file, self.content, *mask_key).map_err(to_error)?
         {
             self.is_disposable.store(true, Relaxed);

@@ -94,8 +94,10 @@ fn check_wrong_inputs(market: &Market) {
     directory.write_file("4.mask", format!("\u{feff}{mask_key}\r\n"));
     let command = format!("{RETRIEVE} --mask-key-file 4.mask --output wrong");
     directory.assert_error(&format!("{command} --slot 5"), "mask_key is not that of slot 5");
-    directory
-        .assert_error(&format!("{command} --slot 5 --length 9"), "mask_key is not that of slot 5");
+    directory.assert_error(
+        &format!("{command} --slot 5 --length 9 --commitment {}", get_column(market, 5, 0)),
+        "mask_key is not that of slot 5",
+    );
     directory.assert_error(&format!("{command} --slot 0"), "mask_key is not that of slot 0");
     directory.assert_error(&format!("{command} --slot 99"), "slot 99");
     let commitment = get_column(market, 4, 0);
