@@ -127,7 +127,7 @@ pub enum RetrievalEvent {
 type EventHandler<'a> = &'a (dyn Fn(RetrievalEvent) + Send + Sync);
 
 /// Where the bytes of a stored file came from.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, serde::Serialize)]
 pub struct RetrievalReport {
     pub size_bytes: u64,
     /// The output existed with the right content, so nothing was downloaded.

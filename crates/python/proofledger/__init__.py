@@ -4,8 +4,9 @@ No result depends on the honesty of a single validator. Results are the JSON doc
 dictionaries whose types are in `proofledger.documents`.
 """
 
-from proofledger._native import Client, compute_commitment, create_key_file, read_public_key, verify_files
+from proofledger._native import Client, Retriever, compute_commitment, create_key_file, read_public_key, verify_files
 from proofledger.errors import (
+    IncompleteError,
     NotFoundError,
     ProofledgerError,
     RejectedError,
@@ -16,9 +17,11 @@ from proofledger.errors import (
 
 __all__ = [
     "Client",
+    "IncompleteError",
     "NotFoundError",
     "ProofledgerError",
     "RejectedError",
+    "Retriever",
     "UnavailableError",
     "UnknownResultError",
     "VerificationError",

@@ -1,12 +1,13 @@
 from collections.abc import Sequence
+from datetime import timedelta
 from typing import Any, Literal, Self, final
 
 from _typeshed import StrPath
 
 from proofledger import documents
-from proofledger.results import FileCommitment, MarketStatus
+from proofledger.results import FileCommitment, MarketStatus, RetrievalReport
 
-__all__ = ["Client", "compute_commitment", "create_key_file", "read_public_key", "verify_files"]
+__all__ = ["Client", "Retriever", "compute_commitment", "create_key_file", "read_public_key", "verify_files"]
 
 @final
 class Client:
@@ -61,6 +62,40 @@ class Client:
     def get_market_status(self) -> MarketStatus: ...
     def apply_market_operation(self, operation: documents.MarketOperation, *, key: StrPath) -> int:
         """Signs `operation` with the market's `key` file, applies it once, and returns its sequence number."""
+
+@final
+class Retriever:
+    """Downloads the files of `customer`, whose key file is `key`. Threads can share one.
+
+    With `escalate`, each extent that the provider does not deliver becomes a challenge. A provider that delivers
+    nothing for `timeout`, by default 30 s, withholds the rest. `url` replaces the one that the provider has published.
+    """
+
+    def __new__(
+        cls,
+        client: Client,
+        *,
+        customer: int,
+        key: StrPath,
+        escalate: bool = False,
+        timeout: timedelta | None = None,
+        url: str | None = None,
+    ) -> Self: ...
+    def retrieve_file(
+        self,
+        slot: int,
+        output: StrPath,
+        *,
+        mask_key: str,
+        commitment: str | None = None,
+        offset: int = 0,
+        length: int | None = None,
+        overwrite: bool = False,
+    ) -> RetrievalReport:
+        """Stores the verified bytes of `slot` at `output`, which appears only when it is complete.
+
+        It raises `IncompleteError` if bytes are missing, and `ValueError` if the slot has another `commitment`.
+        """
 
 def compute_commitment(
     path: StrPath,

@@ -4,6 +4,9 @@
 class ProofledgerError(Exception):
     """The base of the other exceptions."""
 
+    def __str__(self) -> str:
+        return str(self.args[0])
+
 
 class NotFoundError(ProofledgerError):
     """The object does not exist, or its verdict is not certified yet."""
@@ -21,8 +24,16 @@ class RejectedError(ProofledgerError):
         self.reason = reason
         """The rejection's code in the HTTP API, such as `quota_exceeded`."""
 
-    def __str__(self) -> str:
-        return str(self.args[0])
+
+class IncompleteError(ProofledgerError):
+    """The provider has not delivered some bytes. The verified ones are kept, so the same call resumes."""
+
+    def __init__(self, message: str, missing_ranges: list[tuple[int, int]], missed_challenges: list[int]) -> None:
+        super().__init__(message, missing_ranges, missed_challenges)
+        self.missing_ranges = missing_ranges
+        """The start and the exclusive end of each, as offsets in the slot's file."""
+        self.missed_challenges = missed_challenges
+        """The challenges whose certified verdict is `missing`."""
 
 
 class UnknownResultError(ProofledgerError):

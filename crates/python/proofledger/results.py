@@ -1,6 +1,6 @@
 """The types of the results that are not documents of the HTTP API."""
 
-from typing import TypedDict
+from typing import Literal, TypedDict
 
 from proofledger import documents
 
@@ -19,3 +19,21 @@ class MarketStatus(TypedDict):
     customer_count: int
     slot_count: int
     market_sequence: int
+
+
+class ExtentChallenge(TypedDict):
+    challenge: int
+    extent_index: int
+    result: Literal["open", "answered", "missing"]
+
+
+class RetrievalReport(TypedDict):
+    """Where the bytes of a stored file came from."""
+
+    size_bytes: int
+    was_present: bool
+    """The output existed with the right content, so nothing was downloaded."""
+    resumed_bytes: int
+    downloaded_bytes: int
+    escalated_bytes: int
+    challenges: list[ExtentChallenge]

@@ -31,7 +31,7 @@ const CONCURRENT_QUERY_COUNT: usize = 32;
 
 #[pyclass(frozen, module = "proofledger")]
 pub struct Client {
-    client: SdkClient,
+    pub client: SdkClient,
     /// Absent only while the client is dropped.
     runtime: Option<Runtime>,
     /// A forked child lacks the threads of `runtime`, so a call would never end.
@@ -50,7 +50,7 @@ impl Drop for Client {
 
 impl Client {
     /// Runs `call` without the interpreter's lock, until it ends or a signal handler raises an exception.
-    fn run_call<T: Serialize + Send>(
+    pub fn run_call<T: Serialize + Send>(
         &self,
         py: Python,
         call: impl AsyncFnOnce() -> Result<T> + Send,

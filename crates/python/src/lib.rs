@@ -3,6 +3,7 @@
 mod client;
 mod errors;
 mod offline;
+mod retriever;
 
 #[pyo3::pymodule]
 mod _native {
@@ -10,4 +11,6 @@ mod _native {
     use super::client::Client;
     #[pymodule_export]
     use super::offline::{compute_commitment, create_key_file, read_public_key, verify_files};
+    #[pymodule_export]
+    use super::retriever::Retriever;
 }

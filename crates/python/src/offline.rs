@@ -6,13 +6,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow};
 use proofledger_evidence::{SIMULATION_WARNING, Verification, VerifyOptions, is_simulated};
 use proofledger_types::{ProofScheme, SecretSeed, files};
-use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pythonize::{depythonize, pythonize};
 use serde::Serialize;
 use serde_json::json;
 
-use crate::errors::{InvalidEvidence, convert_error};
+use crate::errors::{InvalidEvidence, convert_error, parse_digest};
 
 /// Runs `call` without the interpreter's lock, and converts its result.
 pub fn run_detached<T: Serialize + Send>(
@@ -65,9 +64,7 @@ pub fn verify_files(
     commitment: Option<&str>,
     strict: bool,
 ) -> PyResult<Py<PyAny>> {
-    let commitment = commitment.map(str::parse).transpose();
-    let commitment = commitment
-        .map_err(|error| PyValueError::new_err(format!("commitment is invalid: {error}")))?;
+    let commitment = commitment.map(|text| parse_digest("commitment", text)).transpose()?;
     run_detached(py, || {
         let chain = files::read_chain(&genesis)?;
         let Verification { findings, mut errors, is_unproved } =

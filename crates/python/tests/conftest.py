@@ -6,6 +6,8 @@ from pathlib import Path
 
 import pytest
 
+import proofledger
+
 BINARY = str(Path(os.environ["PROOFLEDGER"]).resolve())
 
 
@@ -31,8 +33,16 @@ def running_network(tmp_path_factory) -> Iterator[Path]:
     provider = "provider run --provider 0 --key provider-0.key --slot-directory provider-0/slots"
     with (
         run_devnet(tmp_path_factory.mktemp("devnet")) as directory,
-        run_process(f"{provider} --state-directory provider-0/state", directory),
+        run_process(f"{provider} --state-directory provider-0/state --retrieval-address 127.0.0.1:0", directory),
     ):
+        for arguments in [
+            "set-customer --customer 0 --slot 0",
+            "set-customer --customer 0 --slot 4",
+            "set-quota --customer 0 --challenge-quota 100 --extent-quota 100",
+        ]:
+            subprocess.check_call([BINARY, "market", *arguments.split()], cwd=directory)
+        client = proofledger.Client(directory / "genesis.json")
+        client.get_proof_verdict(0, client.get_slot(0)["period"], wait=True)
         yield directory
 
 

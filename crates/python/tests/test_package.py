@@ -77,6 +77,27 @@ def test_query_includes_the_operation_before_it(client, tmp_path):
     assert [it["signed"]["market"]["operation"] for it in operations if it["sequence"] == sequence] == [operation]
 
 
+def test_range_is_retrieved_and_a_wrong_key_stores_nothing(client, tmp_path):
+    retriever, output = proofledger.Retriever(client, customer=0, key="customer-0.key"), tmp_path / "part"
+    with pytest.raises(ValueError, match="mask_key"):
+        retriever.retrieve_file(0, output, mask_key="00" * 32)
+    assert not output.exists()
+    mask_key = proofledger.compute_commitment("provider-0/slots/0")["mask_key"]
+    retriever.retrieve_file(0, output, mask_key=mask_key, offset=5, length=100)
+    assert output.read_bytes() == Path("provider-0/slots/0").read_bytes()[5:105]
+    with pytest.raises(FileExistsError):
+        retriever.retrieve_file(0, output, mask_key=mask_key)
+
+
+def test_withheld_file_names_its_missed_challenge(client, tmp_path):
+    retriever = proofledger.Retriever(client, customer=0, key="customer-0.key", escalate=True)
+    mask_key = proofledger.compute_commitment("provider-1/slots/4")["mask_key"]
+    with pytest.raises(proofledger.IncompleteError) as failure:
+        retriever.retrieve_file(4, tmp_path / "file", mask_key=mask_key)
+    assert failure.value.missing_ranges == [(0, 16384)]
+    assert list(map(client.get_challenge_verdict, failure.value.missed_challenges)) == ["missing"]
+
+
 def test_threads_share_a_client(client):
     with ThreadPoolExecutor() as pool:
         contents = [slot["content"] for slot in pool.map(client.get_slot, range(8))]
