@@ -85,3 +85,11 @@ the four slowest validators uploaded 3 to 8 MB/s against a median of 31. So on s
 
 **What stands in the way** is in both cases the time that a machine with stolen cores takes to read a message, and so the number of wake-ups per validator. The next experiments are one run with `receipt_target_ms = 1`,
 which shows whether the ticks by deadline are worth their higher median, and a count of the writes by the rule that caused each.
+
+## Third question
+
+Since then a validator reads its sockets in batches and hurries fewer witnesses, and the generator builds proofs on several tasks. The tenfold scale model passes with a p99 of 291 ms, and 100 validators on slowed clocks show the CPU time.
+Neither has 99 real connections per validator at the full rate, or hosts that take CPU time unevenly.
+
+1. What do the peak and the pause now cost, in CPU time and at p99?
+2. Is tenfold carried with attested key proofs, and if not, which limit holds the batches?
