@@ -87,14 +87,15 @@ class Retriever:
         output: StrPath,
         *,
         mask_key: str,
-        commitment: str | None = None,
+        content: documents.SlotContent | None = None,
         offset: int = 0,
         length: int | None = None,
         overwrite: bool = False,
     ) -> RetrievalReport:
         """Stores the verified bytes of `slot` at `output`, which appears only when it is complete.
 
-        It raises `IncompleteError` if bytes are missing, and `ValueError` if the slot has another `commitment`.
+        `content` is the one from your own `compute_commitment`, never one from the network. A byte range needs it.
+        It raises `IncompleteError` if bytes are missing, and `ValueError` if the slot has another `content`.
         """
 
 def compute_commitment(

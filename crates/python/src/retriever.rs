@@ -4,8 +4,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use proofledger_client::{FileRequest, RetrievalConfig, Retriever as SdkRetriever};
-use proofledger_types::{CustomerId, Requester, SlotId, files};
+use proofledger_types::{CustomerId, Requester, SlotContent, SlotId, files};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
+use pythonize::depythonize;
 
 use crate::client::Client;
 use crate::errors::{convert_error, parse_digest};
@@ -36,7 +38,7 @@ impl Retriever {
         Ok(Self { retriever, customer: CustomerId(customer), client })
     }
 
-    #[pyo3(signature = (slot, output, *, mask_key, commitment = None, offset = 0, length = None, overwrite = false))]
+    #[pyo3(signature = (slot, output, *, mask_key, content = None, offset = 0, length = None, overwrite = false))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments")]
     fn retrieve_file(
         &self,
@@ -44,15 +46,24 @@ impl Retriever {
         slot: u32,
         output: PathBuf,
         mask_key: &str,
-        commitment: Option<&str>,
+        content: Option<&Bound<PyAny>>,
         offset: u64,
         length: Option<u64>,
         overwrite: bool,
     ) -> PyResult<Py<PyAny>> {
         let mask_key = parse_digest("mask_key", mask_key)?;
-        let commitment = commitment.map(|text| parse_digest("commitment", text)).transpose()?;
-        let slot = SlotId(slot);
-        let request = FileRequest { slot, mask_key, commitment, offset, length, output, overwrite };
+        let content: Option<SlotContent> = content
+            .map(depythonize)
+            .transpose()
+            .map_err(|error| PyValueError::new_err(format!("content is invalid: {error}")))?;
+        let request = FileRequest {
+            commitment: content.map(|content| content.commitment),
+            size_bytes: content.map(|content| content.size_bytes),
+            offset,
+            length,
+            overwrite,
+            ..FileRequest::new(SlotId(slot), mask_key, output)
+        };
         self.client.get().run_call(py, async || {
             let requester = Requester::Customer(self.customer);
             Ok(self.retriever.retrieve_file(requester, &request, |_| {}).await?)

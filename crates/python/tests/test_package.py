@@ -82,11 +82,11 @@ def test_range_is_retrieved_and_a_wrong_key_stores_nothing(client, tmp_path):
     with pytest.raises(ValueError, match="mask_key"):
         retriever.retrieve_file(0, output, mask_key="00" * 32)
     assert not output.exists()
-    mask_key = proofledger.compute_commitment("provider-0/slots/0")["mask_key"]
-    retriever.retrieve_file(0, output, mask_key=mask_key, offset=5, length=100)
+    commitment = proofledger.compute_commitment("provider-0/slots/0")
+    retriever.retrieve_file(0, output, **commitment, offset=5, length=100)
     assert output.read_bytes() == Path("provider-0/slots/0").read_bytes()[5:105]
     with pytest.raises(FileExistsError):
-        retriever.retrieve_file(0, output, mask_key=mask_key)
+        retriever.retrieve_file(0, output, **commitment)
 
 
 def test_withheld_file_names_its_missed_challenge(client, tmp_path):
