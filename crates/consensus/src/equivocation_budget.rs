@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use proofledger_protocol::{Epoch, Round, StakeTally, ValidatorIndex};
 
-use crate::fetcher::STALL_TIMEOUT;
+use crate::fetcher::ESCALATION_DELAY;
 use crate::view::View;
 use crate::waiting::{Approval, MIN_BLOCK_COST, WaitingSet, compute_cost, get_near_limit};
 use crate::{Block, BlockRef};
@@ -181,7 +181,7 @@ impl Growth {
             || committee.is_quorum(StakeTally::from_validators(committee, signers).stake());
         if view.state.leader_round() > self.progress.0 {
             (self.progress, self.stall_bytes) = ((view.state.leader_round(), round), 0);
-            let timeout = STALL_TIMEOUT + view.epoch.parameters().min_round_interval();
+            let timeout = ESCALATION_DELAY + view.epoch.parameters().min_round_interval();
             self.next_increase_at = self.next_increase_at.max(now + timeout);
         } else if is_exceeded && has_live_quorum && now >= self.next_increase_at {
             if self.stall_bytes == 0 {

@@ -29,7 +29,7 @@ const MAX_TIME_PER_LOOKUP: Duration = Duration::from_micros(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A block or a round that has waited this long justifies the more expensive requests.
-pub(crate) const STALL_TIMEOUT: Duration = Duration::from_millis(500);
+pub(crate) const ESCALATION_DELAY: Duration = Duration::from_millis(500);
 /// How long a peer that failed to deliver is asked after the others.
 const FAILURE_PENALTY: Duration = Duration::from_secs(30);
 
@@ -227,7 +227,7 @@ impl Fetcher {
     /// has not equivocated or failed recently, and its block arrived first, which suggests that it is near.
     fn rank_sources(&self, now: Duration, view: &View, waiting: &WaitingSet) -> Vec<Source> {
         let quorum_time = view.dag.get_quorum_time(view.dag.quorum_round());
-        let is_stalled = now >= quorum_time.unwrap_or_default() + STALL_TIMEOUT;
+        let is_stalled = now >= quorum_time.unwrap_or_default() + ESCALATION_DELAY;
         let mut sources: Vec<_> = (view.epoch.committee().iter_validators())
             .filter(|&peer| view.get_peer(peer).is_connected)
             .filter(|&peer| is_stalled || !view.is_excluded(peer))
@@ -250,7 +250,7 @@ impl Fetcher {
             let received_at = times.fold(now, Duration::min);
             let stall_duration = now.saturating_sub(received_at.max(committed_at));
             let doublings =
-                stall_duration.as_millis() / (STALL_TIMEOUT + self.link_delay).as_millis();
+                stall_duration.as_millis() / (ESCALATION_DELAY + self.link_delay).as_millis();
             Source { peer, fanout: 2_usize.saturating_pow(doublings as u32) }
         };
         sources.into_iter().map(build_source).collect()
@@ -391,5 +391,5 @@ fn get_fetch_time(WaitingBlock { received, blocker, .. }: &WaitingBlock) -> Dura
 }
 
 fn is_stalled(now: Duration, block: &WaitingBlock) -> bool {
-    now >= block.received.received_at + STALL_TIMEOUT
+    now >= block.received.received_at + ESCALATION_DELAY
 }

@@ -8,7 +8,7 @@ use proofledger_api::{Feeds, Stall};
 use tracing::{error, info};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
-const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+const BLOCKED_THREAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// One step of the archive can store a million slashes, or sync them.
 const ARCHIVE_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -57,9 +57,9 @@ impl Watchdog {
         let Heartbeats { sequencer, log, evaluator, archive } = heartbeats;
         let archive_progress = archive.get_running_task().map(|task| task + archive_steps);
         let threads = [
-            ("sequencer", sequencer.get_running_task(), STALL_TIMEOUT, ""),
-            ("log", log.get_running_task(), STALL_TIMEOUT, " writing to the disk"),
-            ("evaluator", evaluator.get_running_task(), STALL_TIMEOUT, ""),
+            ("sequencer", sequencer.get_running_task(), BLOCKED_THREAD_TIMEOUT, ""),
+            ("log", log.get_running_task(), BLOCKED_THREAD_TIMEOUT, " writing to the disk"),
+            ("evaluator", evaluator.get_running_task(), BLOCKED_THREAD_TIMEOUT, ""),
             ("archive", archive_progress, ARCHIVE_STALL_TIMEOUT, " writing to the disk"),
         ];
         let (mut causes, mut blocks_submissions) = (Vec::new(), false);

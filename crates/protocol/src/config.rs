@@ -1,5 +1,6 @@
 //! The rules of each protocol version.
 
+use crate::margins;
 use crate::{Limits, MAX_PROOFS_PER_SUBMISSION, MAX_STATUS_OPENINGS, Parameters};
 
 /// Returns whether a grace that has `round_count` rounds left, or ends in that round, is unlimited.
@@ -204,11 +205,11 @@ impl ProtocolConfig {
 
             uses_streams,
             payload_lifetime_rounds: 32,
-            max_promise_rounds: 64,
-            min_author_promise_rounds: 48,
-            min_witness_promise_rounds: 36,
+            max_promise_rounds: margins::MAX_PROMISE_ROUNDS,
+            min_author_promise_rounds: margins::AUTHOR_PROMISE_ROUNDS,
+            min_witness_promise_rounds: margins::WITNESS_PROMISE_ROUNDS,
             clearing_lookahead_rounds: 4,
-            admission_margin_rounds: 20,
+            admission_margin_rounds: margins::ADMISSION_ROUNDS,
             postponement_rounds: 96,
             requires_drain_rate: version >= 4,
             weighs_saturation: version >= 4,

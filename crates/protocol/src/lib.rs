@@ -34,6 +34,7 @@ mod incarnation;
 mod keys;
 mod limits;
 mod log;
+pub mod margins;
 pub mod merkle;
 mod offer;
 mod proposal;

@@ -40,7 +40,7 @@ pub use snapshot_pins::SnapshotPins;
 /// The interval between summary requests for the same commits while the DAG is behind.
 const BEHIND_PROBE_INTERVAL: Duration = Duration::from_millis(300);
 /// Without a commit for this long, plus four round intervals, peers are asked whether they have any.
-const STALL_TIMEOUT: Duration = Duration::from_secs(1);
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(1);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 /// One more chunk is in flight for each such part of the round trip, which sustains 4 MiB/s.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(500);
@@ -329,7 +329,7 @@ impl CatchUp {
             );
         }
         let link = Link::new(self.round_trips.network(), self.epoch.limits());
-        let stall_timeout = STALL_TIMEOUT + 4 * self.epoch.parameters().min_round_interval();
+        let stall_timeout = COMMIT_STALL_TIMEOUT + 4 * self.epoch.parameters().min_round_interval();
         let is_stalled = now >= self.progress.1 + stall_timeout
             && (complete < commit_index || !self.commits.has_downloaded_commit());
         if is_stalled {
@@ -389,9 +389,9 @@ impl CatchUp {
         let is_payload_behind = indexes.is_payload_behind();
         let interval = match (is_payload_behind, is_behind) {
             // Summary pages overtake the fragments, without which further commits are of no use.
-            (true, _) => STALL_TIMEOUT.max(link.round_trip),
+            (true, _) => COMMIT_STALL_TIMEOUT.max(link.round_trip),
             (false, true) => BEHIND_PROBE_INTERVAL,
-            (false, false) => STALL_TIMEOUT,
+            (false, false) => COMMIT_STALL_TIMEOUT,
         };
         let (last_end, last_probe_at) = self.last_probe;
         let is_probe_due = now >= last_probe_at + interval.max(link.round_trip / 8);

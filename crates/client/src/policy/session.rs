@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_types::api::LoadTable;
+use proofledger_types::margins::SESSION_LAG_ROUNDS;
 use proofledger_types::{
     Bitmap, CertifiedSubmission, Digest, EpochIndex, MAX_STATUS_OPENINGS, Obligation,
     OpenChallenge, OwedSlot, Period, ProviderId, Round, SeededOpening, SlotContent, SlotId,
@@ -37,8 +38,6 @@ const MAX_UNUSED_EVENTS: usize = 256;
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 /// Bounds the share of CPU that scans take, whatever the number of entries.
 const SCAN_PAUSE_PER_ENTRY: Duration = Duration::from_micros(1);
-/// How far an author's round may be ahead of the session's estimate.
-const ESTIMATE_MARGIN_ROUNDS: u64 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum BuildOutcome {
@@ -223,7 +222,7 @@ impl Session {
 
     fn get_deadline(&self, Context { view, .. }: Context, pending: &Pending) -> Deadline {
         let (config, rounds) = (view.config(), view.clock.refine_estimate(self.sender.rounds));
-        let margin_rounds = config.min_author_promise_rounds + ESTIMATE_MARGIN_ROUNDS;
+        let margin_rounds = config.min_author_promise_rounds + SESSION_LAG_ROUNDS;
         let certifiable_until =
             rounds.get_time_before(&view.timing, pending.deadline_round, margin_rounds);
         let window_rounds = config.parameters.response_window_rounds;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use proofledger_types::{CommitIndex, Committee, ValidatorIndex};
 
-use super::STALL_TIMEOUT;
+use super::COMMIT_STALL_TIMEOUT;
 
 /// The longest round trip that timeouts follow. A request is forgotten after twice as long.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(60);
@@ -45,7 +45,7 @@ impl RoundTrips {
 
     /// Returns [`Self::network`], or 0 once the requests have ended. It may then reflect a past fault.
     pub fn get_recent(&self, now: Duration) -> Duration {
-        let is_recent = now < self.measured_at + STALL_TIMEOUT + 2 * self.network;
+        let is_recent = now < self.measured_at + COMMIT_STALL_TIMEOUT + 2 * self.network;
         if is_recent { self.network } else { Duration::ZERO }
     }
 

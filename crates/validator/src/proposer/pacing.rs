@@ -23,7 +23,7 @@ const LATE_SIGNER_TIMEOUT: Duration = Duration::from_secs(64);
 /// The interval at which overdue votes that no own block can carry are repeated.
 const OVERDUE_VOTE_INTERVAL: Duration = Duration::from_secs(1);
 /// Rounds have stalled when none begins for this long, plus one interval.
-const STALL_TIMEOUT: Duration = Duration::from_millis(1500);
+const ROUND_STALL_TIMEOUT: Duration = Duration::from_millis(1500);
 /// This many rounds after a stall are slow, so that clients can reconnect and resubmit.
 const SLOW_ROUNDS_AFTER_STALL: u64 = 8;
 /// Rounds are slow while `settled_round` is this far below the last leader. At full speed, the blocks
@@ -101,7 +101,8 @@ impl Pacing {
 
     pub fn is_stalled(&self, now: Duration, parameters: &Parameters) -> bool {
         // A slow round must not count as a stall, or slow rounds would never end.
-        let timeout = STALL_TIMEOUT.max(2 * self.slow_interval) + parameters.min_round_interval();
+        let timeout =
+            ROUND_STALL_TIMEOUT.max(2 * self.slow_interval) + parameters.min_round_interval();
         self.progress.is_none_or(|(_, reached_at)| now >= reached_at + timeout)
     }
 
@@ -219,7 +220,7 @@ fn has_distant_peer(follower: &Follower) -> bool {
 
 #[test]
 fn slow_rounds_end_with_a_leader_timeout_above_the_stall_timeout() {
-    let (leader_timeout, parameters) = (2 * STALL_TIMEOUT, Parameters::default());
+    let (leader_timeout, parameters) = (2 * ROUND_STALL_TIMEOUT, Parameters::default());
     let mut pacing = Pacing::new(leader_timeout);
     (1..20).for_each(|round| {
         pacing.observe_round(round * leader_timeout, Round(round.into()), &parameters)

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use proofledger_types::{Digest, Epoch, Fragment, Round};
+use proofledger_types::{Digest, Epoch, Fragment, Round, margins};
 
 use crate::{Admission, PendingEvidence};
 
 /// The rounds after a fragment's `round` at which witnesses forward it, each with the expected number
 /// of witnesses that do. If all forwarded at once, a crashed author would multiply its load by the
 /// size of the committee.
-const STAGES: [(u64, u64); 3] = [(16, 2), (26, 8), (36, 32)];
+const STAGES: [(u64, u64); 3] =
+    [(OVERDUE_ROUNDS, 2), (OVERDUE_ROUNDS + 10, 8), (OVERDUE_ROUNDS + 20, 32)];
 /// A promise is overdue once a leader this far above the fragment's `round` has been evaluated.
-pub(super) const OVERDUE_ROUNDS: u64 = STAGES[0].0;
+pub(super) const OVERDUE_ROUNDS: u64 = margins::FORWARDING_DELAY_ROUNDS;
 
 /// A forwarded batch is queued as if its promise were due up to this many rounds later.
 const MAX_QUEUE_JITTER_ROUNDS: u64 = 32;

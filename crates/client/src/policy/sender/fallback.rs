@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use proofledger_types::api::{ItemResult, LoadTable};
+use proofledger_types::margins::{FALLBACK_ROUNDS, OVERDUE_AGE_ROUNDS};
 use proofledger_types::{Round, ValidatorId};
 
 use super::copies::RETRY_TARGET_COUNT;
@@ -17,10 +18,6 @@ use super::{BatchId, Sender, Step, Transfer};
 use crate::policy::view::MIN_TIMEOUT;
 use crate::policy::{Action, Context};
 
-/// Evidence is overdue this many rounds after it was ready, at the earliest.
-const AGE_ROUNDS: u32 = 40;
-/// A deadline is near from this many rounds before it.
-const MARGIN_ROUNDS: u64 = 56;
 /// Evidence of any age is urgent from this many rounds before its deadline, by the session's estimate.
 /// A validator's report must confirm twice as many.
 const URGENT_MARGIN_ROUNDS: u64 = 16;
@@ -36,7 +33,7 @@ struct Progress {
 
 /// Returns the rounds until `deadline` is near, according to `report`.
 fn count_slack_rounds(report: Report, deadline: KnownDeadline) -> u64 {
-    report.count_remaining_rounds(deadline).saturating_sub(MARGIN_ROUNDS)
+    report.count_remaining_rounds(deadline).saturating_sub(FALLBACK_ROUNDS)
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,7 +84,7 @@ impl EarliestRounds {
 /// the deadline, and copies would prolong that stall.
 fn is_copy_due(report: Report, batch: Overdue) -> bool {
     batch.lateness.is_overdue
-        && report.round >= batch.ready_round + u64::from(AGE_ROUNDS)
+        && report.round >= batch.ready_round + OVERDUE_AGE_ROUNDS
         && count_slack_rounds(report, batch.deadline) == 0
 }
 
@@ -158,7 +155,8 @@ impl Sender {
     /// link, so few are in flight until half of the window has passed, or the deadline is near.
     pub(super) fn count_allowed_sends(&self, context: Context, transfer: &Transfer) -> usize {
         let (Context { now, view }, statement) = (context, &transfer.batch.jobs[0].statement);
-        let margin_rounds = MARGIN_ROUNDS.max(view.config().parameters.response_window_rounds / 2);
+        let margin_rounds =
+            FALLBACK_ROUNDS.max(view.config().parameters.response_window_rounds / 2);
         if statement.extent_index.is_none()
             || now >= self.get_time_before(context, transfer, margin_rounds)
         {
@@ -175,8 +173,8 @@ impl Sender {
     /// Returns when the batch becomes overdue, and when it becomes urgent.
     fn get_lateness_times(&self, context: Context, transfer: &Transfer) -> [Duration; 2] {
         let Context { now, view } = context;
-        let aged_at = transfer.ready_at + view.clock.round_duration * AGE_ROUNDS;
-        let overdue_at = self.get_time_before(context, transfer, MARGIN_ROUNDS).max(aged_at);
+        let aged_at = transfer.ready_at + view.clock.round_duration * OVERDUE_AGE_ROUNDS as u32;
+        let overdue_at = self.get_time_before(context, transfer, FALLBACK_ROUNDS).max(aged_at);
         let earliest = match (transfer.delivery.count_validators(), transfer.step) {
             (0, _) => Duration::MAX,
             // Evidence that has waited long for a window gets its first timeout.
