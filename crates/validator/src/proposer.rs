@@ -189,7 +189,6 @@ impl<Ticket> Proposer<Ticket> {
             self.propose_block(follower, now, unix_time_ms, round, phase);
         }
         self.send_overdue_votes(follower, now);
-        // The stream's tick follows the block, so that it can share the block's sync.
         self.advance_streams(follower, now);
         has_recovered
     }

@@ -19,6 +19,7 @@ impl<Ticket> Proposer<Ticket> {
         phase: NodePhase,
     ) {
         self.detect_outage(follower, round);
+        self.start_tick(now);
         self.open_fragments(follower, now, true);
         let payload = self.build_payload(follower, now, round);
         let block =

@@ -32,12 +32,17 @@ fn get_progress(follower: &Follower) -> Progress {
 }
 
 impl<Ticket> Proposer<Ticket> {
+    /// An own block counts as a tick too, so that no tick follows it with a fragment of a few milliseconds.
+    pub(super) fn start_tick(&mut self, now: Duration) {
+        self.stream_clock.next_tick_at = now + get_tick_interval(&self.epoch);
+        self.witness.reopen_windows(now);
+    }
+
     pub(super) fn advance_streams(&mut self, follower: &mut Follower, now: Duration) {
         if now < self.stream_clock.next_tick_at {
             return;
         }
-        self.stream_clock.next_tick_at = now + get_tick_interval(&self.epoch);
-        self.witness.reopen_windows(now);
+        self.start_tick(now);
         // A slow disk delays the acknowledgements, but not the own fragments.
         if self.witness.needs_sync(self.stream_clock.next_tick_at, follower.log())
             && !follower.log().is_syncing()
