@@ -231,6 +231,7 @@ impl<Ticket> Proposer<Ticket> {
             let can_order = (is_ready || follower.has_connected_quorum())
                 && !(self.is_unordered && batch.is_evidence);
             let waiting_ticket = ticket.take_if(|_| can_order);
+            self.sender.observe_queue(now, &self.mempool);
             self.mempool.add_batch(now, follower.consensus().own_round(), batch, waiting_ticket);
         }
         ticket

@@ -98,7 +98,7 @@ pub(crate) struct Sender {
     batching: Batching,
     plan: Plan,
     opened_at: Duration,
-    /// The last tick that found or left the mempool's queue empty.
+    /// When the mempool's queue was last seen empty.
     drained_at: Duration,
     evaluated_round: Round,
 }
@@ -176,8 +176,13 @@ impl Sender {
                 trace!(target: "timeline", limit = %self.find_limit(), "blocked");
             }
         }
+        self.observe_queue(tick.now, mempool);
+    }
+
+    /// Call it also before an admission, so that the wait of that batch counts from `now`.
+    pub fn observe_queue<Ticket>(&mut self, now: Duration, mempool: &Mempool<Ticket>) {
         if mempool.count_queued_evidence_bytes().is_none() {
-            self.drained_at = tick.now;
+            self.drained_at = now;
         }
     }
 
