@@ -31,7 +31,7 @@ Another model, which wrote none of these changes, restored the tests.
 
 | Test | Now |
 | --- | --- |
-| The close behind unlisted evidence | Each run has its expected failure at 10 rounds again, as the known issue `late-close`. The bounds are 43 to 61 rounds for lags of 26 to 33, and 161 and 184 for 90 and 131 |
+| The close behind unlisted evidence | Each test has its expected failure at 10 rounds again, as the known issue `late-close`. It is on the worst run: after a change of the ticks, one run was on time, because its trace showed rounds of a second while the witness forwarded. Each run has its own bound: 43 to 61 rounds for lags of 26 to 33, and 161 and 184 for 90 and 131 |
 | Filled windows | The expected failure at 10 rounds is back, on the same 16 runs as the bound |
 | A long download from a full volume | It has its 33 pinning peers and its limit of 96 saves again, with the real `SnapshotFetch`. It takes 48 saves if the same 11% of the segments change, and 65 if another 1% does each time. **If all change it takes 313**, so the deletion hid a case that is still open: `evicted-snapshot`, with an expected failure |
 | A false overload in a load table | `second_check_exposes_a_false_overload_of_the_whole_network` has the old limit of 200 ms, for a silent and for an answering censor. It expects one copy instead of three, as the rule now sends |

@@ -166,9 +166,10 @@ fn assert_forwarding_lags(seeds: Range<u64>, audience: Audience, max_bytes: u64)
         let bytes_per_round = FORWARDING_LINK_RATES[seed as usize % 4] / 10;
         let (lag, max_lag) = (find_max_closing_lag(report), max_bytes / bytes_per_round);
         assert!(lag <= max_lag, "a deadline is {lag} rounds late, expected at most {max_lag}");
-        // The known issue `late-close`.
-        expect_failure("rounds late", || assert!(lag <= 10, "a deadline is {lag} rounds late"));
     }
+    // The known issue `late-close`. In some runs the forwarding slows the rounds instead.
+    let lag = find_max_closing_lag(&reports);
+    expect_failure("rounds late", || assert!(lag <= 10, "a deadline is {lag} rounds late"));
 }
 
 #[test]
