@@ -13,7 +13,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 
 | Area | Entries |
 | --- | --- |
-| Streams | [the design and its alternatives](payload-streams.md), [the author](sender.md), [every controller](controllers.md), [the congestion signal](congestion-signal.md), [one tick](one-tick.md), [deadlines for writes](deadline-ticks.md), [receive windows and stake](windows-by-stake.md), [the mempool](mempool.md), [priorities on a connection](transport-priorities.md), [congestion control](congestion-control.md), [QUIC and packet loss](quic-and-loss.md), [where a receipt's time goes](receipt-latency.md) |
+| Streams | [the design and its alternatives](payload-streams.md), [the author](sender.md), [every controller](controllers.md), [the congestion signal](congestion-signal.md), [one tick](one-tick.md), [deadlines for writes](deadline-ticks.md), [what a message costs](fewer-messages.md), [receive windows and stake](windows-by-stake.md), [the mempool](mempool.md), [priorities on a connection](transport-priorities.md), [congestion control](congestion-control.md), [QUIC and packet loss](quic-and-loss.md), [where a receipt's time goes](receipt-latency.md) |
 | Proofs | [the compact scheme](compact-proofs.md), [short proofs](short-proofs.md), [their review](review-short-proofs.md) |
 | Upgrades | [scheduling a version](protocol-upgrades.md), [withholding support](upgrade-guard.md), [the restart manifest](restart-manifest.md), [the grace](restart-grace.md), [waived slots](bugs/recovery/waived-cheater.md), [the formats of version 5](version-5-formats.md), [what `verify` proves](verify-exit-codes.md) |
 | Receipts | [Ed25519 or BLS](receipt-signatures.md), [at commit, from the DAG or acknowledged](direct-acknowledgements.md)†, [the round interval](round-interval.md), [a witness's promises](witness-promises.md)† |

@@ -1,0 +1,90 @@
+# What a validator pays per message
+
+**Problem.** [Deadlines for writes](deadline-ticks.md) were computed to give 1,725 writes a second and 0.34 core. On 100 machines they gave 3,400 and 0.74 core, and 100 validators on 32 cores still collapsed. Nobody knew why.
+
+**Method.** `tools/slowed-clocks` ran 100 real validators on eight cores, with `perf`. A temporary patch counted each write by its cause, and read its constants from a file, so that one run could alternate between settings.
+CPU times are per validator. They compare only within a run, because builds on the other cores changed them by up to 40%. Counts are per validator and second.
+
+## Why the computation was wrong
+
+| Cause of a write | The peak, target 300 ms | One sample, target 350 ms |
+| --- | --- | --- |
+| A block | 958 | 977 |
+| 16 KiB of fragments are waiting | 973 | 4 |
+| The rest of such a fragment, because one call took at most 16 KiB | about 1,100 | 0 |
+| A fragment's deadline | 221 | 136 |
+| An acknowledgement's deadline | 239 | 232 |
+| A floor that no block accompanied | about 160 | about 160 |
+| A pong | 83 | 86 |
+| **All writes** | **3,707** | **about 1,600** |
+| Reads; wake-ups of the sequencer | 2,372; about as many | 1,553; 1,436 |
+| Log syncs | 39 | 30 |
+| Promises signed; verified | 2,142; 1,445 | 1,333; 894 |
+| Bytes hashed, MB | 28 | 6.5 |
+
+1. **The model had short proofs**, with which the size limit never acts. At the real peak it sent 17 fragments a second to every peer, and each took two calls, being just over 16 KiB.
+2. **The prototype saved wake-ups, and the writes got the credit.** It forced the mode for CPU starvation, which also read the sockets only every 12 ms. The deadlines kept one wake-up per message.
+   A wake-up took about 70 µs, of which the kernel's scheduler had half, and the rest was spread over cold caches. That is why the profile was flat.
+
+## Each change
+
+| Change | Its own gain | Cost |
+| --- | --- | --- |
+| **Read every 5 ms**, not at each message | The sequencer: 0.228 to 0.163–0.169 core; wake-ups 1,034 to 260 | Up to 5 ms for the last promise |
+| **Every 10 ms**, while the receipts have slack | 0.145 core. At the peak: 0.339 to 0.229 core against no interval | The same at each hop, inside the target's margin |
+| Every 20 ms | None: 0.152 core | Rejected |
+| **Hurry the witnesses with the most stake per write** | At 300 ms: reads 1,906 to 1,465, syncs 46 to 33, 0.198 to 0.183 core. At 350 ms: 1,395 to 1,185, 34 to 19, 0.175 to 0.165 | Tokyo has 13% of stake to spare instead of 33%, like the other regions. In the simulator, the p99 of a pause rose from 364 to 393 ms |
+| **The floor travels with the next block** | About 160 writes | It is up to a round later |
+| **One call for up to 64 KiB of fragments** | About 1,000 calls at the peak, by the table above | A block can wait behind 64 KiB instead of 16 |
+| **A block counts as a tick** | At 300 ms: fragments 1,724 to 1,577, reads 1,465 to 1,400. No gain in CPU time could be told from the noise | |
+| Scan only the unordered lists; batch the floors | 2% of the profile; not timed alone | |
+
+The fixed interval replaced two rules with three constants: one followed the evaluation delay, and one the starvation. Both acted only once the CPU time was already missing.
+
+With one sample, the sum took a validator from 0.41 to 0.27–0.29 core, and its sequencer from 0.26 to 0.135–0.147.
+
+## What failed, and wrong guesses
+
+- I expected a few hot functions. None had over 2% of the samples, and an inclusive profile with frame pointers was needed to see anything.
+- A build without LTO took 0.52 core instead of 0.43, and its profile blamed iterators that the release inlines.
+- A plain `sleep` between reads also delayed each finished sync. The waker now ends it.
+
+## The remaining cost
+
+With one sample, in cores per validator: evaluation 0.07, the API 0.04, the log and the attester 0.012 each, and this in the sequencer:
+
+| Part | Cores | What would lower it |
+| --- | --- | --- |
+| Signing 1,400 promises, verifying 900 and 990 blocks | 0.033 | Sharing one inversion among several signatures saves a sixth, but needs our own Ed25519 |
+| 1,150 writes and reads, with TLS | 0.035 | 990 are blocks. Pongs that carry their wait would save 85 |
+| Decoding and hashing | 0.02 | |
+| 170 wake-ups | 0.008 | |
+| Consensus, the witness, ordering | 0.045 | No part has over 0.004 |
+
+The API's time is also flat: a quarter is signatures, and the rest is HTTP/2 on cold caches, for about 100 requests a second.
+
+## Why rounds fell to 2.5 a second in a pause
+
+The logs of [that run](hundred-machines.md#second-answer) have the times of each sampled fragment and of each sync. The quorum could spare 1.4% of stake, and these four survivors had 3.4%.
+
+| Validator | Receives later than its region, p50 / p90, ms | Mean sync, ms |
+| --- | --- | --- |
+| 67 | 139 / 600 | 59 |
+| 72 | 84 / 303 | 33 |
+| 96 | 54 / 300 | 45 |
+| 8 | 58 / 263 | 31 |
+
+The window of those figures includes some seconds after the pause. Each round waits for the slowest of several such machines: about 120 ms of distance, 200 until it has read its parents, and one or two syncs. That is the 400 ms, and needs no pacing rule,
+so none was deleted. All four already read every 12 ms, and their timers were late by a mean of 10 to 13 ms when they reported starvation. So I infer that the messages waited below the process, in the cluster's tunnel, which took about as much CPU time as the validator.
+Only fewer packets can help there.
+
+## Slow authors
+
+In the healthy run on 100 machines, four authors had 97 of the 120 sampled batches that took over 330 ms. The scale model's `slow` is the same case: its p99 stayed at 1.0 to 1.3 s for the whole fault, not only at its start.
+Such a validator answers pings and reports no queue, and each of thousands of sessions had to lose a race against a copy before it left.
+
+| Option | Result |
+| --- | --- |
+| The validator refuses clients while its blocks are committed late | Tokyo's usual lag is too near that of a slow validator, and faulty leaders could cause it |
+| A moving average per validator | After a stall of the whole quorum it blames those that answer first |
+| **The client compares the means of the same half second**, and avoids a validator that is 80 ms slower twice | Chosen. A daemon that uses one validator cannot compare, and still needs the race |
