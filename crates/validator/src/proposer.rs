@@ -303,9 +303,12 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
-    /// Returns the standing queue of the uplink, while own fragments measure it.
-    pub fn get_uplink_queue_delay(&self, now: Duration) -> Option<Duration> {
-        self.sender.get_uplink_queue_delay(now)
+    /// Returns the standing queue of the uplink, while own fragments measure it. A validator that
+    /// `is_starved` has no spare capacity while it is a witness, even if its own clients have left.
+    pub fn get_uplink_queue_delay(&self, now: Duration, is_starved: bool) -> Option<Duration> {
+        let queue_delay = self.sender.get_uplink_queue_delay(now);
+        let is_in_use = queue_delay.is_some() || self.witness.promises.has_open_promises();
+        if is_starved && is_in_use { Some(Duration::MAX) } else { queue_delay }
     }
 
     pub fn is_lagging(&self) -> bool {

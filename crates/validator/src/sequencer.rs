@@ -23,6 +23,7 @@ use proofledger_types::{
 pub(crate) use self::standby::Standby;
 use crate::follower::{Follower, MAX_HANDOVER_COUNT};
 use crate::proposer::Proposer;
+use crate::streams::get_tick_interval;
 use crate::{
     Admission, ArchiveCommand, Batch, BatchOutcome, CatchUpRequest, EvaluatorInput,
     EvaluatorReport, FatalError, LogCommand, PeerEnvelope,
@@ -289,8 +290,12 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     /// Returns for how long the host should collect inputs between two calls of [`Self::advance`].
+    /// A starved validator takes the longest interval, whatever its slack.
     pub fn get_input_interval(&self) -> Duration {
-        self.proposer.as_ref().map(Proposer::get_input_interval).unwrap_or_default()
+        match self.is_starved() {
+            true => get_tick_interval(self.epoch()) / 2,
+            false => self.proposer.as_ref().map(Proposer::get_input_interval).unwrap_or_default(),
+        }
     }
 
     /// Returns whether consensus messages are being dropped.

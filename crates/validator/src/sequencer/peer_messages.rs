@@ -107,10 +107,8 @@ impl<Ticket> Sequencer<Ticket> {
     pub(super) fn route_deferred_messages(&mut self, now: Duration) {
         let round = self.follower.consensus().highest_round();
         let commit_index = self.follower.consensus().commit_state().index();
-        // An answer takes CPU time too, so a validator that lacks it has no spare capacity.
-        let min_delay = if self.follower.is_starved() { Duration::MAX } else { Duration::ZERO };
-        let get_queue_delay =
-            || Some(self.proposer.as_ref()?.get_uplink_queue_delay(now)?.max(min_delay));
+        let is_starved = self.follower.is_starved();
+        let get_queue_delay = || self.proposer.as_ref()?.get_uplink_queue_delay(now, is_starved);
         self.follower.budgets_mut().refill_balances(now, round, commit_index, get_queue_delay);
         for peer in Vec::from_iter(self.follower.budgets().iter_backlogged_peers()) {
             while let Some(message) = self.follower.budgets_mut().poll_message(now, peer) {

@@ -114,6 +114,10 @@ impl Promises {
         self.settled_round
     }
 
+    pub fn has_open_promises(&self) -> bool {
+        !self.open.is_empty()
+    }
+
     pub(super) fn can_promise(&self, progress: Progress, fragment: &Fragment) -> bool {
         let (config, author) = (self.epoch.config(), &self.authors[fragment.author.to_usize()]);
         let Progress { own_round, highest_round, commit_limit, .. } = progress;

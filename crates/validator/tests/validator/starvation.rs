@@ -42,6 +42,8 @@ fn starved_sequencer_sends_fragments_without_waiting_for_its_blocks() {
             cluster.run_step();
         }
         assert_eq!(cluster.validators[0].sequencer.is_starved(), is_starved);
+        let input_interval = cluster.validators[0].sequencer.get_input_interval();
+        assert_eq!(input_interval > Duration::from_millis(1), is_starved, "{input_interval:?}");
         assert_eq!(count_fragment_steps(&mut cluster, lateness), 40, "{lateness:?}");
     }
 }
