@@ -311,7 +311,8 @@ impl Sender {
             if answer.certified.is_some() {
                 let latency = link_latency
                     .saturating_sub(copies::get_bounded_ping(context, attempt.validator));
-                view.slow_validators.record_receipt(now, attempt.validator, latency);
+                let has_queue = answer.queue_delay >= load::AVOIDED_DELAY;
+                view.slow_validators.record_receipt(now, attempt.validator, latency, has_queue);
             }
         }
         window.flight_bytes -= byte_count;

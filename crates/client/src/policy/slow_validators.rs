@@ -2,6 +2,7 @@
 //!
 //! A validator that lacks CPU time, or has slow links to its peers, answers pings and reports no queue.
 //! Only receipts of the same time are compared, so a slow quorum or a stop of the client blames nobody.
+//! While validators have queues, their capacity is needed, so none is avoided.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -24,6 +25,8 @@ struct Window {
     end: Duration,
     /// The sum of the latencies, and their number.
     totals: BTreeMap<ValidatorId, (Duration, u32)>,
+    /// The validators that reported a queue.
+    queued: BTreeSet<ValidatorId>,
     /// The validators that were over the margin in the previous window.
     previously_late: BTreeSet<ValidatorId>,
 }
@@ -46,16 +49,28 @@ impl SlowValidators {
     }
 
     /// `latency` excludes the ping and the reported queue, which the choice of a validator already considers.
-    pub fn record_receipt(&self, now: Duration, validator: ValidatorId, latency: Duration) {
+    pub fn record_receipt(
+        &self,
+        now: Duration,
+        validator: ValidatorId,
+        latency: Duration,
+        has_queue: bool,
+    ) {
         let mut window = self.window.lock();
         if now >= window.end {
-            let late = find_late_validators(&std::mem::take(&mut window.totals));
+            let mut totals = std::mem::take(&mut window.totals);
+            if 4 * std::mem::take(&mut window.queued).len() > totals.len() {
+                self.avoided_until.iter().for_each(|time| time.store(0, Relaxed));
+                totals.clear();
+            }
+            let late = find_late_validators(&totals);
             let end_ns = (now + AVOIDANCE_DURATION).as_nanos() as u64;
             for &slow in late.intersection(&window.previously_late) {
                 self.avoided_until[get_meter_index(slow)].store(end_ns, Relaxed);
             }
             (window.previously_late, window.end) = (late, now + WINDOW);
         }
+        window.queued.extend(has_queue.then_some(validator));
         let (sum, count) = window.totals.entry(validator).or_default();
         (*sum, *count) = (*sum + latency, *count + 1);
     }
@@ -84,11 +99,16 @@ fn only_a_validator_that_stays_slower_than_the_others_is_avoided() {
         let (slow, to_time) = (SlowValidators::default(), Duration::from_millis);
         for (time_ms, id) in (0..3000).step_by(10).zip((0..8).cycle()) {
             let latency = to_time(get_latency_ms(time_ms, id));
-            slow.record_receipt(to_time(time_ms), ValidatorId(id), latency);
+            slow.record_receipt(to_time(time_ms), ValidatorId(id), latency, false);
         }
         let list_slow =
             |now| Vec::from_iter((0..8).filter(|&id| slow.contains(now, ValidatorId(id))));
         assert_eq!(list_slow(to_time(3000)), expected, "case {index}");
         assert!(list_slow(to_time(3000) + AVOIDANCE_DURATION).is_empty());
+        for (time_ms, id) in (3000..4010).step_by(10).zip((0..8).cycle()) {
+            let latency = to_time(get_latency_ms(time_ms, id));
+            slow.record_receipt(to_time(time_ms), ValidatorId(id), latency, id > 4);
+        }
+        assert!(list_slow(to_time(4010)).is_empty(), "case {index} with queues");
     }
 }

@@ -10,7 +10,7 @@ use proofledger_types::{QueueDelay, ValidatorId};
 use crate::policy::{Context, MAX_BATCH_BYTES, NetworkView, Route};
 
 /// New evidence avoids a validator with this much queue, if another has less.
-const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
+pub(super) const AVOIDED_DELAY: QueueDelay = QueueDelay(5);
 /// A report is forgotten after this time, so that a session returns to its preferred validator.
 const REPORT_LIFETIME: Duration = Duration::from_secs(10);
 /// A session that cannot use its preferred validator reads a load table this often.

@@ -32,7 +32,7 @@ fn first_send_avoids_a_validator_whose_receipts_are_slow() {
     for validator in NEARBY.repeat(60) {
         script.advance_time(Duration::from_millis(5));
         let latency = Duration::from_millis(if validator == attempt.validator { 400 } else { 200 });
-        script.view.slow_validators.record_receipt(script.now, validator, latency);
+        script.view.slow_validators.record_receipt(script.now, validator, latency, false);
     }
     let validator = script.request_proofs(1..2)[0].validator;
     assert!(validator != attempt.validator && NEARBY.contains(&validator), "{validator}");
