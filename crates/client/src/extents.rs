@@ -58,13 +58,13 @@ impl Client {
             loop {
                 let outcomes = self.deliver_agreed(request.into(), key).await;
                 let result = outcomes.map(|outcomes| outcomes[0].result);
-                let is_limited = matches!(
+                let is_temporary = matches!(
                     result,
                     Ok(ItemResult::Rejected {
-                        reason: Rejection::Overloaded | Rejection::Undecided
+                        reason: Rejection::Overloaded | Rejection::Undecided | Rejection::NotReady
                     })
                 );
-                if !is_limited || max_wait.is_zero() || Instant::now() >= deadline {
+                if !is_temporary || max_wait.is_zero() || Instant::now() >= deadline {
                     return (result, expiry_round);
                 }
                 sleep((timing.poll_interval / 8).mul_f64(rand::random_range(0.5..1.5))).await;

@@ -75,6 +75,30 @@ async fn challenge_that_every_validator_sheds_or_limits_has_an_unknown_result() 
 }
 
 #[tokio::test]
+async fn extent_challenge_is_retried_after_the_retry_timeout() {
+    let retry_timeout = Duration::from_secs(1);
+    for reason in [Rejection::Overloaded, Rejection::NotReady] {
+        let start_time = std::sync::OnceLock::new();
+        let (network, _) = Network::start(move |request| match request.uri.path() {
+            "/v1/submissions"
+                if start_time.get_or_init(Instant::now).elapsed() < 2 * retry_timeout =>
+            {
+                request.reject_items(reason)
+            }
+            "/v1/submissions" => {
+                request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
+            }
+            _ => answer_certificate(request),
+        })
+        .await;
+        let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
+        let result =
+            client.file_extent_challenge(CustomerId(0), &derive_client_key(), SlotId(0), 0).await;
+        assert_eq!(result.unwrap(), ChallengeId(7), "{reason:?}");
+    }
+}
+
+#[tokio::test]
 async fn challenge_is_sent_once_while_the_network_is_overloaded() {
     let overloaded = ItemResult::Rejected { reason: Rejection::Overloaded };
     let (network, client) = start_network(overloaded, overloaded).await;
