@@ -203,8 +203,8 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The final `Confirmed` of a response rested on one validator's terms](sdk/confirmed-on-streamed-terms.md)
 - [An acceptance that counted was answered `too_late`](sdk/counted-acceptance-reported-too-late.md)
 - [One validator dripped the list of owed slots, and the daemon proved nothing](sdk/dripped-owed-slots.md)
-- [Explanations named a false deadline round after a late close](sdk/false-deadline-round.md)
 - [An extent challenge gave up early on `not_ready`](sdk/extent-filing-ends-on-not-ready.md)
+- [Explanations named a false deadline round after a late close](sdk/false-deadline-round.md)
 - [Copies of the list of owed slots kept it from arriving on a slow link](sdk/hedged-list-on-slow-downlink.md)
 - [Copies of a large certified status filled a sufficient downlink](sdk/hedged-status-on-slow-downlink.md)
 - [Invented challenges in one stream starved the true responses](sdk/invented-challenges.md)
