@@ -11,7 +11,8 @@ use proofledger_types::{ProofScheme, SlotContent};
 use rayon::prelude::*;
 
 use crate::genesis::{KEYED_COLUMN, ProofSchemeArgument, TUPLE_COLUMN};
-use crate::output::{Stdout, format_path_field};
+use crate::output::Stdout;
+use crate::retrieve::format_file_field;
 use crate::rows::UNKEYED_COLUMN;
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -87,7 +88,7 @@ impl CommitmentArguments {
                 writer.serialize((
                     commitment,
                     size_bytes,
-                    format_path_field(path),
+                    format_file_field(path),
                     mask_key,
                     unkeyed,
                     has_tuples.then_some([keyed, tuple]).as_slice(),

@@ -5,7 +5,7 @@ mod progress;
 mod results;
 mod selection;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use proofledger_client::{Client, FileRequest, RetrievalConfig, RetrievalError, Retriever};
 use proofledger_types::{Requester, SigningKey, is_valid_provider_url};
 
+pub use self::manifest::format_file_field;
 use self::progress::Progress;
 use self::results::FileResult;
 pub use self::selection::{SelectedFile, Selection};
@@ -170,7 +171,8 @@ impl DownloadOptions {
         );
         let run_download = async |(index, download): (usize, Download)| {
             let _guard = locks[&download.output].lock().await;
-            let mut result = retrieve_from_any(&retriever, download, &progress).await;
+            let mut result =
+                retrieve_from_any(&retriever, download, escalate == Some(true), &progress).await;
             result.fetch_slashes(&self.network).await;
             (index, result)
         };
@@ -206,6 +208,7 @@ impl DownloadOptions {
 async fn retrieve_from_any(
     retriever: &Retriever,
     Download { row, output, sources }: Download,
+    escalate: bool,
     progress: &Progress,
 ) -> FileResult {
     let mut result = FileResult::new(row, output.as_deref());
@@ -213,27 +216,36 @@ async fn retrieve_from_any(
         Ok(sources) => sources,
         Err(error) => return result.with_error(&error),
     };
-    for (index, (requester, request)) in sources.iter().enumerate() {
+    // A challenge is slow and uses the quota, so it waits until no slot has delivered the file directly.
+    let is_only_source = sources.len() == 1;
+    let mut attempts = VecDeque::from_iter(sources.iter().map(|source| (source, is_only_source)));
+    while let Some((source @ (requester, request), is_last_attempt)) = attempts.pop_front() {
         let tracker = progress.track_file(request.slot);
-        let outcome =
-            retriever.retrieve_file(*requester, request, |it| tracker.handle_event(it)).await;
-        let has_alternative = index + 1 < sources.len()
-            && matches!(
-                outcome,
-                Err(RetrievalError::Incomplete { .. }
-                    | RetrievalError::NoProvider { .. }
-                    | RetrievalError::WrongCommitment { .. }
-                    | RetrievalError::WrongSize { .. }
-                    | RetrievalError::WrongMaskKey { .. })
-            );
-        if let (Err(error), true) = (&outcome, has_alternative) {
+        let handle_event = |event| tracker.handle_event(event);
+        let outcome = match is_last_attempt {
+            true => retriever.retrieve_file(*requester, request, handle_event).await,
+            false => retriever.retrieve_directly(*requester, request, handle_event).await,
+        };
+        match &outcome {
+            Ok(_)
+            | Err(
+                RetrievalError::Io { .. }
+                | RetrievalError::OutputExists { .. }
+                | RetrievalError::ForgedCommitment { .. },
+            ) => attempts.clear(),
+            Err(RetrievalError::Incomplete { .. }) if escalate && !is_last_attempt => {
+                attempts.push_back((source, true))
+            }
+            Err(_) => {}
+        }
+        if let (Err(error), Some(((_, next), _))) = (&outcome, attempts.front()) {
             progress.clear_line();
-            print_diagnostic!("warning: trying another slot with the same file, because {error}");
+            print_diagnostic!(
+                "warning: trying slot {}, which has the same file, because {error}",
+                next.slot
+            );
         }
         result.record_outcome(request.slot, outcome);
-        if !has_alternative {
-            break;
-        }
     }
     result
 }

@@ -176,6 +176,26 @@ impl Retriever {
         request: &FileRequest,
         handle_event: impl Fn(RetrievalEvent) + Send + Sync,
     ) -> Result<RetrievalReport, RetrievalError> {
+        self.store_file(requester, request, self.config.escalate, &handle_event).await
+    }
+
+    /// Is [`Self::retrieve_file`] without challenges, for a file that another slot may deliver sooner.
+    pub async fn retrieve_directly(
+        &self,
+        requester: Requester,
+        request: &FileRequest,
+        handle_event: impl Fn(RetrievalEvent) + Send + Sync,
+    ) -> Result<RetrievalReport, RetrievalError> {
+        self.store_file(requester, request, false, &handle_event).await
+    }
+
+    async fn store_file(
+        &self,
+        requester: Requester,
+        request: &FileRequest,
+        escalate: bool,
+        handle_event: EventHandler<'_>,
+    ) -> Result<RetrievalReport, RetrievalError> {
         self.check_key(requester.get_signer()).await?;
         let terms = self.client.get_slot_terms(request.slot).await?;
         check_content(request, &terms)?;
@@ -210,9 +230,9 @@ impl Retriever {
             file: file.clone(),
             pending,
             report: RetrievalReport { size_bytes, resumed_bytes, ..Default::default() },
-            handle_event: &handle_event,
+            handle_event,
         };
-        let result = transfer.fill_file(terms).await;
+        let result = transfer.fill_file(terms, escalate).await;
         // After an error, the job of another request may hold the file until the process exits.
         run_blocking(move || {
             result.and_then(|()| file.finish()).inspect_err(|_| file.remove_if_unused())

@@ -112,7 +112,7 @@ fn build_block<const N: usize>(salt: &Salt, level: u32, index: u64, payload: &[u
     block
 }
 
-/// Is [`build_block`] in place. Inlining gives the copies a constant length.
+/// Is [`build_block`] in place. Unlike `copy_from_slice`, assignments are never calls of `memmove`.
 #[inline(always)]
 fn write_block<const N: usize>(
     block: &mut [u8; N],
@@ -121,15 +121,19 @@ fn write_block<const N: usize>(
     index: u64,
     payload: &[u8],
 ) {
-    block[..16].copy_from_slice(salt);
-    write_position(block, level, index).as_flattened_mut().copy_from_slice(payload);
+    assert_eq!(payload.len(), N - 32);
+    block.as_chunks_mut().0[0] = *salt;
+    for (target, source) in
+        write_position(block, level, index).iter_mut().zip(payload.as_chunks().0)
+    {
+        *target = *source;
+    }
 }
 
 /// Sets the `level` and the `index` of a `block`, and returns its payload.
 #[inline(always)]
 fn write_position<const N: usize>(block: &mut [u8; N], level: u32, index: u64) -> &mut [Node] {
-    block[16..24].copy_from_slice(&u64::from(level).to_le_bytes());
-    block[24..32].copy_from_slice(&index.to_le_bytes());
+    block.as_chunks_mut().0[1] = (u128::from(index) << 64 | u128::from(level)).to_le_bytes();
     block[32..].as_chunks_mut().0
 }
 

@@ -30,7 +30,7 @@ pub struct RetrievalOptions {
     #[arg(long, value_name = "BYTES", requires = "retrieval_address")]
     #[arg(default_value_t = DEFAULT_RETRIEVAL_BYTES_PER_SECOND, value_parser = value_parser!(u64).range(10_000..))]
     max_retrieval_bytes_per_second: u64,
-    /// The most connections of all customers together. Each takes up to 0.5 MiB
+    /// The most connections of all customers together. Each takes up to 1 MiB
     #[arg(long, value_name = "COUNT", requires = "retrieval_address")]
     #[arg(default_value_t = 64, value_parser = value_parser!(u16).range(1..=4096))]
     max_retrieval_connections: u16,

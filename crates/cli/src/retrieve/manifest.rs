@@ -10,8 +10,9 @@ use proofledger_types::{Digest, SlotId};
 
 use crate::error::ErrorCode;
 use crate::genesis::KEYED_COLUMN;
+use crate::output::format_path_field;
 use crate::rows::{UNKEYED_COLUMN, parse_hex};
-use crate::table::{Row, Table};
+use crate::table::{BYTE_ORDER_MARK, Row, Table};
 
 pub struct ManifestRow {
     pub number: u64,
@@ -79,6 +80,24 @@ pub fn read_manifest(path: &Path) -> Result<Vec<ManifestRow>> {
     Ok(rows)
 }
 
+/// Returns the column `file` for `path`, and warns if `retrieve` cannot restore that name. Cells are read
+/// without their surrounding spaces, so a component `.` protects those of a name.
+pub fn format_file_field(path: &Path) -> String {
+    let text = format_path_field(path);
+    if text.contains(is_unsafe_character) {
+        print_diagnostic!(
+            "warning: `retrieve` cannot restore the name {path:?}; rename the file, or change its row"
+        );
+    }
+    let prefix = if text.starts_with(char::is_whitespace) { "./" } else { "" };
+    let suffix = if text.ends_with(char::is_whitespace) { "/." } else { "" };
+    format!("{prefix}{text}{suffix}")
+}
+
+fn is_unsafe_character(character: char) -> bool {
+    character.is_control() || [char::REPLACEMENT_CHARACTER, BYTE_ORDER_MARK].contains(&character)
+}
+
 /// The outputs of the earlier rows, each with the mask key of its content.
 #[derive(Default)]
 pub struct OutputNames(HashMap<PathBuf, Digest>);
@@ -93,7 +112,7 @@ impl OutputNames {
         mask_key: Digest,
     ) -> Result<PathBuf> {
         ensure_coded!(
-            !name.contains(|it: char| it.is_control() || it == char::REPLACEMENT_CHARACTER),
+            !name.contains(is_unsafe_character),
             InvalidInput,
             "file is {name:?}, which has a control character or is not UTF-8; correct it in the manifest"
         );

@@ -78,11 +78,16 @@ impl Market {
     }
 
     fn wait_for_customer(&self) {
+        self.wait_for_slots(self.contents.len());
+    }
+
+    /// Waits until customer 0 has at least `slot_count` slots.
+    fn wait_for_slots(&self, slot_count: usize) {
         let runtime = tokio::runtime::Runtime::new().unwrap();
         let client = runtime.block_on(async { self.create_client() });
         let count_slots =
             || runtime.block_on(client.list_customer_slots(CustomerId(0))).map_or(0, |it| it.len());
-        wait_until(|| count_slots() >= self.contents.len());
+        wait_until(|| count_slots() >= slot_count);
     }
 
     fn create_client(&self) -> Client {

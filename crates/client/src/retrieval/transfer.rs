@@ -46,7 +46,11 @@ struct Attempt {
 
 impl Transfer<'_> {
     /// Stores every pending extent.
-    pub async fn fill_file(&mut self, mut terms: SlotTerms) -> Result<(), RetrievalError> {
+    pub async fn fill_file(
+        &mut self,
+        mut terms: SlotTerms,
+        escalate: bool,
+    ) -> Result<(), RetrievalError> {
         let (retriever, slot, mut failed) = (self.retriever, self.slot, None);
         let mut cause = String::new();
         for _ in 0..MAX_SOURCES {
@@ -69,7 +73,7 @@ impl Transfer<'_> {
             failed = Some(source);
         }
         if let Requester::Customer(customer) = self.requester
-            && retriever.config.escalate
+            && escalate
             && !self.pending.is_empty()
         {
             let extent_count = self.pending.count_extents();

@@ -20,8 +20,9 @@ use crate::prover::DownloadFailure;
 
 /// What the requests of one lookup to several validators count toward the server's rate.
 const LOOKUP_BYTES: usize = 2048;
-/// A connection holds one such piece of its body in memory.
+/// A body is read in such pieces. The next one is read while one is sent.
 const PIECE_BYTES: usize = 256 << 10;
+const CONCURRENT_PIECES: usize = 2;
 
 type Body = UnsyncBoxBody<Bytes, std::io::Error>;
 
@@ -127,11 +128,13 @@ async fn open_body(
     let (proof, server) = (Bytes::from(encode(&proof)), server.clone());
     let length = proof.len() + rest_bytes;
     let start = run.get_byte_range(size_bytes).start + proofledger_types::compact::EXTENT_BYTES;
-    let pieces = stream::iter((0..rest_bytes).step_by(PIECE_BYTES)).then(move |offset| {
+    let pieces = stream::iter((0..rest_bytes).step_by(PIECE_BYTES)).map(move |offset| {
         let (server, file) = (server.clone(), file.clone());
         let byte_count = PIECE_BYTES.min(rest_bytes - offset);
         async move { server.reader.read_leaves(&file, start + offset as u64, byte_count).await }
     });
-    let frames = stream::iter([Ok(proof)]).chain(pieces.map_ok(Bytes::from)).map_ok(Frame::data);
+    let frames = stream::iter([Ok(proof)])
+        .chain(pieces.buffered(CONCURRENT_PIECES).map_ok(Bytes::from))
+        .map_ok(Frame::data);
     Ok((length, StreamBody::new(frames).boxed_unsync()))
 }

@@ -84,6 +84,33 @@ fn only_withheld_extents_are_challenged_and_only_within_the_quota() {
 }
 
 #[test]
+fn replica_is_tried_before_any_challenge() {
+    let market = Market::start(&[EXTENT + 1], 100, |_| {});
+    let directory = market.get_directory();
+    directory.write_file("slots-1/copy", &market.contents[0]);
+    let _silent_daemon = market.network.start_agent(0, "");
+    let mut serving_daemon = market.network.start_agent(1, FAST_SERVER);
+    let SlotContent { commitment, size_bytes } =
+        ProofScheme::Compact.compute_content(std::io::Cursor::new(&market.contents[0])).unwrap();
+    directory.run_command(&format!("market assign --provider 1 --customer 0 --commitment {commitment} --size-bytes {size_bytes}"));
+    serving_daemon.wait_for_output("owed_count=1");
+    let retrieve_row = |output: &str| {
+        let (is_success, mut rows, errors) = market.retrieve_files(&format!(
+            "--manifest commitments.csv --output-directory {output} --escalate --timeout 5s"
+        ));
+        assert!(is_success, "{errors}");
+        rows.remove(0)
+    };
+    market.wait_for_slots(2);
+    let row = retrieve_row("direct");
+    assert_eq!((&row["slot"], list_challenges(&row)), (&json!(1), vec![]));
+    directory.run_command("provider set-url --provider 1 --key provider-1.key --remove");
+    serving_daemon.stop_with_signal(rustix::process::Signal::KILL);
+    let row = retrieve_row("escalated");
+    assert_eq!((&row["slot"], list_challenges(&row).len()), (&json!(0), 2));
+}
+
+#[test]
 fn withheld_range_is_slashed_and_the_rest_is_kept() {
     // No proof is due after the damage, so that only the challenges can cause the slash.
     let market = Market::start(&[64 * EXTENT], 100, |config| config.parameters.period_rounds = 400);

@@ -51,6 +51,7 @@ fn files_ranges_and_manifests_arrive_verified() {
     check_ranges(&market, 5);
     check_wrong_inputs(&market);
     check_saved_manifest(&market);
+    check_names_with_spaces(&market);
     wait_until(|| directory.query_json(&format!("slot {unkeyed}"))["provider"] == 0);
     check_ranges(&market, unkeyed);
     check_unkeyed_slot(&market, unkeyed);
@@ -143,6 +144,26 @@ fn check_saved_manifest(market: &Market) {
     let (_, rows, _) =
         market.retrieve_files("--manifest commitments.csv --file slots-0/3 --output-directory one");
     assert_eq!((rows.len(), &rows[0]["slot"]), (1, &json!(3)));
+}
+
+fn check_names_with_spaces(market: &Market) {
+    let (directory, names) = (market.get_directory(), ["name", "name ", " name", "name\u{a0}"]);
+    names
+        .iter()
+        .zip(&market.contents[1..])
+        .for_each(|(name, bytes)| directory.write_file(name, bytes));
+    let table = directory.build_command("commitment").args(names).output().unwrap().stdout;
+    directory.write_file("spaces.csv", table);
+    directory.run_command(&format!("{RETRIEVE} --manifest spaces.csv --output-directory spaces"));
+    for name in names {
+        assert!(
+            directory.read_file(&format!("spaces/{name}")) == directory.read_file(name),
+            "{name:?}"
+        );
+    }
+    directory.write_file("a\tb", "");
+    let errors = directory.build_command("commitment").arg("a\tb").output().unwrap().stderr;
+    assert_contains(&String::from_utf8(errors).unwrap(), "cannot restore the name");
 }
 
 fn check_unkeyed_slot(market: &Market, slot: usize) {
