@@ -53,7 +53,7 @@ So the default has a margin of about three on 10 Mbit/s. Below that, downloads c
 | A damaged file | Ten zeroed bytes in the last extent, two across a boundary, and a file one byte short each caused one slash. Intact extents were still served and answered during repeated downloads of a damaged one |
 | Wrong evidence | A sample, an extent sent as a sample, another extent, another slot's extent and a padded proof were all `invalid_evidence`. The true extent got a receipt |
 | Starvation | With a limit of 16, one or eight colluding customers kept the provider full. The victim's challenge was filed within a window each time |
-| The output | 40 damaged partial files, 40 kills, resumes as another slot, range or key, a full disk, four concurrent commands, and names with `..` or `/`. Of 57 spreadsheet variants, 39 gave the same files, and the 18 refused ones had changed or no rows |
+| The output | 40 damaged partial files, 40 kills, resumes as another slot, range or key, a full disk, four concurrent commands, and names with `..` or `/`. Of 57 spreadsheet variants, 32 gave the expected result and 25 were refused. Seven of those are refused only since the fix reads `size_bytes`, such as a size in scientific notation |
 | Mock providers | Endless bodies and headers, a byte per 100 ms, `busy` or `expired` forever, terminal escapes, another file, shifted or flipped bytes, an empty body and a length of 2^32 - 1 |
 | The server | Other keys, customers, slots and providers, replays, expired, stolen or self-signed permissions, a replaced key, and invalid runs |
 | Secrecy | A validator's data and the daemon's log had no plaintext and no mask key, while the same search found the masked bytes |
@@ -64,8 +64,8 @@ So the default has a margin of about three on 10 Mbit/s. Below that, downloads c
 
 - A resumed download might trust records that a weaker check had written. It does not: a whole file that no extent has authenticated is hashed.
 - A forged offer with the salt of an owed file might replace that file's tree. The owed slots stayed provable.
-- The first run of the open challenges was too lenient. A stopped daemon had most of the heartbeat sample, so deadlines paused for it. The run was repeated with `heartbeat_sample_size=0`,
-  which every run of the first two rows above and the last three uplinks used. The first uplink, whose daemon never stopped, did not.
+- The first run of the open challenges was too lenient. A stopped daemon had most of the heartbeat sample, so deadlines paused for it. The run was repeated with `heartbeat_sample_size=0`.
+  The random faults, the starvation and the last three uplinks had that setting too.
 
 ## Not tested
 
