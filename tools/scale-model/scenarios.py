@@ -29,6 +29,12 @@ def add_workload_arguments(parser: argparse.ArgumentParser) -> None:
         default=Path(__file__).parents[2] / "workloads/scale-model.toml",
     )
     parser.add_argument(
+        "--load-factor",
+        type=float,
+        default=1,
+        help="multiplies the load of the scenario",
+    )
+    parser.add_argument(
         "--set",
         type=parse_assignment,
         action="append",
@@ -42,8 +48,9 @@ def build_workload(name: str, arguments: argparse.Namespace) -> Table:
     scenario = SCENARIOS[name]
     workload = tomllib.loads(arguments.workload.read_text())
     workload["name"] = name
+    load_factor = arguments.load_factor * scenario.get("load_factor", 1)
     for table, key in SCALED_KEYS:
-        workload[table][key] *= scenario.get("load_factor", 1)
+        workload[table][key] = round(workload[table][key] * load_factor)
     for path, value in [*scenario.get("set", {}).items(), *arguments.set]:
         table, _, key = path.rpartition(".")
         (workload.setdefault(table, {}) if table else workload)[key] = value
