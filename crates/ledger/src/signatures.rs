@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use proofledger_types::compact::KeySignature;
-use proofledger_types::{Domain, Epoch, Fragment, SignedMessage, open_claims};
+use proofledger_types::{Domain, Epoch, Fragment, SignedMessage, Statement, open_claims};
 
 use crate::parallel::map_items;
 use crate::payload::{find_signed_message, iter_fragment_submissions};
@@ -49,7 +49,8 @@ fn verify_with(
 
 /// Returns, for each of `lists`, whether all signatures in its fragments are valid, or `None` if a
 /// submission is malformed or `ledger` lacks its signer or a statement. Neither a key nor a statement
-/// ever changes, so a valid list is so in every state.
+/// ever changes, so a valid list is so in every state. A list that no honest author sends can be called
+/// invalid although evaluation accepts it.
 pub fn verify_fragment_signatures(
     ledger: &SharedLedger,
     lists: &[Vec<Arc<Fragment>>],
@@ -78,7 +79,8 @@ fn collect_signatures<'a>(
     let (mut signatures, mut key_signatures) = (Vec::new(), Vec::new());
     let submissions = fragments.iter().flat_map(|fragment| iter_fragment_submissions(fragment));
     for group in &submissions.chunks(PREFETCH_GROUP_SIZE) {
-        let (group, mut claims) = (group.collect::<Option<Vec<_>>>()?, Vec::new());
+        let group = group.collect::<Option<Vec<_>>>()?;
+        let (mut single_claims, mut shared_claims) = (Vec::new(), Vec::new());
         let ledger = ledger.read();
         group.iter().for_each(|(submission, _)| ledger.prefetch_checks(&submission.body));
         for encoded @ (submission, _) in &group {
@@ -86,11 +88,20 @@ fn collect_signatures<'a>(
                 signatures.extend(find_signed_message(&ledger, encoded).ok()?);
             }
             if forbids_forged_evidence(epoch, &submission.body) {
-                ledger.append_claims(&submission.body, &mut claims)?;
+                let is_single = submission.body.count_items() == 1;
+                let claims = if is_single { &mut single_claims } else { &mut shared_claims };
+                ledger.append_claims(&submission.body, claims)?;
             }
         }
         drop(ledger);
-        let opened = open_claims(epoch.config(), claims);
+        // An honest author lists invalid evidence only beside valid evidence. So only there must an
+        // invalid signature be told from a forged one, which takes the inclusion proofs.
+        let find_signature = |&(statement, evidence): &(Statement, _)| {
+            statement.find_key_signature(epoch.config(), evidence)
+        };
+        key_signatures.extend(single_claims.iter().filter_map(find_signature));
+        shared_claims.retain(|claim| find_signature(claim).is_some());
+        let opened = open_claims(epoch.config(), shared_claims);
         key_signatures.extend(opened.key_signatures.into_iter().map(|(_, signature)| signature));
     }
     Some((signatures, key_signatures))

@@ -11,7 +11,8 @@ use super::{
 };
 use crate::merkle::hash_blocks;
 use crate::{
-    Digest, Evidence, Obligation, Parameters, ProtocolVersion, SlotContent, Statement, decode,
+    Digest, Evidence, Obligation, Parameters, ProtocolConfig, ProtocolVersion, SlotContent,
+    Statement, decode,
 };
 
 /// What `compact` evidence consists of. Its length decides that.
@@ -203,6 +204,23 @@ impl<'a> OpeningVerifier<'a> {
         let Self { results, mut key_signatures, .. } = self;
         key_signatures.retain(|&(claim_index, _)| results[claim_index]);
         OpenedClaims { results, key_signatures }
+    }
+}
+
+impl Statement {
+    /// Returns the signature of the key proof in `evidence`, if it has one. Nothing is verified.
+    pub fn find_key_signature(
+        &self,
+        config: &ProtocolConfig,
+        evidence: &Evidence,
+    ) -> Option<KeySignature> {
+        let Evidence::Compact(bytes) = evidence else { return None };
+        match Shape::parse(self, &config.parameters, config.version, &bytes.0)? {
+            Shape::Leaves(_, Suffix::KeyProof(proof)) => {
+                Some(proof.to_signature(self.compute_token()))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -14,19 +14,21 @@ use std::sync::Arc;
 use proofledger_consensus::{Block, BlockRef};
 use proofledger_ledger::{SharedLedger, verify_fragment_signatures};
 use proofledger_types::{
-    Attestation, Bitmap, Digest, Epoch, Fragment, FragmentRef, Round, StakeTally, StreamHeader,
-    ValidatorIndex,
+    Attestation, Bitmap, Digest, Epoch, Fragment, FragmentRef, Round, Stake, StakeTally,
+    StreamHeader, ValidatorIndex,
 };
 
 use super::decode_stream_header;
 
 /// A block attests only lists of this many rounds before its own. Older ones are usually evaluated.
 const MAX_AGE_ROUNDS: u64 = Attestation::MAX_PER_BLOCK as u64;
-/// A validator counts as an attester for this many rounds after a block with an attestation.
-const ATTESTER_ROUNDS: u64 = 16;
-/// A validator attests unless larger ones with this share of stake do. The excess over 1/3 covers
-/// those that are late.
-const ATTESTING_PERCENT: u128 = 45;
+/// An attestation up to this many rounds after its list arrives before the commit that orders it.
+const TIMELY_ROUNDS: u64 = 3;
+/// The weight of a scored list falls by this factor with each own block.
+const WEIGHT_DECAY: f64 = 0.875;
+/// A validator attests unless larger ones with this share of stake attest the mean list in time. The
+/// excess over 1/3 covers the variation between lists.
+const ATTESTING_FRACTION: f64 = 0.45;
 
 /// The fragments that an accepted block lists.
 struct List {
@@ -34,6 +36,7 @@ struct List {
     fragments: Vec<FragmentRef>,
     attesters: StakeTally,
     check_state: CheckState,
+    is_scored: bool,
 }
 
 /// The progress of the own verification of a list.
@@ -52,8 +55,6 @@ enum CheckState {
 struct Author {
     /// By ascending round, for the `payload_lifetime_rounds` in which a fragment can be listed.
     lists: VecDeque<List>,
-    /// The round of the author's latest block with an attestation that matched.
-    attesting_round: Option<Round>,
     /// The author has listed an invalid signature, which spoiled a batch, or has equivocated, which
     /// spoils an attestation. Its lists are not attested.
     is_offender: bool,
@@ -95,6 +96,11 @@ pub(crate) struct Attestations {
     /// The validators with more stake than this one, or with as much and a lower index.
     larger_validators: Vec<ValidatorIndex>,
     authors: Vec<Author>,
+    /// The decayed sum of the scored lists. Each weighs its author's stake, so that faulty authors
+    /// whose lists nobody attests have at most 1/3.
+    listed_weight: f64,
+    /// The same, with each list multiplied by the stake of `larger_validators` that attested it in time.
+    attested_weight: f64,
     /// At most one check runs at a time.
     is_checking: bool,
 }
@@ -108,6 +114,8 @@ impl Attestations {
             larger_validators: validators
                 .filter(|&index| get_rank(index) < get_rank(own_index))
                 .collect(),
+            listed_weight: 0.0,
+            attested_weight: 0.0,
             is_checking: false,
             epoch,
         }
@@ -134,6 +142,7 @@ impl Attestations {
                 fragments,
                 attesters: StakeTally::new(self.epoch.committee()),
                 check_state: CheckState::Accepted,
+                is_scored: false,
             },
         );
     }
@@ -160,8 +169,6 @@ impl Attestations {
         for list in lists {
             list.attesters.insert(self.epoch.committee(), block.author());
         }
-        let attesting_round = &mut self.authors[block.author().to_usize()].attesting_round;
-        *attesting_round = Some(block.round()).max(*attesting_round);
     }
 
     /// Returns whether an honest validator has found all signatures of `fragment` valid.
@@ -174,15 +181,27 @@ impl Attestations {
         })
     }
 
-    /// A larger validator that crashes, lags or refuses is replaced after `ATTESTER_ROUNDS`.
-    fn is_attester(&self, round: Round) -> bool {
+    /// Smaller validators so replace a larger one as far as it crashes, lags or refuses.
+    fn is_attester(&self) -> bool {
+        let total_stake = self.epoch.committee().total_stake().0 as f64;
+        self.attested_weight <= ATTESTING_FRACTION * total_stake * self.listed_weight
+    }
+
+    /// Scores the lists whose timely attestations precede the own block of `round`.
+    pub fn score_lists(&mut self, round: Round) {
         let committee = self.epoch.committee();
-        let attesters = self.larger_validators.iter().filter(|index| {
-            let attesting_round = self.authors[index.to_usize()].attesting_round;
-            attesting_round.is_some_and(|latest| round <= latest + ATTESTER_ROUNDS)
-        });
-        let stake: u128 = attesters.map(|&index| u128::from(committee.get_stake(index).0)).sum();
-        100 * stake < ATTESTING_PERCENT * u128::from(committee.total_stake().0)
+        self.listed_weight *= WEIGHT_DECAY;
+        self.attested_weight *= WEIGHT_DECAY;
+        let lists = self.authors.iter_mut().flat_map(|author| &mut author.lists);
+        for list in lists.filter(|list| !list.is_scored && list.block.round + TIMELY_ROUNDS < round)
+        {
+            let larger = self.larger_validators.iter().filter(|&&it| list.attesters.contains(it));
+            let stake: Stake = larger.map(|&index| committee.get_stake(index)).sum();
+            let weight = committee.get_stake(list.block.author).0 as f64;
+            self.listed_weight += weight;
+            self.attested_weight += weight * stake.0 as f64;
+            list.is_scored = true;
+        }
     }
 
     /// Returns the lists to verify for the own block after `round`, if any. Pass the result to
@@ -193,7 +212,7 @@ impl Attestations {
         has_equivocated: impl Fn(ValidatorIndex) -> bool,
         find_fragments: impl Fn(BlockRef, &[FragmentRef]) -> Option<Vec<Arc<Fragment>>>,
     ) -> Option<SignatureCheck> {
-        if self.is_checking || !self.is_attester(round) {
+        if self.is_checking || !self.is_attester() {
             return None;
         }
         let rounds = (round + 1).saturating_sub(MAX_AGE_ROUNDS)..round;

@@ -93,6 +93,8 @@ fn attester_and_evaluation_agree_on_forged_evidence() {
         (0, &[0, 2][..], Some(true)),
         (0, &[0, 3], Some(true)),
         (0, &[0, 1], Some(false)),
+        (0, &[0], Some(true)),
+        (0, &[1], Some(false)),
         (1, &[0], None),
     ] {
         let (chain, mut executor) = start_executor();
@@ -111,4 +113,16 @@ fn attester_and_evaluation_agree_on_forged_evidence() {
         assert_eq!(is_proved, expected == Some(true));
         assert_eq!(verify_fragment_signatures(executor.ledger(), lists), [expected]);
     }
+}
+
+/// An honest author lists such a proof beside a valid one, so it must not make that author an offender.
+#[test]
+fn invalid_signature_of_an_invalid_proof_spoils_no_attestation_beside_a_valid_proof() {
+    let (chain, executor) = start_executor();
+    let mut body = build_proofs(&chain, 0, &[1, 0], 1);
+    let SubmissionBody::Proofs { proofs, .. } = &mut body else { unreachable!() };
+    let Evidence::Compact(bytes) = &mut proofs[0].evidence else { unreachable!() };
+    bytes.0[0] ^= 1;
+    let lists = [vec![build_fragment(body)]];
+    assert_eq!(verify_fragment_signatures(executor.ledger(), &lists), [Some(true)]);
 }

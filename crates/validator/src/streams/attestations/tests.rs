@@ -103,13 +103,35 @@ fn fragment_is_checked_at_most_once() {
 
 #[test]
 fn validator_attests_only_while_the_larger_attesters_lack_stake() {
-    let mut attestations = create_attestations();
-    let block = attestations.accept_list(1, &[1]);
-    for attester in [0, 1, 5] {
-        attestations.accept_attestation((3, attester), block);
+    for (attesters, is_attester) in [([0, 1, 5], true), ([0, 1, 2], false)] {
+        let mut attestations = create_attestations();
+        let block = attestations.accept_list(1, &[1]);
+        attesters.into_iter().for_each(|it| attestations.accept_attestation((3, it), block));
+        attestations.score_lists(Round(5));
+        let block = attestations.accept_list(4, &[4]);
+        assert_eq!(attestations.check_lists(5, &[block], true).len(), usize::from(is_attester));
     }
-    assert!(attestations.is_attester(Round(3)));
-    attestations.accept_attestation((3, 2), block);
-    assert_eq!(attestations.check_lists(3, &[block], true), []);
-    assert!(attestations.is_attester(Round(4 + ATTESTER_ROUNDS)));
+}
+
+/// Validator 2 attests `round_count` rounds after a list, and only one list in `interval`.
+#[test]
+fn larger_attester_that_is_late_or_skips_lists_is_replaced() {
+    for (round_count, interval, expected) in
+        [(3, 1, false), (4, 1, true), (2, 2, true), (2, 99, true)]
+    {
+        let (mut attestations, mut blocks) = (create_attestations(), Vec::new());
+        for round in 0..32_u64 {
+            attestations.score_lists(Round(round));
+            blocks.push(attestations.accept_list(round, &[round]));
+            for (attester, round_count, interval) in
+                [(0, 2, 1), (1, 2, 1), (2, round_count, interval)]
+            {
+                if let Some(listed) = round.checked_sub(round_count).filter(|it| it % interval == 0)
+                {
+                    attestations.accept_attestation((round, attester), blocks[listed as usize]);
+                }
+            }
+        }
+        assert_eq!(attestations.is_attester(), expected, "{round_count}, {interval}");
+    }
 }
