@@ -78,6 +78,7 @@ impl Run {
             Checkpoint {
                 round: Round(round),
                 commit_round: Round(round),
+                period: is_closed.into(),
                 closed_period: closes_period.then_some(ClosedPeriod {
                     period: 0,
                     is_void: false,
@@ -237,5 +238,13 @@ fn stall_postpones_only_a_period_whose_announcement_it_delays() {
     for (stall, max_rounds) in [(build_span(20, 200), 210), (build_span(30, 200), 0)] {
         let faults = FaultRecord { disruption_spans: vec![stall], ..Default::default() };
         Run { faults, ..Run::default() }.assert_max_postponement(max_rounds);
+    }
+}
+
+#[test]
+fn pause_after_the_last_verdict_needs_no_cause() {
+    for (paused_rounds, violation_count) in [((590, 600), 1), ((600, 610), 0)] {
+        let run = Run { paused_rounds, ..Run::default() };
+        assert_eq!(run.check_run().0, violation_count, "{paused_rounds:?}");
     }
 }

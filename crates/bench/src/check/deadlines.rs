@@ -112,18 +112,19 @@ pub(super) fn check_deadlines(
     ledger: &LedgerHistory,
     findings: &mut Findings,
 ) {
+    let load_checkpoints = list_load_checkpoints(&ledger.checkpoints, period_count);
     let saturated = list_saturated_spans(&ledger.checkpoints);
     let get_committee = |round: Round| {
         let epoch = chain.iter_epochs().rfind(|epoch| epoch.descriptor().first_round <= round);
         epoch.unwrap_or(chain.genesis_epoch()).roster()
     };
-    findings.paused_rounds = ledger.checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
+    findings.paused_rounds = load_checkpoints.last().map_or(0, Checkpoint::get_saturated_rounds);
     // While sessions still connect, no evidence measures their waits.
     let has_early_pause =
         saturated.first().is_some_and(|span| span.first < causes.load_start_round);
     let is_early =
         |span: RoundSpan| has_early_pause && span.first <= causes.load_start_round + DRAIN_ROUNDS;
-    for span in saturated
+    for span in list_saturated_spans(load_checkpoints)
         .iter()
         .filter(|&&span| !is_early(span) && !causes.explains_pause(get_committee(span.first), span))
     {
@@ -157,6 +158,17 @@ pub(super) fn check_deadlines(
             );
         }
     }
+}
+
+/// Returns the checkpoints through the last verdict of the load. The generators then end their
+/// sessions, which validators rightly take for an outage.
+fn list_load_checkpoints(checkpoints: &[Checkpoint], period_count: Period) -> &[Checkpoint] {
+    let Some(last) = checkpoints.last() else { return checkpoints };
+    let is_final = |checkpoint: &Checkpoint| {
+        checkpoint.period >= period_count
+            && checkpoint.closed_challenge_end == last.closed_challenge_end
+    };
+    checkpoints.iter().position(is_final).map_or(checkpoints, |index| &checkpoints[..=index])
 }
 
 /// Returns the rounds between checkpoints in which a commit was saturated.
