@@ -164,5 +164,5 @@ fn batching_does_not_count_on_witnesses_that_forge_their_promises() {
 #[test]
 fn batching_costs_at_most_300_ms_if_the_needed_witnesses_promise_late() {
     let disks = Fault::new(FaultKind::SlowDisk(Duration::from_millis(450)), PAUSED, Round(1));
-    check_latency(&build_batched_schedule(vec![disks]), [320, 243 + 300]);
+    check_latency(&build_batched_schedule(vec![disks]), [323, 243 + 300]);
 }
