@@ -17,7 +17,7 @@ Protocol version 3 replaced the data plane. Start with [payload streams](payload
 | Proofs | [the compact scheme](compact-proofs.md), [short proofs](short-proofs.md), [their review](review-short-proofs.md) |
 | Upgrades | [scheduling a version](protocol-upgrades.md), [withholding support](upgrade-guard.md), [the restart manifest](restart-manifest.md), [the grace](restart-grace.md), [waived slots](bugs/recovery/waived-cheater.md), [the formats of version 5](version-5-formats.md), [what `verify` proves](verify-exit-codes.md) |
 | Receipts | [Ed25519 or BLS](receipt-signatures.md), [at commit, from the DAG or acknowledged](direct-acknowledgements.md)†, [the round interval](round-interval.md), [a witness's promises](witness-promises.md)† |
-| CPU | [where the time of the main job goes](time-breakdown.md), [100 machines with the new flow control](hundred-machines.md), [0.4.0 and version 5 on the scale model](scale-model-comparison.md), [figures of earlier releases](earlier-figures.md), [100 validators on 32 cores](cpu-budget.md) and [in version 3](one-machine.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [ten times the load](tenfold.md), [per submission](submission-cost.md), [signature attestations](signature-attestations.md), also [of key proofs](key-proof-attestations.md), [slowed clocks](slowed-clocks.md), [half-aggregation](half-aggregation.md) |
+| CPU | [where the time of the main job goes](time-breakdown.md), [100 machines with the new flow control](hundred-machines.md), [0.4.0 and version 5 on the scale model](scale-model-comparison.md), [figures of earlier releases](earlier-figures.md), [100 validators on 32 cores](cpu-budget.md) and [in version 3](one-machine.md), [per block](consensus-cpu.md), [per commit](ledger-execution.md), [per request](api-request-cost.md), [highest load and overload](throughput.md), [ten times the load](tenfold.md), [what limits it](cost-per-byte.md), [per submission](submission-cost.md), [signature attestations](signature-attestations.md), also [of key proofs](key-proof-attestations.md), [slowed clocks](slowed-clocks.md), [half-aggregation](half-aggregation.md) |
 | Consensus | [compact parents](compact-parents.md), [leader reputation](leader-reputation.md) and [its delay](ranking-delay.md), [invalid payloads](invalid-payloads.md), [the shared floor](shared-floor.md), [the equivocation budget](equivocation-budget.md), [a revealed history](revealed-history.md), [credit for referenced bytes](reference-credit.md)† |
 | Challenges | [shared openings](shared-openings.md), [extent challenges](extent-challenges.md), [direct downloads](direct-downloads.md), [their independent test](review-retrieval.md) |
 | Periods | [one pause rule](pause-rule.md) and [its independent test](review-pause.md), [evidence of an outage](outage-evidence.md) and [its independent test](review-outage-evidence.md), [shedding only the excess](challenge-budget.md), [postponed deadlines](postponed-deadlines.md), [deadlines that wait](closing-deadlines.md), [draining an overload](overload-drain.md) and [its measurements](overload-measurements.md), [its first seconds](overload-onset.md), [a partition's backlog](partition-backlog.md), [the seed chain](seed-chain.md) |
