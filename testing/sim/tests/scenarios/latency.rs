@@ -65,17 +65,22 @@ fn build_pause() -> Fault {
     Fault::new(FaultKind::Pause, PAUSED, FAULT_ROUND).with_duration_ms(12_000)
 }
 
-/// Asserts that every proof counts, and the limits on the p50 and the p99 of certified receipts.
-/// The requests that a pause has caught are left out, because their clients would go elsewhere.
-fn check_latency(schedule: &Schedule, [max_p50_ms, max_p99_ms]: [u128; 2]) -> Report {
-    let report = run_checked(schedule);
+/// Returns the p50 and the p99 of certified receipts. The requests that a pause has caught are left
+/// out, because their clients would go elsewhere.
+fn compute_percentiles_ms(schedule: &Schedule, report: &Report) -> [u128; 2] {
     let pauses = schedule.faults.iter().filter(|fault| fault.kind == FaultKind::Pause);
     let paused = Vec::from_iter(pauses.flat_map(|fault| &fault.validators));
     let requests = report.timed_requests.iter().filter(|each| !paused.contains(&&each.validator));
     let mut latencies =
         Vec::from_iter(requests.map(|each| each.receipt_latency.unwrap_or(Duration::MAX)));
     latencies.sort_unstable();
-    let [p50, p99] = [50, 99].map(|rank| latencies[latencies.len() * rank / 100].as_millis());
+    [50, 99].map(|rank| latencies[latencies.len() * rank / 100].as_millis())
+}
+
+/// Asserts that every proof counts, and the limits on [`compute_percentiles_ms`].
+fn check_latency(schedule: &Schedule, [max_p50_ms, max_p99_ms]: [u128; 2]) -> Report {
+    let report = run_checked(schedule);
+    let [p50, p99] = compute_percentiles_ms(schedule, &report);
     println!(
         "{}, seed {}: p50 {p50} ms, p99 {p99} ms, {} socket writes, {} fragment requests, {} saturated commits",
         std::thread::current().name().unwrap_or_default(),
@@ -164,5 +169,13 @@ fn batching_does_not_count_on_witnesses_that_forge_their_promises() {
 #[test]
 fn batching_costs_at_most_300_ms_if_the_needed_witnesses_promise_late() {
     let disks = Fault::new(FaultKind::SlowDisk(Duration::from_millis(450)), PAUSED, Round(1));
-    check_latency(&build_batched_schedule(vec![disks]), [323, 243 + 300]);
+    let mut p50s_ms = [0, 1, 2, 3, 4].map(|seed| {
+        let faults = vec![disks.clone()];
+        let schedule =
+            Schedule { faults, has_long_batching: true, ..build_schedule(seed, 10, 1.0) };
+        let report = check_latency(&schedule, [321, 243 + 300]);
+        compute_percentiles_ms(&schedule, &report)[0]
+    });
+    p50s_ms.sort_unstable();
+    assert!(p50s_ms[2] <= 320, "the receipt p50s are {p50s_ms:?} ms");
 }

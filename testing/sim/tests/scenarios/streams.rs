@@ -210,7 +210,10 @@ fn measure_relay_pause(seed: u64, validator_count: u16, link_bytes_per_second: u
 fn revealed_history_pauses_commits_for_less_than_a_second() {
     let mut pauses = [0, 1, 2].map(|seed| measure_relay_pause(seed, 31, 12_000_000));
     pauses.sort();
-    assert!(pauses[1].as_secs() < 1 && pauses[2].as_secs() < 2, "commits paused for {pauses:?}");
+    assert!(
+        pauses[1].as_secs() < 1 && pauses[2].as_millis() < 1700,
+        "commits paused for {pauses:?}"
+    );
 }
 
 /// One copy for each honest peer would take 3 s.
