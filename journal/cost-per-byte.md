@@ -65,8 +65,9 @@ so a fragment held its receive window for 2 to 3 s, and a window of 2.68 MB carr
 
 | Option | Verdict |
 | --- | --- |
-| **A larger validator counts by the share of the lists that it attests in time, and one with a late evaluator does not attest** | Built. It replaces the timeout of 16 rounds. Each validator looks only at larger ones, so the choice cannot oscillate |
+| **A larger validator counts by the share of the lists that it attests in time** | Built. It replaces the timeout of 16 rounds. Each validator looks only at larger ones, so the choice cannot oscillate |
 | **An attester opens only key proofs that share a submission** | Built. An honest author lists invalid evidence only beside valid evidence. Attesters also opened every tuple proof, which has no signature |
+| A validator whose evaluation is 600 ms late does not attest | Built, and removed after a second reading. That delay is the target of the evaluation window, so in a backlog all attesters would stop together |
 | An attester opens nothing, and repeats a failed list with the inclusion proofs | Any provider could spoil every batch, through an honest author |
 | Everybody attests for a while after an unattested commit | All would stop again as soon as that works |
 | Each validator attests half of the authors | It triples the total work, which the peak cannot spare |

@@ -12,7 +12,7 @@ use crate::{ApiObservation, Congestion, LogCommand};
 
 /// New challenges are shed when evaluation is this late. A late own block is no sign of overload,
 /// because any slow or stalled quorum causes it.
-pub(super) const MAX_EVALUATION_DELAY: Duration = Duration::from_millis(600);
+const MAX_EVALUATION_DELAY: Duration = Duration::from_millis(600);
 
 impl<Ticket> Proposer<Ticket> {
     pub fn get_heartbeat_status(&self) -> HeartbeatStatus {

@@ -28,7 +28,7 @@ impl<Ticket> Proposer<Ticket> {
         self.mempool.record_block(phase.admits_evidence());
         self.recovery.record_proposal(block.reference());
         self.handle_block(&block);
-        self.start_signature_check(follower, now, round);
+        self.start_signature_check(follower, round);
     }
 
     /// Returns the payload of the own block at `round`.

@@ -7,7 +7,6 @@ use proofledger_consensus::{Block, BlockRef};
 use proofledger_types::{Bitmap, FragmentRef, Round, StreamHeader, ValidatorIndex};
 
 use super::Proposer;
-use super::pause::MAX_EVALUATION_DELAY;
 use crate::follower::Follower;
 use crate::streams::{Arrival, Progress, Tick, get_tick_interval};
 use crate::{
@@ -185,18 +184,9 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     /// Has the client signatures verified that the own block after `round` will attest.
-    pub(super) fn start_signature_check(
-        &mut self,
-        follower: &mut Follower,
-        now: Duration,
-        round: Round,
-    ) {
+    pub(super) fn start_signature_check(&mut self, follower: &mut Follower, round: Round) {
         let Self { attestations, witness, .. } = self;
         attestations.score_lists(round);
-        // Its ledger lacks the challenges of the listed responses, and its evaluator needs the CPU time.
-        if follower.evaluation().get_delay(now) > MAX_EVALUATION_DELAY {
-            return;
-        }
         let find_fragments = |block: BlockRef, list: &[FragmentRef]| {
             let fragments = list.iter().filter_map(|entry| witness.get_fragment(&entry.digest));
             witness.can_vote(block.round, block.author, list).then(|| fragments.cloned().collect())
