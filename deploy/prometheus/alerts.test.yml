@@ -67,6 +67,19 @@ tests:
           - exp_labels: { instance: full }
             exp_annotations:
               summary: full has less than 4 GiB of free disk space, and stops when it has none
+  - name: A grace is reported after an hour, unless it has ended
+    interval: 1m
+    input_series:
+      - { series: 'proofledger_in_grace{instance="forgotten"}', values: 1x60 }
+      - { series: 'proofledger_in_grace{instance="ended"}', values: 1x58 0 0 }
+    alert_rule_test:
+      - { alertname: GraceNotEnded, eval_time: 59m, exp_alerts: [] }
+      - alertname: GraceNotEnded
+        eval_time: 60m
+        exp_alerts:
+          - exp_labels: { instance: forgotten }
+            exp_annotations:
+              summary: forgotten is still in the grace after a restart, in which nobody is slashed; the market can end it with market end-grace
   - name: A scrub is reported if it finds faults, or is older than 16 days
     interval: 1m
     input_series:

@@ -59,6 +59,11 @@ groups:
         for: 5m
         annotations:
           summary: "{{ $labels.instance }} reports that an overload or an outage has paused deadlines"
+      - alert: GraceNotEnded
+        expr: proofledger_in_grace == 1
+        for: 1h
+        annotations:
+          summary: "{{ $labels.instance }} is still in the grace after a restart, in which nobody is slashed; the market can end it with market end-grace"
       - alert: TlsCertificateExpiring
         expr: proofledger_tls_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         annotations:

@@ -202,6 +202,7 @@ fn register_status(registry: &mut Registry, state: &ApiState) {
             ledger.saturated_rounds,
         ),
         ("paused", "1 while deadlines are paused", ledger.is_paused.into()),
+        ("in_grace", "1 during the grace after a restart", ledger.grace_end_round.is_some().into()),
         ("heartbeat_sample_size", "Weight of a whole sample", heartbeats.sample_size.into()),
         ("heartbeat_weight", "Sampled weight with a recent heartbeat", heartbeats.weight.into()),
         (
