@@ -71,3 +71,30 @@ After a missed challenge the client files no more for that file. The file cannot
 `retrieve` finds the slots by commitment in the customer's events instead, so that output is the manifest.
 
 A mask key cannot be checked against an unkeyed commitment until the whole file is there, and a wrong key would silently give a range of garbage. That was only half of the problem: a slot's own commitment and size [can be forged](bugs/commands/download-of-a-forged-slot.md), so every range needs the customer's commitment.
+
+## Measurements
+
+**A 10 Mbit/s uplink.** One daemon's downloads and its connections to four validators shared a `tc` class of 10 Mbit/s with a queue of 1 s. Eight downloads held all 64 connections, and five
+escalations of six extents each ran with a response window of 6 s. One run each:
+
+| `--max-retrieval-bytes-per-second` | Uplink used | From filing to the verified extent | Slashes |
+| --- | --- | --- | --- |
+| The default | 516 KB/s | 0.5 to 1.0 s | 0 |
+| 1,000,000,000 | 1,237 KB/s | 1.3 to 5.3 s, and one challenge at risk | 0 |
+
+**Loopback.** The target was 80% of the rate of `curl` from nginx, in 64 MiB at each end. On an idle 32-core machine, 1.5 GB took a median of 2.35 s against 1.69 s, which is **72%, and misses it**.
+
+| Change | Gain |
+| --- | --- |
+| No transparent huge pages in `retrieve` | 102 to 106 MB became 68 to 72 MB, although the first were of a `dev` build |
+| Buffers allocated at their full size, a mask without an allocation, and half the read buffer | 57 MB became 49 MB. The time stayed: 2.29 s before, 2.35 s after, nine runs each |
+| The mask as a zip of slices | A sixth of the client's samples in a build without LTO, and nothing with it. Profiling a build without LTO pointed at the wrong function |
+| Tree blocks built by assignment instead of `copy_from_slice` | Without LTO, on 3 busy cores: 3.3 to 3.6 s of user time became 2.7 s, and 4.4 to 4.8 s of wall time 3.3 to 4.2 s. Not measured with LTO |
+| The server reads one piece while it sends another | Not measured |
+
+The last two came after the run on the idle machine. That run used 3.3 cores in the client, so eight requests in flight wait more than they compute. `curl` spends nearly all its time in the kernel,
+and writes to one file take the inode's lock, so the floor is probably close to its time. Untried: more and shorter requests, verifying a run while it arrives, and sending pieces through shared memory instead of the worker's socket.
+
+The resume records could also be BLAKE3 subtrees of the mask key's hash. Their merge would check every whole file against that key without the second pass.
+
+**Manifests.** 119 variants of two manifests, as spreadsheets and editors save them, gave no misread. Sizes such as `1.5E+03` or an ambiguous `1.500` are refused, like damaged cells, and fail only their rows.

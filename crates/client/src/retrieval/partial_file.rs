@@ -297,9 +297,14 @@ fn open_and_lock(path: &Path) -> io::Result<File> {
         result => result.is_ok(),
     };
     // The holder of the lock may have given the file its final name meanwhile.
-    let inode = file.metadata()?.ino();
+    let metadata = file.metadata()?;
+    let inode = metadata.ino();
     match is_locked && fs::symlink_metadata(path).is_ok_and(|it| it.ino() == inode) {
-        true => Ok(file),
+        true if metadata.is_file() && metadata.nlink() <= 1 => Ok(file),
+        true => Err(io::Error::other(format!(
+            "{} has another name too, or is no regular file; delete it",
+            path.display()
+        ))),
         false => Err(io::Error::new(ErrorKind::ResourceBusy, "another download is writing it")),
     }
 }

@@ -26,6 +26,8 @@ const SHRINK_DIVISOR: u32 = 8;
 pub(super) enum FailureKind {
     /// No connection came about.
     Unreachable,
+    /// The server's TLS certificate is not accepted, which no retry changes.
+    Untrusted,
     /// The provider serves other requests first.
     Busy,
     Expired,
@@ -138,7 +140,7 @@ impl ProviderSource {
             Some(connection) => connection,
             None => (timeout_at(deadline, target.connect()).await)
                 .unwrap_or_else(|_| Err("no connection within the timeout".into()))
-                .map_err(|error| Failure::new(FailureKind::Unreachable, error))?,
+                .map_err(|error| Failure::new(classify_connect_error(&*error), error))?,
         };
         let (mut status, mut error_body) = (StatusCode::OK, Vec::new());
         let receive = async {
@@ -166,6 +168,14 @@ impl ProviderSource {
             self.idle_connections.lock().push(connection);
         }
         if status == StatusCode::OK { result } else { Err(parse_refusal(status, &error_body)) }
+    }
+}
+
+fn classify_connect_error(error: &(dyn std::error::Error + 'static)) -> FailureKind {
+    let cause = error.downcast_ref().and_then(std::io::Error::get_ref);
+    match cause.and_then(|cause| cause.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_)) => FailureKind::Untrusted,
+        _ => FailureKind::Unreachable,
     }
 }
 

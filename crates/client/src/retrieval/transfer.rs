@@ -161,6 +161,7 @@ impl Transfer<'_> {
             let stalled_at = stalled_at.get_or_insert(started_at.max(delivered_at));
             match failure.kind {
                 FailureKind::Withheld => unsent.remove(run.first_extent..run.first_extent + 1),
+                FailureKind::Untrusted => unsent.clear(),
                 _ => delay = backoff.take_delay(),
             }
             // The other files of this retriever may have all the connections that the provider allows.

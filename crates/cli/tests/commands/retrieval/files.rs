@@ -201,6 +201,10 @@ fn killed_download_resumes_and_repairs_its_partial_file() {
     download.stop_with_signal(Signal::KILL);
     assert!(!directory.get_path("file").exists());
 
+    fs::hard_link(&market.list_partial_files()[0], directory.get_path("link")).unwrap();
+    directory.assert_error(&command, "has another name too");
+    fs::remove_file(directory.get_path("link")).unwrap();
+
     // As after a power loss, the bytes of some records are not there.
     let partial = fs::File::options().write(true).open(&market.list_partial_files()[0]).unwrap();
     (0..4).for_each(|index| partial.write_all_at(&[0; 100], index * 2 * EXTENT as u64).unwrap());

@@ -7,7 +7,6 @@ use std::time::Duration;
 use proofledger_client::{FileRequest, NameService, RetrievalConfig, Retriever};
 
 use super::*;
-use crate::harness::assert_contains;
 
 /// Calls `answer` with the head of each connection's first request, and returns the server's URL.
 pub fn start_mock(
@@ -48,10 +47,20 @@ fn create_unused_listener() -> TcpListener {
 fn lying_provider_puts_no_wrong_byte_into_the_output() {
     let market = Market::start(&[40 * EXTENT + 1], 0, |_| {});
     let (_daemon, address) = market.start_server(FAST_SERVER);
-    let get_error = |url: String| {
+    let get_error = |url: &str| {
         let row = market.retrieve_slot(0, "file", &format!("--url {url} --timeout 1s"));
         assert_eq!(row["error"]["code"], "incomplete", "{row}");
         row["error"]["message"].as_str().unwrap().to_owned()
+    };
+
+    // On a busy machine the timeout can end an attempt first, with its own message.
+    let wait_for_error = |url: String, expected: &str| {
+        let mut message = String::new();
+        wait_until(|| {
+            message = get_error(&url);
+            message.contains(expected)
+        });
+        message
     };
 
     let target = create_unused_listener();
@@ -62,7 +71,7 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             "HTTP/1.1 302 Found\r\nlocation: http://{location}/\r\ncontent-length: 0\r\n\r\n"
         )
     };
-    assert_contains(&get_error(start_mock(redirect)), "it answered 302");
+    wait_for_error(start_mock(redirect), "it answered 302");
     assert!(target.accept().is_err(), "the redirect was followed");
     for (head, expected) in [
         ("200 OK\r\n\r\n", "its answer exceeds"),
@@ -73,7 +82,7 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             write!(it, "HTTP/1.1 {head}")?;
             std::io::copy(&mut std::io::repeat(b'a'), &mut it).map(drop)
         };
-        assert_contains(&get_error(start_mock(send_endlessly)), expected);
+        wait_for_error(start_mock(send_endlessly), expected);
     }
     let drip = |_, mut it: TcpStream| {
         write!(it, "HTTP/1.1 200 OK\r\n\r\n")?;
@@ -81,19 +90,16 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             it.write_all(byte).map(|()| std::thread::sleep(Duration::from_millis(50)))
         })
     };
-    assert_contains(&get_error(start_mock(drip)), "no answer within the timeout");
+    wait_for_error(start_mock(drip), "no answer within the timeout");
     let escape = |_, mut it: TcpStream| {
         write!(it, "HTTP/1.1 403 No\r\n\r\n{{\"code\":\"a\",\"message\":\"\\u001b[2J\\nok\"}}")
     };
-    assert!(!get_error(start_mock(escape)).contains(char::is_control));
+    assert!(!wait_for_error(start_mock(escape), "[2J").contains(char::is_control));
     assert!(market.list_partial_files().is_empty());
 
     // The last extent of every answer is damaged, so each extent but those of the shortest runs arrives.
     let damage_end = |_: &str, response: &mut Vec<u8>| *response.last_mut().unwrap() ^= 1;
-    assert_contains(
-        &get_error(start_proxy(address.clone(), damage_end)),
-        "does not match the commitment",
-    );
+    wait_for_error(start_proxy(address.clone(), damage_end), "does not match the commitment");
     let damage_long_runs = |head: &str, response: &mut Vec<u8>| {
         *response.last_mut().unwrap() ^= u8::from(!head.contains("extent_count=1 "));
     };

@@ -43,7 +43,8 @@ fn forge_content(slot: usize, _: &[u8]) -> SlotContent {
 fn start_forger() -> String {
     let trees = Arc::new(Vec::from_iter((0..SLOT_COUNT).map(build_tree)));
     start_mock(move |head, mut stream| {
-        let value = head.lines().find_map(|line| line.strip_prefix("authorization: ")).unwrap();
+        let value = head.lines().find_map(|line| line.strip_prefix("authorization: "));
+        let value = value.ok_or(io::ErrorKind::UnexpectedEof)?;
         let request = SignedRetrievalRequest::parse_header(value.as_bytes()).unwrap().request;
         let (slot, extent_index) = (request.slot.to_usize(), request.run.first_extent);
         let (served, header, index) = &trees[slot];

@@ -158,9 +158,11 @@ fn certificate_is_verified_and_reloaded_and_the_url_can_change() {
         .wait_for_output("cannot use --retrieval-certificate-file tls.pem");
     write_certificate("first.pem");
     let (mut daemon, address) = market.start_server(&options);
-    let untrusted = market.retrieve_slot(0, "a", "--timeout 1s");
+    // No retry can cure this failure, so the command does not wait for its timeout.
+    let untrusted = market.retrieve_slot(0, "a", "--timeout 24h");
     crate::harness::assert_contains(untrusted["error"]["message"].as_str().unwrap(), "certificate");
-    assert_eq!(market.retrieve_slot(0, "a", "--root-certificate first.pem")["result"], "retrieved");
+    let trusted = market.retrieve_slot(0, "a", "--root-certificate first.pem");
+    assert_eq!(trusted["result"], "retrieved", "{trusted}");
 
     write_certificate("second.pem");
     daemon.send_signal(Signal::HUP);
