@@ -34,7 +34,23 @@ Openings then leave at the pace of commits, as before.
 - **A status can now overtake the stream,** by the two rounds of an endorsement. A session would have blamed an honest validator for hiding the challenge, so it blames only for openings that are four rounds old.
 
 It deleted `ProvisionallyConfirmed`, three stages of an obligation, the permits and the lower priority of streamed claims, their refutation and expiry, the early polls for terms, the heartbeats' exemption, and the benchmark's second receipt latency.
-One rule stayed: a stream is closed after 256 useless events, because replays of true openings can still fill a slow link.
+One rule stayed: a stream is closed after 256 useless events, because replays of true openings can still fill a slow link. It [was not enough](bugs/sdk/unendorsed-openings-flood.md).
+
+## Measured
+
+`tools/scale-model`, 3efdfc28 against 168890ae, three alternating runs each, in ms. `healthy` ran on four cores of a busy machine, and the others on an idle one with 32. Every run had exact verdicts.
+
+| Scenario | Receipt p99 | Confirmation p99 | Challenge p50 | Challenge p99 |
+| --- | --- | --- | --- | --- |
+| `healthy`, before | 288 to 390 | 3,965 to 4,028 | 1,317 to 1,384 | 2,413 to 2,505 |
+| `healthy`, after | 288 to 319 | 288 to 319 | 1,415 to 1,466 | 2,181 to 2,802 |
+| `byzantine`, before | 3,432 to 3,461 | 3,985 to 4,035 | 1,411 to 1,419 | 2,920 to 2,941 |
+| `byzantine`, after | 557 to 559 | 554 to 557 | 1,479 to 1,503 | 2,849 to 2,980 |
+| `tenfold`, before | 298 to 305 | 3,981 to 4,004 | 1,416 to 1,423 | 2,294 to 2,580 |
+| `tenfold`, after | 298 to 302 | 298 to 302 | 1,501 to 1,513 | 2,531 to 2,814 |
+
+Endorsements add about 90 ms to the median challenge, half of what was expected. In `tenfold`, which has 5,000 challenges a second, a validator took 0.54 to 0.57 core instead of 0.55 to 0.60, and about 15 MiB more.
+On the busy machine, `byzantine` had a receipt p99 of 577 to 595, and a worst 5 s of up to 1,033. Nothing was measured with 100 validators, where a batch has up to 34 signatures instead of 4, or with 50,000 challenges a second.
 
 ## Four bytes moved two simulator tests
 

@@ -218,6 +218,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A faulty sample could confirm a late certificate](sdk/sample-confirms-late-certificate.md)
 - [A panicking evidence source, a stream of junk, and proofs ahead of responses](sdk/sdk-leads.md)
 - [`submit_proofs` had no limit, and the SDK refused a status that the API serves](sdk/sdk-limits-mismatch.md)
+- [A stream of unendorsed openings was never blamed, and filled a slow link](sdk/unendorsed-openings-flood.md)
 - [An acceptance took effect after `unknown_signer`](sdk/unknown-signer-of-acceptance.md)
 - [A validator whose blocks were never ordered answered only with timeouts](sdk/unordered-validator-times-out.md)
 - [A daemon with a wrong clock proved nothing over TLS](sdk/wrong-clock-under-tls.md)

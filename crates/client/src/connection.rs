@@ -142,6 +142,12 @@ impl ConnectionPool {
         true
     }
 
+    /// Closes every connection, which fails its open requests.
+    pub fn close_connections(&self) {
+        self.state.lock().connections.drain(..).for_each(|connection| connection.close());
+        self.signals.changed.notify_waiters();
+    }
+
     /// Records an error that is not the API's own, such as that of a load balancer without a backend.
     pub fn record_proxy_error(&self) {
         self.state.lock().connections.iter().for_each(|connection| connection.report_error());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
-use proofledger_types::api::ChallengeInfo;
+use proofledger_types::api::{ChallengeInfo, ErrorBody};
 use proofledger_types::{ProviderId, Slash};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep_until};
@@ -17,8 +17,10 @@ use crate::policy::{Backoff, OpeningVerifier, StreamedOpening};
 use crate::queries::join_providers;
 use crate::{Client, ClientError};
 
-/// It holds the endorsements of the largest committee.
-const MAX_LINE_BYTES: usize = 64 << 10;
+/// The longest event has these bytes, and one endorsement per validator. Padding would fill a slow link.
+const MAX_EVENT_BYTES: usize = 4 << 10;
+const ENDORSEMENT_JSON_BYTES: usize = 132;
+const MAX_OTHER_LINE_BYTES: usize = 128;
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(250);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(4);
 /// A stream without a line, even a comment, for this many times `request_timeout` has failed.
@@ -33,6 +35,8 @@ struct Connection {
     received_at: Instant,
     event_count: u64,
     other_line_count: u64,
+    /// It has exceeded a limit on its lines.
+    is_flooding: bool,
 }
 
 impl Connection {
@@ -42,6 +46,7 @@ impl Connection {
             let timeout = idle_timeout.saturating_sub(self.received_at.elapsed());
             let line = await_answer(timeout, self.lines.next()).await;
             let line = line.ok_or_else(|| format!("the stream was silent for {idle_timeout:?}"))?;
+            self.is_flooding = matches!(line, Some(Err(LinesCodecError::MaxLineLengthExceeded)));
             let mut line = line.ok_or("the stream ended")?.map_err(|error| error.to_string())?;
             self.received_at = Instant::now();
             if line.starts_with("data:") {
@@ -51,7 +56,12 @@ impl Connection {
             }
             self.other_line_count += 1;
             let allowance = 1 + self.opened_at.elapsed().as_secs() + self.event_count;
+            if line.len() > MAX_OTHER_LINE_BYTES {
+                self.is_flooding = true;
+                return Err(format!("a line without data has {} bytes", line.len()));
+            }
             if self.other_line_count > MAX_OTHER_LINES * allowance {
+                self.is_flooding = true;
                 return Err(format!("the stream has {} lines without data", self.other_line_count));
             }
         }
@@ -161,15 +171,34 @@ impl<T> EventStream<T> {
             let (validator, opened_at) = (connection.validator, connection.opened_at);
             let request_timeout = self.client.shared.config.request_timeout;
             let data = connection.receive_data(request_timeout * IDLE_TIMEOUT_FACTOR).await;
-            let cause = match data.and_then(|data| self.accept_event(&data)) {
-                Ok(event) => return Ok(event),
-                Err(cause) => cause,
+            let is_flooding = connection.is_flooding;
+            let cause = match data.map(|data| (self.accept_event(&data), data)) {
+                Ok((Ok(event), _)) => return Ok(event),
+                // An honest validator ends a stream with an error body, and finishes other requests.
+                Ok((Err(cause), data)) if parse_json::<ErrorBody>(&data).is_err() => {
+                    self.abort_connection(&cause);
+                    cause
+                }
+                Err(cause) if is_flooding => {
+                    self.abort_connection(&cause);
+                    cause
+                }
+                Ok((Err(cause), _)) | Err(cause) => cause,
             };
             if opened_at.elapsed() > request_timeout {
                 self.backoff.reset_delay();
             }
             self.client.shared.mark_failing(validator, &cause);
             self.connection = None;
+        }
+    }
+
+    /// Avoids the stream's validator, and closes the sockets to it. Only resetting the stream would let
+    /// all that it has already written occupy a slow link, which can be a whole HTTP/2 window.
+    pub(crate) fn abort_connection(&mut self, cause: &dyn std::fmt::Display) {
+        if let Some(Connection { validator, .. }) = self.connection.take() {
+            self.client.shared.mark_failing(validator, cause);
+            self.client.shared.get_link(validator).endpoint.pool.close_connections();
         }
     }
 
@@ -189,6 +218,8 @@ impl<T> EventStream<T> {
         loop {
             sleep_until(self.reconnect_at).await;
             self.reconnect_at = Instant::now() + self.backoff.take_delay();
+            let validator_count = self.client.chain().latest_epoch().committee().size();
+            let max_line_bytes = MAX_EVENT_BYTES + ENDORSEMENT_JSON_BYTES * validator_count;
             let result = self.client.fetch_from_any(|endpoint| async move {
                 let response = endpoint.open_response(path, "text/event-stream", None);
                 let chunks = endpoint.apply_timeout(response).await?.into_data_stream();
@@ -197,7 +228,7 @@ impl<T> EventStream<T> {
                     chunks.inspect_ok(move |chunk| downloads.record_bytes(validator, chunk.len()));
                 let reader = StreamReader::new(TryStreamExt::map_err(chunks, io::Error::other));
                 let lines =
-                    FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_LINE_BYTES));
+                    FramedRead::new(reader, LinesCodec::new_with_max_length(max_line_bytes));
                 Ok(Connection {
                     validator,
                     lines: StreamExt::boxed(lines),
@@ -205,6 +236,7 @@ impl<T> EventStream<T> {
                     received_at: Instant::now(),
                     event_count: 0,
                     other_line_count: 0,
+                    is_flooding: false,
                 })
             });
             match result.await {

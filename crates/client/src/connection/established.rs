@@ -137,6 +137,12 @@ impl Connection {
         self.lifecycle.retire();
     }
 
+    /// Closes the socket at once.
+    pub fn close(&self) {
+        self.retire();
+        self.closed.cancel();
+    }
+
     /// Retires the connection if its name has another address.
     pub fn report_error(&self) {
         self.lifecycle.error_reported.notify_one();

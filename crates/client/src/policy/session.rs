@@ -34,6 +34,9 @@ use super::{
 /// After this many events that start no response, or that share the link with a late status, the
 /// stream is closed until the next status, which gives the same challenges in far fewer bytes.
 const MAX_UNUSED_EVENTS: usize = 256;
+/// A stream that sends more new openings without endorsements between two statuses loses its turn.
+/// They cost a faulty validator nothing, and one suffices to bring the status forward.
+const MAX_UNENDORSED_EVENTS: usize = 16;
 /// No further proof is built while the unconfirmed submissions have this size.
 const MAX_RETAINED_BYTES: usize = 16 << 20;
 /// Bounds the share of CPU that scans take, whatever the number of entries.
@@ -123,6 +126,8 @@ pub struct Session {
     unused_event_count: usize,
     /// Those of them that named no new opening.
     ignored_event_count: usize,
+    /// Those of them that count toward [`MAX_UNENDORSED_EVENTS`].
+    unendorsed_event_count: usize,
     /// Since when the stream has needed the next status, to confirm an opening or to be opened again.
     status_needed_at: Option<Duration>,
     admission: Admission,
@@ -163,6 +168,7 @@ impl Session {
             streamed_count: 0,
             unused_event_count: 0,
             ignored_event_count: 0,
+            unendorsed_event_count: 0,
             status_needed_at: None,
             admission: Admission::default(),
             next_version: 0,
@@ -271,12 +277,13 @@ impl Session {
     pub fn handle_streamed_opening(&mut self, context: Context, streamed: &StreamedOpening) {
         let Some(certified) = &self.certified else { return };
         let SeededOpening { provider, content, terms } = streamed.opening;
+        let is_after_status = streamed.opening.get_sequence() >= certified.opening_count;
+        let is_endorsed = streamed.endorsed_generation == Some(certified.position.generation);
         let is_new = provider == certified.provider
-            && streamed.opening.get_sequence() >= certified.opening_count
+            && is_after_status
             && !self.pending.contains_key(&Obligation::Response { challenge: terms.challenge });
-        let is_used = is_new
-            && streamed.endorsed_generation == Some(certified.position.generation)
-            && self.streamed_count < MAX_STATUS_OPENINGS;
+        let is_used = is_new && is_endorsed && self.streamed_count < MAX_STATUS_OPENINGS;
+        self.unendorsed_event_count += usize::from(is_after_status && !is_endorsed);
         if is_used {
             self.streamed_count += 1;
             self.start_response(context, &terms, Some(content));
@@ -286,15 +293,28 @@ impl Session {
             self.ignored_event_count += 1;
         }
         self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
-        if self.unused_event_count > MAX_UNUSED_EVENTS {
-            // A closed stream is not blamed for hidden challenges, so replays must not close it for free.
+        if self.is_stream_paused() {
+            // A closed stream is not blamed for hidden challenges, so junk must not close it for free.
             if let Some((source, _)) = self.subscription.take()
-                && self.ignored_event_count > MAX_UNUSED_EVENTS / 2
+                && self.has_useless_stream()
             {
                 self.sender.route.add_suspect(context, source);
             }
             self.status_needed_at.get_or_insert(context.now);
         }
+    }
+
+    /// Returns whether the stream stays closed until the next status.
+    fn is_stream_paused(&self) -> bool {
+        self.unused_event_count > MAX_UNUSED_EVENTS
+            || self.unendorsed_event_count > MAX_UNENDORSED_EVENTS
+    }
+
+    /// Returns whether the session has closed its stream, and blames the source for that.
+    pub fn has_useless_stream(&self) -> bool {
+        self.is_stream_paused()
+            && (self.ignored_event_count > MAX_UNUSED_EVENTS / 2
+                || self.unendorsed_event_count > MAX_UNENDORSED_EVENTS)
     }
 
     pub fn handle_load_table(
@@ -348,7 +368,7 @@ impl Session {
             timeout_at = self.open_period(context).min(self.poll_status(context));
             let (source, rotation_at) = self.sender.route.select_stream_source(context);
             // A stream would delay the list of owed slots on a slow link.
-            let can_start = self.has_owed_slots() && self.unused_event_count <= MAX_UNUSED_EVENTS;
+            let can_start = self.has_owed_slots() && !self.is_stream_paused();
             if !self.is_subscribed(source) && (self.subscription.is_some() || can_start) {
                 self.subscription = Some((source, now));
                 self.push_action(Action::Subscribe(source));

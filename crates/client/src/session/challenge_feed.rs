@@ -135,12 +135,23 @@ impl Client {
         loop {
             let Ok(streamed) = stream.receive_event().await else { continue };
             let provider = streamed.opening.provider;
+            if providers.binary_search(&provider).is_err() {
+                let cause = format!("it streams provider {provider}, which was not requested");
+                stream.abort_connection(&cause);
+                continue;
+            }
             let start = subscribers.partition_point(|entry| entry.0 < provider);
             let entries = subscribers[start..].iter().take_while(|entry| entry.0 == provider);
+            let mut is_useless = false;
             for driver in entries.filter_map(|entry| find_driver(entry, validator)) {
-                driver.update_session(|session, context| {
+                is_useless |= driver.update_session(|session, context| {
                     session.handle_streamed_opening(context, &streamed);
+                    session.has_useless_stream()
                 });
+            }
+            if is_useless && subscribers.iter().all(|entry| find_driver(entry, validator).is_none())
+            {
+                return stream.abort_connection(&"its stream has too many useless events");
             }
         }
     }

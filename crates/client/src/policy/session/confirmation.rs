@@ -88,7 +88,7 @@ impl Session {
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
         (self.streamed_count, self.unused_event_count, self.ignored_event_count) = (0, 0, 0);
-        self.status_needed_at = None;
+        (self.unendorsed_event_count, self.status_needed_at) = (0, None);
         let progress = SessionProgress {
             generation: self.generation,
             period: checkpoint.period,

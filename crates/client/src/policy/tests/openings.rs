@@ -164,6 +164,24 @@ fn stream_of_replays_loses_its_turn_and_a_burst_of_openings_does_not() {
 }
 
 #[test]
+fn stream_of_unendorsed_openings_is_closed_and_loses_its_turn() {
+    for (event_count, expected_count) in [(16, 1), (17, 2), (300, 2)] {
+        let mut script = Script::new(0, 1);
+        let source = script.stream_sources[0];
+        let claim = |id| StreamedOpening {
+            endorsed_generation: None,
+            ..build_streamed_opening(build_terms(id))
+        };
+        stream_openings(&mut script, (0..event_count).map(claim));
+        assert_eq!(script.session.is_subscribed(source), expected_count == 1);
+        script.now += Duration::from_secs(1);
+        script.serve_status(&build_checkpoint(script.get_round()));
+        script.stream_sources.dedup();
+        assert_eq!(script.stream_sources.len(), expected_count, "{event_count} events");
+    }
+}
+
+#[test]
 fn stream_is_blamed_for_an_opening_only_if_it_has_had_the_time_to_send_it() {
     for (age_rounds, expected_count) in [(3, 1), (4, 2)] {
         let mut script = Script::new(0, 1);

@@ -1,0 +1,15 @@
+# A stream of unendorsed openings was never blamed, and filled a slow link
+
+**Found by** a model that wrote none of the product. A daemon's first choice hid every challenge, and streamed invented openings without a path. The daemon opened 35 streams from it in 40 s.
+On a downlink of 256 kbit/s with a window of 80 rounds, it missed 17 of 36 challenges and was slashed. That slash also occurred before endorsements.
+
+**Causes.** Unendorsed openings closed the stream, but only replays blamed its source, and a closed stream is not blamed for what it hides. The tests that had pinned this were deleted with the defences against invented challenges.
+And closing reset only the HTTP/2 stream, while the validator had already written up to a window of 2 MiB, which is 65 s of that link.
+
+**Fix.** After 16 new openings without endorsements, the source loses its turn. If no other session shares the stream, the client closes its sockets to that validator, as it does after an invalid event or one for another provider.
+
+That still slashed the daemon when events or comments were padded to 60 KB. So a line now has at most the size of a real event, and a comment 128 bytes.
+
+**Remains.** A line may have 17 KB with 100 validators, so 17 padded events still take 9 s of such a link, once per faulty validator. An honest validator with a large backlog of old openings can lose its turn once.
+
+**Test.** `stream_of_unendorsed_openings_is_closed_and_loses_its_turn`. No test in the repository covers the closing of sockets on a slow link.
