@@ -186,6 +186,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [After `recover`, an old number named another slash, slot or provider](recovery/reused-identifiers.md)
 - [A second cutoff made honest validators discard the continued chain](recovery/second-cutoff-discards-chain.md)
 - [A second `recover` could import verdicts that the first had abandoned](recovery/second-recover-joins-abandoned-verdicts.md)
+- [A quorum on simultaneous backups certifies a second history](recovery/simultaneous-backups-fork.md)
 - [A Byzantine participant split the agreement on a cutoff (partly open)](recovery/split-agreement-on-cutoff.md)
 - [A needed supporter that stopped just before an upgrade halted the chain](recovery/supporter-stops-before-upgrade.md)
 - [A running client did not follow every recovery](recovery/undone-epoch-in-clients.md)

@@ -31,4 +31,6 @@ pub use refusals::Confirmation;
 pub use replayed_log::{Export, ReplayedLog};
 pub use replayer::Network;
 pub use unordered::hash_operation;
-pub use voted_period::{PeriodPosition, VotedPeriod, VotedPeriodWriter, read_voted_period};
+pub use voted_period::{
+    PeriodPosition, VotedPeriod, VotedPeriodWriter, read_signed_position, read_voted_period,
+};

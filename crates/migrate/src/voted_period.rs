@@ -2,7 +2,8 @@
 //!
 //! A data directory cannot show that a recovery has lost no period, because a restored backup looks like
 //! a directory after a crash. This record is written before the vote, outlives the directory, and names
-//! its own inode and creation time, so that a copy of it counts for nothing.
+//! its own inode and creation time, so that a recovery does not count a copy of it. The data directory has
+//! synced the period first, so even a copy shows that a directory which ends earlier is stale.
 
 use std::cmp::max_by_key;
 use std::fs::{File, Metadata};
@@ -14,8 +15,8 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_directory::sync_parent_directory;
 use proofledger_types::{
-    ChainIdentity, Checkpoint, Domain, Epoch, EpochDescriptor, EpochIdentity, Period, Signature,
-    SignedMessage, SigningKey, ValidatorId, ValidatorIndex, encode, files,
+    ChainIdentity, Checkpoint, Domain, Epoch, EpochDescriptor, EpochIdentity, Period, PublicKey,
+    Signature, SignedMessage, SigningKey, ValidatorId, ValidatorIndex, encode, files,
 };
 use serde::{Deserialize, Serialize};
 
@@ -72,9 +73,13 @@ impl VotedPeriod {
     pub(crate) fn find_signer(&self, epoch: &Epoch) -> Option<ValidatorIndex> {
         let index = epoch.find_member(|member| member.id == self.validator)?;
         let public_key = epoch.get_validator(index)?.public_key;
+        self.is_signed_by(epoch.identity(), public_key).then_some(index)
+    }
+
+    fn is_signed_by(&self, identity: &ChainIdentity, public_key: PublicKey) -> bool {
         let message = &encode(&(self.validator, self.position));
         let signed = SignedMessage { public_key, message, signature: self.signature };
-        epoch.identity().verify_signature(Domain::VotedPeriod, &signed).then_some(index)
+        identity.verify_signature(Domain::VotedPeriod, &signed)
     }
 }
 
@@ -110,6 +115,16 @@ pub fn read_voted_period(path: &Path) -> Option<VotedPeriod> {
     (record.file == path.metadata().ok()?.into()).then_some(record.statement)
 }
 
+/// Returns the position at `path` if `public_key` has signed it, even if that file is a copy.
+pub fn read_signed_position(
+    path: &Path,
+    identity: &ChainIdentity,
+    public_key: PublicKey,
+) -> Option<PeriodPosition> {
+    let Record { statement, .. } = files::read_json(path).ok()?;
+    statement.is_signed_by(identity, public_key).then_some(statement.position)
+}
+
 /// Keeps the record of a running validator.
 pub struct VotedPeriodWriter {
     path: PathBuf,
@@ -124,8 +139,9 @@ impl VotedPeriodWriter {
         Self { epoch: read_voted_epoch(&path), path, key, position }
     }
 
-    /// Makes the record cover `checkpoint`, whose vote must not have been sent. Only a member of
-    /// `epoch` votes. `next_epoch` is the successor of `epoch`, if that has closed.
+    /// Makes the record cover `checkpoint`, whose vote must not have been sent, and whose period the
+    /// data directory must have synced. Only a member of `epoch` votes.
+    /// `next_epoch` is the successor of `epoch`, if that has closed.
     ///
     /// A validator without a record starts one only if `is_current`, because a restored backup would
     /// otherwise state its own last period. A failed write removes the record until the next period.

@@ -26,6 +26,8 @@ pub(crate) type Ticket = oneshot::Sender<BatchOutcome>;
 pub(crate) enum Completion {
     LogSynced,
     ArchiveSynced,
+    /// Asks for a sync of all log commands so far, and for a reply after it. There is one at a time.
+    LogSyncRequest(Sender<()>),
     Reports(Vec<EvaluatorReport>),
     Served(ServedRequest),
     Links(Vec<LinkConditions>),

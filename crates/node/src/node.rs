@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
-use proofledger_migrate::VotedPeriodWriter;
+use proofledger_migrate::{VotedPeriodWriter, read_signed_position};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
@@ -99,6 +99,21 @@ pub(crate) fn run<E: Extension>(
         warn!("{error}");
         return Ok(Outcome::Abandoned);
     }
+    let period_file = get_validator_files(config, &chain, own_id).get_period_file();
+    let disk_period = evaluator.ledger().read().get_status().period;
+    // A recovery can reopen a period, so a record of another generation shows nothing.
+    if let Some(voted) = read_signed_position(&period_file, chain.identity(), public_key)
+        && voted.generation == sequencer.get_generation()
+        && voted.period > disk_period
+    {
+        warn!(
+            %disk_period,
+            voted_period = %voted.period,
+            period_file = %period_file.display(),
+            "the data directory is stale; no block is signed until recovery ends"
+        );
+        sequencer.mark_disk_as_lost(Duration::ZERO);
+    }
     let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
     sequencer.set_lost_history_ranges(lost_ranges.collect());
     sequencer.add_handovers(Duration::ZERO, &chain.genesis().handovers);
@@ -175,7 +190,6 @@ pub(crate) fn run<E: Extension>(
     supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
-    let period_file = get_validator_files(config, &chain, own_id).get_period_file();
     let voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key);
     let context = WorkerContext {
         marker_file,

@@ -60,7 +60,7 @@ impl<E: Extension> SequencerLoop<E> {
         loop {
             let _task = handle.heartbeats.sequencer.start_task();
             let now = started_at.elapsed();
-            self.drain_inbox(now);
+            self.drain_inbox(now)?;
             self.sequencer.update_unsent_bytes(|peer| {
                 self.transport.count_unsent_bytes(peer)
                     + self.serving_bytes.get(&peer).unwrap_or(&0)
@@ -94,7 +94,7 @@ impl<E: Extension> SequencerLoop<E> {
     }
 
     /// Batches come first, because a completed sync opens a fragment.
-    fn drain_inbox(&mut self, now: Duration) {
+    fn drain_inbox(&mut self, now: Duration) -> anyhow::Result<()> {
         drain_requests(self.inbox.batches.try_iter(), |(batch, ticket)| {
             let item_count = batch.item_count();
             self.sequencer.handle_batch(now, batch, ticket);
@@ -122,8 +122,13 @@ impl<E: Extension> SequencerLoop<E> {
                 Completion::Api(observation) => self.sequencer.handle_api_observation(observation),
                 Completion::Handovers(handovers) => self.sequencer.add_handovers(now, &handovers),
                 Completion::Links(links) => self.transport.set_links(&links),
+                Completion::LogSyncRequest(reply) => {
+                    self.log_commands.push(LogCommand::Sync);
+                    self.workers.log.send((take(&mut self.log_commands), Some(reply)))?;
+                }
             }
         }
+        Ok(())
     }
 
     fn execute_effects(&mut self) -> anyhow::Result<()> {
@@ -149,7 +154,7 @@ impl<E: Extension> SequencerLoop<E> {
                     }
                     self.log_commands.push(command);
                     if let Some(LogCommand::Sync) = self.log_commands.last() {
-                        self.workers.log.send(take(&mut self.log_commands))?;
+                        self.workers.log.send((take(&mut self.log_commands), None))?;
                     }
                 }
                 Effect::Archive(command) => archive_commands.push(command),

@@ -4,11 +4,11 @@ use std::iter::repeat;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::mpsc::{self, Receiver, RecvError, Sender};
 use std::time::{Duration, Instant};
 
 use proofledger_api::Feeds;
-use proofledger_migrate::VotedPeriodWriter;
+use proofledger_migrate::{PeriodPosition, VotedPeriodWriter};
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::api::NodePhase;
@@ -28,10 +28,13 @@ use crate::handle::{Completion, SequencerHandle};
 use crate::initialization::mark_key_as_used;
 use crate::supervisor::Supervisor;
 
+/// Commands that end with their only sync. Its completion goes to the sender, or else to the sequencer.
+type LogGroup = (Vec<LogCommand>, Option<Sender<()>>);
+
 /// The queues to the worker threads. The sequencer's backlog limits bound `log` and `evaluator`,
 /// and the peer budgets bound `server`.
 pub(crate) struct Workers {
-    pub log: Sender<Vec<LogCommand>>,
+    pub log: Sender<LogGroup>,
     /// Each group of inputs has the time at which it was queued.
     pub evaluator: Sender<(Instant, Vec<EvaluatorInput>)>,
     /// A check that waited for the evaluator would be too late for the peers. There is one at a time.
@@ -157,15 +160,9 @@ impl WorkerContext {
         Ok(sender)
     }
 
-    fn run_log(
-        &self,
-        writer: &mut LogWriter,
-        groups: &Receiver<Vec<LogCommand>>,
-    ) -> anyhow::Result<()> {
+    fn run_log(&self, writer: &mut LogWriter, groups: &Receiver<LogGroup>) -> anyhow::Result<()> {
         let mut is_key_marked = false;
-        for commands in groups {
-            let sync_count =
-                commands.iter().filter(|command| matches!(command, LogCommand::Sync)).count();
+        for (commands, reply) in groups {
             let _task = self.sequencer.heartbeats.log.start_task();
             // An own block is sent only after this write. A start before `init` logs no block.
             let is_block = |command: &_| matches!(command, LogCommand::AppendBlock(_));
@@ -176,8 +173,9 @@ impl WorkerContext {
             let started_at = Instant::now();
             writer.execute(commands)?;
             trace!(target: "timeline", duration_us = started_at.elapsed().as_micros(), "synced");
-            for _ in 0..sync_count {
-                self.sequencer.send_completion(Completion::LogSynced);
+            match reply {
+                Some(reply) => _ = reply.send(()),
+                None => self.sequencer.send_completion(Completion::LogSynced),
             }
         }
         Ok(())
@@ -220,14 +218,25 @@ impl WorkerContext {
     }
 
     /// Precedes the reports with the votes for the checkpoints in `commands`. It writes once per period.
+    ///
+    /// The log syncs each period first, or a crash would leave a directory that looks stale beside the
+    /// record. `synced_position` is the last such period. It fails if the log has stopped.
     fn record_voted_period(
         &self,
         writer: &mut VotedPeriodWriter,
         evaluator: &Evaluator,
         commands: &[ArchiveCommand],
-    ) {
+        synced_position: &mut PeriodPosition,
+    ) -> Result<(), RecvError> {
         for command in commands {
             let ArchiveCommand::AddRecord(record) = command else { continue };
+            let position = PeriodPosition::from_checkpoint(&record.checkpoint);
+            if position > *synced_position {
+                let (reply, completion) = mpsc::channel();
+                self.sequencer.send_completion(Completion::LogSyncRequest(reply));
+                completion.recv()?;
+                *synced_position = position;
+            }
             let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
             let next_epoch = evaluator.ledger().read().get_next_epoch();
             if let Err(error) = writer.record_vote(
@@ -239,6 +248,7 @@ impl WorkerContext {
                 warn!(%error, "cannot record the period beside key_file, so a `recover` may waive slots needlessly");
             }
         }
+        Ok(())
     }
 
     fn run_evaluator(
@@ -249,6 +259,7 @@ impl WorkerContext {
         extension: &impl Extension,
     ) -> anyhow::Result<()> {
         let mut priority = EvaluationPriority::new()?;
+        let mut synced_position = PeriodPosition::default();
         let inputs = groups.iter().flat_map(|(queued_at, group)| repeat(queued_at).zip(group));
         for (queued_at, input) in inputs {
             let task = self.sequencer.heartbeats.evaluator.start_task();
@@ -260,7 +271,15 @@ impl WorkerContext {
             effects.iter().for_each(|effect| self.declare_certified(effect));
             let mut routed = RoutedEffects::default();
             effects.into_iter().for_each(|effect| routed.route_effect(&self.feeds, effect));
-            self.record_voted_period(voted_period, evaluator, &routed.archive_commands);
+            let commands = &routed.archive_commands;
+            if self
+                .record_voted_period(voted_period, evaluator, commands, &mut synced_position)
+                .is_err()
+            {
+                // The thread that has failed must report its error before this one ends.
+                groups.iter().for_each(drop);
+                break;
+            }
             self.archive.push_commands(routed.archive_commands);
             if !routed.reports.is_empty() {
                 self.sequencer.send_completion(Completion::Reports(routed.reports));

@@ -264,6 +264,12 @@ impl Follower {
         self.log.start_sync(now, self.evaluation.leader_round())
     }
 
+    /// Logs and syncs `floor`, because a stalled network causes no other sync.
+    pub fn store_signing_floor(&mut self, now: Duration, floor: Option<Round>) {
+        self.append_to_log(LogCommand::SetSigningFloor(floor), 0);
+        self.start_sync(now);
+    }
+
     pub fn start_due_sync(&mut self, now: Duration) {
         if self.log.get_sync_time(self.core.epoch.limits()).is_some_and(|time| now >= time) {
             self.start_sync(now);

@@ -82,6 +82,10 @@ impl Recovery {
         self.known_round = logged_round.max(signing_floor.unwrap_or(Round(0)));
     }
 
+    pub fn mark_disk_as_lost(&mut self) {
+        self.disk_state = DiskState::Lost;
+    }
+
     /// Returns the peers for which a query is due, if they still need one, once per `QUERY_INTERVAL`.
     pub fn take_due_queries(&mut self, now: Duration) -> Vec<ValidatorIndex> {
         if now < self.next_query_at {

@@ -150,6 +150,23 @@ impl<Ticket> Sequencer<Ticket> {
         self.follower.require_generation(generation)
     }
 
+    /// Returns the generation of the applied manifest, or else of the latest known epoch.
+    pub fn get_generation(&self) -> u32 {
+        self.follower.get_own_generation()
+    }
+
+    /// States, before any message or [`Self::advance`], that the store is stale. The validator then
+    /// recovers as after a lost disk, even if it restarts meanwhile.
+    pub fn mark_disk_as_lost(&mut self, now: Duration) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.mark_disk_as_lost();
+        }
+        if let Some(standby) = &mut self.standby {
+            standby.has_signing_floor = false;
+        }
+        self.follower.store_signing_floor(now, None);
+    }
+
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.
     pub fn handle_batch(&mut self, now: Duration, batch: Batch, ticket: Ticket) {
         let refused_ticket = match &mut self.proposer {

@@ -89,13 +89,22 @@ impl Network {
     }
 
     /// Kills every validator, calls `edit` with each, and starts them again.
-    pub fn restart_all(&mut self, edit: fn(&mut ValidatorProcess) -> anyhow::Result<()>) {
+    pub fn restart_all(&mut self, edit: impl Fn(&mut ValidatorProcess) -> anyhow::Result<()>) {
         let validators = self.devnet.validators_mut();
         validators.iter_mut().for_each(|validator| validator.kill().unwrap());
         for validator in validators {
             edit(validator).and_then(|()| validator.start()).unwrap();
         }
         (0..4).for_each(|validator| self.wait_for_readiness(validator, "200 OK"));
+    }
+
+    /// Starts every validator on `backup_name`, without the `.period` record that would reveal it.
+    pub fn fork_from_backup(&mut self, backup_name: &str) {
+        for index in 0..4 {
+            self.devnet.validators_mut()[usize::from(index)].kill().unwrap();
+            self.remove_key_records(index, "period");
+        }
+        self.restart_all(|validator| validator.roll_back_data(backup_name));
     }
 
     /// Restores `backup_name` on every validator, and continues the chain from it with `recover`.

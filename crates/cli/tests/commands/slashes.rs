@@ -57,7 +57,7 @@ fn follower_reports_that_printed_slashes_were_discarded() {
     let mut follower = network.directory.spawn_command("slashes --follow --json");
     follower.wait_for_output(&format!("\"period\":{period}"));
     // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
-    network.restart_all(|validator| validator.roll_back_data("early"));
+    network.fork_from_backup("early");
     follower.wait_for_output(
         r#"{"code":"fork","message":"FORK: the chain no longer contains checkpoint"#,
     );

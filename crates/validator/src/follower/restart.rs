@@ -42,7 +42,7 @@ impl RestartVotes {
 
 impl Follower {
     /// Returns the generation of the applied manifest, or else of the latest known epoch.
-    fn get_own_generation(&self) -> u32 {
+    pub fn get_own_generation(&self) -> u32 {
         let known = self.config.chain.latest_epoch().epoch_identity().generation;
         self.core.restart_votes.applied.map_or(known, |applied| applied.generation.max(known))
     }

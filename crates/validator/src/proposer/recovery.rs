@@ -7,7 +7,7 @@ use proofledger_types::{Round, ValidatorIndex};
 
 use super::Proposer;
 use crate::follower::Follower;
-use crate::{LogCommand, PeerMessage, RecoveryAnswer};
+use crate::{PeerMessage, RecoveryAnswer};
 
 impl<Ticket> Proposer<Ticket> {
     pub(super) fn send_recovery_query(&mut self, follower: &mut Follower, peer: ValidatorIndex) {
@@ -55,9 +55,14 @@ impl<Ticket> Proposer<Ticket> {
         }
     }
 
+    /// The caller stores the mark.
+    pub fn mark_disk_as_lost(&mut self) {
+        self.recovery.mark_disk_as_lost();
+    }
+
     fn observe_own_round(&mut self, follower: &mut Follower, now: Duration, round: Round) {
         if self.recovery.observe_own_round(round) {
-            store_signing_floor(follower, now, None);
+            follower.store_signing_floor(now, None);
         }
     }
 
@@ -90,14 +95,8 @@ impl<Ticket> Proposer<Ticket> {
         };
         follower.skip_proposal_rounds(floor);
         if was_disk_lost {
-            store_signing_floor(follower, now, Some(floor));
+            follower.store_signing_floor(now, Some(floor));
         }
         true
     }
-}
-
-/// A stalled network causes no other sync.
-fn store_signing_floor(follower: &mut Follower, now: Duration, floor: Option<Round>) {
-    follower.append_to_log(LogCommand::SetSigningFloor(floor), 0);
-    follower.start_sync(now);
 }

@@ -254,7 +254,7 @@ fn discarded_or_cancelled_deposit_is_applied_by_its_retry() {
     let named = "market add-collateral --provider 0 --amount 1000 --idempotency-key invoice";
     network.directory.run_command(named);
     // Like `recover` from an outdated copy, this continues the chain from an earlier checkpoint.
-    network.restart_all(|validator| validator.roll_back_data("early"));
+    network.fork_from_backup("early");
     let (directory, proxy) = (&network.directory, RewritingProxy::start(&network, &[0, 1, 2, 3]));
     directory
         .run_command("market add-collateral --provider 1 --amount 1 --journal-directory other");

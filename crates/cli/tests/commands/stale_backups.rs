@@ -1,0 +1,112 @@
+//! The check of a data directory against the `.period` record beside the key.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use proofledger_types::{ProofScheme, ValidatorId};
+use serde_json::Value;
+
+use crate::harness::{poll_condition, wait_until};
+use crate::network::Network;
+
+const STALE_WARNING: &str = "the data directory is stale";
+
+fn start_network(round_interval_ms: u64) -> Network {
+    Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.min_round_interval_ms = round_interval_ms;
+        config.parameters.period_rounds = 40;
+        config.parameters.response_window_rounds = 20;
+    })
+}
+
+fn find_period_file(network: &mut Network, index: u16) -> PathBuf {
+    let config_file = network.devnet.get_validator(ValidatorId(index)).get_config_file();
+    let find_file = || {
+        let entries = config_file.with_file_name(".").read_dir().unwrap();
+        let mut paths = entries.map(|entry| entry.unwrap().path());
+        paths.find(|path| path.extension() == Some("period".as_ref()))
+    };
+    wait_until(|| find_file().is_some());
+    find_file().unwrap()
+}
+
+fn read_recorded_period(period_file: &Path) -> u64 {
+    let record: Value = serde_json::from_slice(&std::fs::read(period_file).unwrap()).unwrap();
+    record["statement"]["position"]["period"].as_u64().unwrap()
+}
+
+fn query_consensus_status(network: &Network, index: u16) -> Value {
+    let status = network.directory.try_command(&format!("status --validator {index} --json"));
+    status.map_or(Value::Null, |text| {
+        serde_json::from_str::<Value>(&text).unwrap()["consensus"].take()
+    })
+}
+
+/// Backs up every stopped validator as `cold`, and runs them until each has voted in a later period.
+fn start_network_with_cold_backups() -> Network {
+    let mut network = start_network(50);
+    let period_files = [0, 1, 2, 3].map(|index| find_period_file(&mut network, index));
+    network.restart_all(|validator| validator.back_up_data("cold"));
+    // The log can be one period ahead of the record.
+    let period = period_files.iter().map(|path| read_recorded_period(path)).max().unwrap() + 1;
+    wait_until(|| period_files.iter().all(|path| read_recorded_period(path) > period));
+    network
+}
+
+#[test]
+fn quorum_on_simultaneous_backups_waits_for_recover() {
+    let mut network = start_network_with_cold_backups();
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    // A copy has another inode.
+    let period_file = find_period_file(&mut network, 0);
+    std::fs::copy(&period_file, period_file.with_extension("copy")).unwrap();
+    std::fs::rename(period_file.with_extension("copy"), period_file).unwrap();
+    for validator in &mut network.devnet.validators_mut()[..3] {
+        validator.roll_back_data("cold").and_then(|()| validator.start()).unwrap();
+    }
+    let wait_for_operator = |network: &Network| {
+        for index in 0..3 {
+            wait_until(|| {
+                let status = query_consensus_status(network, index);
+                assert_ne!(status["phase"], "ready", "validator {index} signs on a backup");
+                status["phase"] == "recovering" && status["recovery_wait"]["reason"] == "operator"
+            });
+        }
+    };
+    wait_for_operator(&network);
+
+    // The directory keeps the result, because a catch-up can pass the record before recovery ends.
+    for index in 0..3 {
+        network.devnet.get_validator(ValidatorId(index)).kill().unwrap();
+        network.remove_key_records(index, "period");
+    }
+    network.devnet.validators_mut()[..3].iter_mut().for_each(|it| it.start().unwrap());
+    wait_for_operator(&network);
+    network.recover_with(|validator| validator.kill());
+}
+
+#[test]
+fn one_backup_rejoins_a_running_quorum() {
+    let mut network = start_network_with_cold_backups();
+    let validator = network.devnet.get_validator(ValidatorId(0));
+    validator.roll_back_data("cold").and_then(|()| validator.start()).unwrap();
+    wait_until(|| query_consensus_status(&network, 0)["phase"] == "ready");
+    network.restart_all(|_| Ok(()));
+}
+
+/// A kill loses the log commands after the last sync, as a power loss does.
+#[test]
+fn crash_directly_after_a_period_record_leaves_the_directory_current() {
+    let mut network = start_network(100);
+    for index in 0..3 {
+        let period_file = find_period_file(&mut network, index);
+        let period = read_recorded_period(&period_file);
+        poll_condition(Duration::from_millis(1), || read_recorded_period(&period_file) > period);
+        network.devnet.get_validator(ValidatorId(index)).kill().unwrap();
+        network.restart_all(|_| Ok(()));
+    }
+    for validator in network.devnet.validators_mut() {
+        let log = std::fs::read_to_string(validator.get_log_file()).unwrap();
+        assert!(!log.contains(STALE_WARNING), "{log}");
+    }
+}
