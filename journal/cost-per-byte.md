@@ -85,6 +85,39 @@ too busy for latencies. A first version counted a list as soon as it arrived, so
 
 **The sixfold run failed `late_certificate` by the check's fault.** The other generators had ended their sessions after the last verdict, and validators rightly paused for the silent providers. `bench` now ignores pauses from then on.
 
+## The third run on 100 machines
+
+Commit 8158ef57 carried 157,684 of 162,757 submissions a second, with short proofs at full detection and 3% of the challenges refused. The receipt p50 / p99 was 479 / 2,779 ms, and 98% of the fragments were attested in time.
+It is one run on other machines, and short proofs have no key proof, so the gain is not that of the attesters' change alone. The generators' lag of 168 ms is still above the benchmark's limit.
+
+**What stops it at 6 times the target.** 62 validators uploaded over 90 MB/s in the stampede, messages typically waited 124 ms in links and sockets, and rounds averaged 160 ms. The slowest receipts waited 1.5 s in a mempool, for receive windows
+in 410 of 533 blocked ticks. Clients sent each submission 1.28 times. The next experiments are to free a receive window at the commit instead of after the evaluation, and to find which of those sends reach the links.
+
+## Overload and pauses on the scale model
+
+These are single runs of commit 5da3716a on an idle machine. The first four have links of 33 Mbit/s and `--load-factor`. Their rates are the proofs that counted and the challenges that were filed, which stand for the responses, while proofs were arriving.
+All had exact verdicts. Three of them shared three cores with a generator that lagged by 55 to 575 ms, so their latencies are only a guide.
+
+| Load factor | Proofs + challenges a second | Receipt p99 after the last proofs, ms |
+| --- | --- | --- |
+| 0.8 | 541 + 400 | 290; the whole run had 327 |
+| 0.9, the highest without a pause | 594 + 440 | 285; the whole run had 1,051 |
+| 1.8 | 834 + 306, or 110% | 370 within about 5 s |
+| 4.5 | 815 + 254, or 103% | 2,000 to 3,400 for about 25 s more, while the challenges continued at 4.5 times their rate |
+
+So the throughput holds at two and five times the load, and the latency returns in time only at two. Rounds fall to 3 or 4 a second on full links.
+
+| Scenario | Receipt p99, ms | Refused challenges |
+| --- | --- | --- |
+| `tenfold-late-pause`: 32% of stake stops 105 rounds before the deadline | 320, and 729 in the worst 5 s. No paused round and no wrong slash | 2,601 |
+| `tenfold-pause` | 365 to 701 during the pause, but **2,488 to 5,644 for 20 s after it** | 19,759 |
+
+The second repeated on a busy machine. Rounds fall to 3 or 4 a second when the three validators resume, congestion windows block the authors, and the three take 30 s to become ready. The cause was not found.
+A healthy `tenfold` refuses about 1,400 challenges too, probably by the limit on the largest provider's openings.
+
+**Runs that showed nothing.** Thirty validators at three times the peak, and at ten times with short proofs, needed more than the machine's cores, and their generators lagged by a second. Five validators at the full tenfold rate carried 107,000 a second,
+with 1.4 to 1.8 cores in each one's API threads, which verify a fifth of all submissions there. With ten validators, `triple` and `tenfold` have a p99 of 289 and 291 ms.
+
 ## Memory
 
 A heap profile of one of three validators, 25 s into the tenfold load with 4.7 million slots, had 1,027 MiB: 272 of registry, about 130 of indexes by slot and provider, 320 of challenges and openings, 92 of statuses, about 100 of fragments and batches, and 48 of snapshot segments.

@@ -28,4 +28,4 @@ So in its last quarter each burst still moves a period by 96 rounds. That gives 
 
 **Not changed.** The rule for a response backlog at a minority still lets a provider with a friendly customer slow the challenges' clock for 32 rounds after each burst, for one urgent response a round, as in release 0.4.0.
 
-**Tests.** `short_bursts_pause_less_than_half_of_the_rounds` was an expected failure. The model and the simulator's reference have the rule round by round.
+**Tests.** `short_bursts_pause_less_than_half_of_the_rounds` was an expected failure. The model and the simulator's reference have the rule round by round. On real processes the provider's script paused 175 of 667 rounds instead of 524, and its response was `too_late`.
