@@ -93,3 +93,27 @@ Neither has 99 real connections per validator at the full rate, or hosts that ta
 
 1. What do the peak and the pause now cost, in CPU time and at p99?
 2. Is tenfold carried with attested key proofs, and if not, which limit holds the batches?
+
+## Third answer
+
+Commit 74bf0d82 on new machines, one run each, for 167 core-hours. The hosts took a median of 0.47 core, 1.35 at 90% and 2.7 at worst. The timeline's logging was on, except at six times the peak.
+The second column has one other constant: 48 KiB instead of 16 may wait for the next block. The last two have one sample per proof, and 400,000 providers with 4 and 2.4 million slots.
+
+| | The peak | The peak, 48 KiB | 32% paused for 20 s | Tenfold | Sixfold |
+| --- | --- | --- | --- | --- | --- |
+| Receipt p50 / p99, ms | 244 / **364** | 262 / 388 | 310 / **2,372** | 416 / **8,389** | 259 / **616** |
+| Worst 5 s, p99, ms | 434 | 475 | 4,706 | 10,945 | 828 |
+| Receipted / offered, per second | 16,659 / 16,697 | 16,670 / 16,703 | 16,527 / 16,623 | 112,809 / 140,697 | 99,067 / 99,794 |
+| Challenges refused; paused rounds | 0; 0 | 0; 0 | 0.4%; 31 | 28%; 219 | 1.0%; 21 |
+| Validator: cores, MiB | 0.66, 661 | 0.64, 610 | 0.63, 798 | 1.51, 2,615 | 1.30, 1,861 |
+| Generator lag p99, ms | 13 | 12 | 10 | 113 | 24 |
+| Violations | none | none | none | none | 3 of `late_certificate` |
+
+1. **The peak gained 48 ms and 0.08 core, on other machines, so neither is certain.** On slowed clocks the same changes had saved 0.17 core. Waiting for more bytes saved 0.02 core and cost 18 ms at the median, so it was rejected.
+   Between admission and receipt, the slowest 1% now take 323 ms, of which 232 are the link. The other 40 ms of the p99 pass in the generator and on the client's link.
+2. **The pause was worse than before**, with its worst 5 s after the resume. The slowest requests again waited at their authors, 1,371 ms, mostly for receive windows.
+3. **Tenfold is not carried, and the links are not the limit.** Rounds fell to 3 to 4.5 a second, so a fragment took 2 to 3 s until its evaluation, which is what reopens its author's receive window.
+   In the first 25 s, under a tenth of the fragments were attested in time, so every validator verified every signature. The verifier's threads waited for a core for 0.88 core, and ran for 0.36.
+4. **Six times the peak is carried**, with 1% of the challenges refused. Its violations came after the last verdict: fourteen generators had ended their sessions, which validators rightly took for an outage, and which the check could not explain.
+
+**A mistake:** I recorded profiles on two machines, with their kernel symbols, into the output directory. That exceeded the limit on fetched files, so both profiles and those machines' later logs were lost.
