@@ -117,3 +117,11 @@ The second column has one other constant: 48 KiB instead of 16 may wait for the 
 4. **Six times the peak is carried**, with 1% of the challenges refused. Its violations came after the last verdict: fourteen generators had ended their sessions, which validators rightly took for an outage, and which the check could not explain.
 
 **A mistake:** I recorded profiles on two machines, with their kernel symbols, into the output directory. That exceeded the limit on fetched files, so both profiles and those machines' later logs were lost.
+
+## Fourth question
+
+Since then late attesters are replaced, a starved validator limits the catch-up that it serves, the SDK avoids slow authors, a response's receipt is final, and tuple proofs need no signature.
+Each change was measured only on slowed clocks or on ten validators, where no host takes CPU time and no tunnel shares the cores.
+
+1. Is tenfold carried with tuple proofs, which remove the signatures that stopped it?
+2. Do the peak and the pause improve, and is the confirmation now as fast as the receipt?
