@@ -62,7 +62,13 @@ impl NetworkOptions {
             root_certificate_pem: root_certificate_pem.transpose()?,
             ..Default::default()
         };
-        Ok(Client::new(Arc::new(chain), config)?)
+        let client = Client::new(Arc::new(chain), config);
+        match &self.root_certificate {
+            Some(path) => {
+                client.with_context(|| format!("cannot use --root-certificate {}", path.display()))
+            }
+            None => Ok(client?),
+        }
     }
 }
 

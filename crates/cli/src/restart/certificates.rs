@@ -11,13 +11,14 @@ use serde_json::Value;
 /// What the files of `--certificate` show, at any depth.
 #[derive(Default)]
 pub struct HeldCertificates {
+    pub paths: Vec<PathBuf>,
     pub certificates: Vec<Certificate>,
     checkpoints: Vec<CertifiedCheckpoint>,
 }
 
 impl HeldCertificates {
     pub fn read_files(paths: &[PathBuf]) -> Result<Self> {
-        let mut held = Self::default();
+        let mut held = Self { paths: paths.to_vec(), ..Self::default() };
         paths.iter().try_for_each(|path| held.add_file(path))?;
         Ok(held)
     }

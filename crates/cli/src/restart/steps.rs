@@ -130,11 +130,27 @@ pub(super) fn run_prepare(
         choices.to_request(kind, known_generation, statements, held.find_period(&network.chain));
     let prepared = prepare_bundle(&network, &sources, request, output_file)?;
     print_prepared(&prepared)?;
+    let base_index = prepared.base.status.checkpoint_index;
+    let held_index = held.certificates.iter().map(|certificate| certificate.index).max();
+    if let Some(index) = held_index.filter(|&index| index > base_index) {
+        print_diagnostic!(
+            "warning: --certificate names checkpoint {index}, which the bundle lacks, so `apply` will refuse it. \
+             Look for a newer data directory."
+        );
+    }
     let mut command = format!("{} apply {}", get_command_name(kind), output_file.display());
     if kind == RestartKind::Recovery {
-        command += &format!(" --checkpoint {}", prepared.base.status.checkpoint_index);
+        command += &format!(" --checkpoint {base_index}");
     }
-    print_diagnostic!("Next: send the bundle to every operator, who runs `proofledger {command}`.");
+    // Without them, a validator that has lost its disk cannot know what the bundle abandons.
+    let mut files = "the bundle";
+    if !held.paths.is_empty() {
+        let paths = Vec::from_iter(held.paths.iter().map(|path| path.to_string_lossy()));
+        command +=
+            &format!(" --certificate {}", shlex::try_join(paths.iter().map(|path| &**path))?);
+        files = "the bundle and the certificates";
+    }
+    print_diagnostic!("Next: send {files} to every operator, who runs `proofledger {command}`.");
     Ok(())
 }
 

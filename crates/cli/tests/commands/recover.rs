@@ -108,6 +108,13 @@ fn chain_continues_from_the_only_surviving_disk() {
     network.prepare_recovery("outdated", "");
     network.prepare_recovery("newest", "3.export");
     let prepare = format!("prepare {survivor_option} --output");
+    let command = format!("recover {prepare} probe --from outdated --certificate period-0.json");
+    let report = network.directory.build_command(&command).output().unwrap().stderr;
+    let report = String::from_utf8(report).unwrap();
+    let next_command = report.rsplit('`').nth(1).unwrap().strip_prefix("proofledger ").unwrap();
+    assert!(next_command.ends_with("--certificate period-0.json"), "{report}");
+    assert!(report.contains("which the bundle lacks"), "{report}");
+    network.directory.assert_error(&format!("{next_command} {option}"), "has been signed");
     for (arguments, expected) in [
         (format!("{option} --from newest --exclude 1 2"), "recover prepare --output bundle"),
         (format!("{option} {survivor_option}"), "have stake 2 of 4"),
