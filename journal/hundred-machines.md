@@ -125,3 +125,28 @@ Each change was measured only on slowed clocks or on ten validators, where no ho
 
 1. Is tenfold carried with tuple proofs, which remove the signatures that stopped it?
 2. Do the peak and the pause improve, and is the confirmation now as fast as the receipt?
+
+## Fourth answer
+
+Commit 8158ef57 on new machines, one run each, for 106 core-hours. The hosts took a median of 0.3 to 0.4 core, 0.8 to 1.15 at 90% and 2.3 at worst, which is less than in the third set. The timeline's logging was on, except at the peak.
+
+| | The peak | 32% paused for 20 s | Tenfold with tuple proofs, 4 million slots |
+| --- | --- | --- | --- |
+| Receipt p50 / p99, ms | 224 / **338** | 279 / **582** | 479 / **2,779** |
+| Worst 5 s, p99, ms | 388 | 889 | 4,260 |
+| Confirmation p99; challenge latency p99, ms | 338; 2,783 | 582; 4,362 | 2,800; over 1% refused |
+| Receipted / offered, per second | 16,680 / 16,708 | 16,675 / 16,704 | 157,684 / 162,757 |
+| Challenges refused; paused rounds | 0; 0 | 0; 0 | 3%; 93 |
+| Rounds a second, mean | 9.8 | 8.0 | 6.3 |
+| Validator: cores, MiB, MB/s sent | 0.60, 435, 29 | 0.58, 758, 29 | 1.57, 3,099, 78 |
+| Generator lag p99, ms | 8 | 9 | 168 |
+| Verdicts | exact | exact | exact |
+
+1. **Tuples carry 97% of tenfold, at today's detection, but slowly.** The run does not count, because of that rate and the generator's lag. 98% of the fragments were attested in time. The slowest requests waited 1.5 s in their author's mempool,
+   again for receive windows (410 ticks per validator, against 44 for congestion). A fragment takes 1.6 s until half of the validators have evaluated it, and the window is sized for less.
+   The median machine had 1.3 idle cores, although its verifier threads waited for a core for 0.8, so the work comes in bursts. The next experiments are a receive window that grows with the time to evaluation, and evaluation without the thread pool.
+2. **The pause meets its target for the first time**, with no dip after the resume. The three pause runs since the new flow control had 908, 2,372 and 582 ms, each on other machines. So the limit on served catch-up is the likely cause, and quieter hosts are the other candidate.
+3. **The confirmation equals the receipt**, instead of 4,300 ms, and the challenge latency rose by 70 ms.
+4. **The peak is 1.25 times its limit of 271 ms.** Part of the 0.06 core that it saved is the timeline's logging.
+
+No run repeated an earlier commit on the same machines, so only the third point is certainly due to the code.
