@@ -88,6 +88,8 @@ pub struct EventStream<T> {
     connection: Option<Connection>,
     reconnect_at: Instant,
     backoff: Backoff,
+    /// Called when a validator has sent what no honest one sends.
+    pub(crate) on_abort: Option<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Client {
@@ -152,6 +154,7 @@ impl<T> EventStream<T> {
             connection,
             reconnect_at,
             backoff,
+            on_abort: None,
         }
     }
 
@@ -199,6 +202,9 @@ impl<T> EventStream<T> {
         if let Some(Connection { validator, .. }) = self.connection.take() {
             self.client.shared.mark_failing(validator, cause);
             self.client.shared.get_link(validator).endpoint.pool.close_connections();
+            if let Some(on_abort) = &self.on_abort {
+                on_abort();
+            }
         }
     }
 

@@ -9,6 +9,7 @@ And closing reset only the HTTP/2 stream, while the validator had already writte
 **Fix.** After 16 new openings without endorsements, the source loses its turn. If no other session shares the stream, the client closes its sockets to that validator, as it does after an invalid event or one for another provider.
 
 That still slashed the daemon when events or comments were padded to 60 KB. So a line now has at most the size of a real event, and a comment 128 bytes.
+The session also suspects the source of such a stream. Marking it as failing was not enough: it passed the next probe, and got 11 streams in 40 s.
 
 **Remains.** A line may have 17 KB with 100 validators, so 17 padded events still take 9 s of such a link, once per faulty validator. An honest validator with a large backlog of old openings can lose its turn once.
 

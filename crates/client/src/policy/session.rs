@@ -304,6 +304,11 @@ impl Session {
         }
     }
 
+    /// Avoids `source`, whose stream was invalid.
+    pub fn suspect_source(&mut self, context: Context, source: ValidatorId) {
+        self.sender.route.add_suspect(context, source);
+    }
+
     /// Returns whether the stream stays closed until the next status.
     fn is_stream_paused(&self) -> bool {
         self.unused_event_count > MAX_UNUSED_EVENTS

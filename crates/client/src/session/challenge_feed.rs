@@ -9,6 +9,7 @@ use proofledger_types::{ProviderId, ValidatorId};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use super::Driver;
 use crate::Client;
@@ -132,8 +133,20 @@ impl Client {
         let cursors =
             drivers.map(|driver| driver.read_session(|session, _| session.get_stream_cursor()));
         let mut stream = self.stream_openings(&providers, cursors.min().unwrap_or(0));
-        loop {
-            let Ok(streamed) = stream.receive_event().await else { continue };
+        let (aborted, blamed) = (CancellationToken::new(), subscribers.clone());
+        let cancel = aborted.clone();
+        stream.on_abort = Some(Box::new(move || {
+            // A probe would soon find the validator ready again, so each session has to remember it.
+            for driver in blamed.iter().filter_map(|entry| entry.1.upgrade()) {
+                driver
+                    .update_session(|session, context| session.suspect_source(context, validator));
+            }
+            if blamed.iter().all(|entry| find_driver(entry, validator).is_none()) {
+                cancel.cancel();
+            }
+        }));
+        while let Some(result) = aborted.run_until_cancelled(stream.receive_event()).await {
+            let Ok(streamed) = result else { continue };
             let provider = streamed.opening.provider;
             if providers.binary_search(&provider).is_err() {
                 let cause = format!("it streams provider {provider}, which was not requested");
