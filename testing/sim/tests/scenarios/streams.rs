@@ -214,6 +214,10 @@ fn revealed_history_pauses_commits_for_less_than_a_second() {
         pauses[1].as_secs() < 1 && pauses[2].as_millis() < 1700,
         "commits paused for {pauses:?}"
     );
+    // The known issue `revealed-history`. Which seeds have it depends on every block's size.
+    proofledger_expected_failure::allow_failure("a second or more", || {
+        assert!(pauses[2].as_secs() < 1, "one run paused commits for a second or more: {pauses:?}");
+    });
 }
 
 /// One copy for each honest peer would take 3 s.
