@@ -83,3 +83,5 @@ A validator took 0.74 core against the target of 0.45, and the median receipt pa
 - **Serving the witnesses that promise first, under a backlog.** In the design's model, 41 validators that acknowledge and never promise raise the p99 at ten times the peak to 780 ms without it.
 - **TLS and hashing on a second thread.** On 100 machines the sequencer ran for under half a core at three and at ten times the peak, so that thread was not the limit at the median validator.
   It was at the few whose hosts took over half of their CPU time, and there a second thread would have no core either.
+
+[A later count](fewer-messages.md) found why the gain did not appear.

@@ -37,16 +37,49 @@ CPU times are per validator. They compare only within a run, because builds on t
 | **The floor travels with the next block** | About 160 writes | It is up to a round later |
 | **One call for up to 64 KiB of fragments** | About 1,000 calls at the peak, by the table above | A block can wait behind 64 KiB instead of 16 |
 | **A block counts as a tick** | At 300 ms: fragments 1,724 to 1,577, reads 1,465 to 1,400. No gain in CPU time could be told from the noise | |
+| A batch's wait counts from its admission, not from the last tick | Not measured alone. It should let Tokyo open at every second tick with a target of 350 ms | |
 | Scan only the unordered lists; batch the floors | 2% of the profile; not timed alone | |
 
-The fixed interval replaced two rules with three constants: one followed the evaluation delay, and one the starvation. Both acted only once the CPU time was already missing.
+The fixed interval replaced two rules with three constants: one followed the evaluation delay, and one the starvation. Both acted only once the CPU time was already missing. Deleting the second [was a mistake](#the-resume), and a starved validator now takes the longest interval.
 
 With one sample, the sum took a validator from 0.41 to 0.27–0.29 core, and its sequencer from 0.26 to 0.135–0.147.
+
+## 48 KiB instead of 16
+
+With that limit, a round's 28 KB wait for the block. It is the constant `MAX_WAITING_BYTES`.
+
+| | 16 KiB | 32 KiB | 48 KiB |
+| --- | --- | --- | --- |
+| Slowed clocks, the peak: reads; cores | 2,059; 0.449 | 1,603; 0.447 | 1,479; 0.421 |
+| Simulator, 20 validators: p50 / p99, ms | 193 / 282 | | 243 / 290 |
+| The same at three times the peak | 178 / 308 | | 233 / 332 |
+| Simulator, 30% paused: p99 | 396 | | 456 |
+| 100 machines, one run each: p50 / p99; cores | **244 / 364; 0.66** | | 262 / 388; 0.64 |
+
+I had expected fewer packets to shorten the tail on machines with stolen cores. They did not, so the limit stays at 16 KiB.
+
+## Against the targets
+
+**100 machines**, commit 74bf0d82, with the timeline's logging: a p99 of 364 ms and 0.66 core, against 412 and 0.74 on other machines before. The targets are 300 and 0.45. The sequencer took 0.32 core, evaluation 0.13, the API 0.08 and the log 0.05.
+That is 1.3 to 1.8 times their cost on slowed clocks. No profile survived from those machines, so I do not know how much of that is older processors, and how much the hosts.
+
+**One machine.** An idle one with 32 Zen 3 cores, which lack AVX-512, ran `possession-local.toml` on tmpfs with a target of 350 ms and a stampede of 250 rounds. The runs alternated, and ended at a timeout of 55 s.
+
+| Three runs each | Before, 0ba0a2e4 | After |
+| --- | --- | --- |
+| Receipts a second, of 13,300 | 5,314; 6,135; 6,225 | 6,143; 6,559; 6,944 |
+| Receipt p99, s | 31.5; 26.1; 25.6 | 30.4; 28.7; 27.2 |
+| Sends per submission | 1.58; 1.36; 1.42 | 1.62; 1.62; 1.66 |
+
+**It still collapses.** A saturated machine batches its input by itself, so both sequencers took 0.08 core. Evaluation took 0.12 at half the load, probably because late attestations leave every validator to verify every signature.
+I did not find out why the sends rose. The commits also differ in the SDK's final receipts and in its avoidance of slow authors, which then still acted under overload.
+With AVX-512, slowed clocks give 27 to 29 cores for the validators and 5.3 for the generator, which is still over 32. That was not run in real time.
 
 ## What failed, and wrong guesses
 
 - I expected a few hot functions. None had over 2% of the samples, and an inclusive profile with frame pointers was needed to see anything.
 - A build without LTO took 0.52 core instead of 0.43, and its profile blamed iterators that the release inlines.
+- With a block as a tick, one request after a pause of 2.5 s got no certified receipt in `return_after_a_short_pause_disturbs_no_client`. The next change of timing hid that again. It is not traced, and may be an older race.
 - A plain `sleep` between reads also delayed each finished sync. The waker now ends it.
 
 ## The remaining cost
@@ -76,7 +109,20 @@ The logs of [that run](hundred-machines.md#second-answer) have the times of each
 
 The window of those figures includes some seconds after the pause. Each round waits for the slowest of several such machines: about 120 ms of distance, 200 until it has read its parents, and one or two syncs. That is the 400 ms, and needs no pacing rule,
 so none was deleted. All four already read every 12 ms, and their timers were late by a mean of 10 to 13 ms when they reported starvation. So I infer that the messages waited below the process, in the cluster's tunnel, which took about as much CPU time as the validator.
-Only fewer packets can help there.
+I expected fewer packets to help there, which the comparison above does not support.
+
+### The resume
+
+With 74bf0d82, on other machines, the pause itself had 3.3 rounds a second and a p99 of 0.9 to 1.1 s per 5 s. But the 12 s after it had up to 4.7 s, and the whole run 2,372 ms instead of 908.
+
+1. The quorum needs every survivor until the others have caught up, and the survivors serve that catch-up. Three starved ones then received fragments 100 to 300 ms late at the median.
+2. Rounds fell to 1.3 a second, against 1.8 in the earlier run.
+3. A fragment stays in the receive windows until it is evaluated, which then took seconds. Up to 55 authors had full windows, and the slowest requests waited 1.4 s in a mempool.
+
+So **a delay still reduces throughput, once rounds take most of a second.** One run each cannot separate the machines from the code, but reading found two contributions, both fixed without a measurement.
+No author has slack in a pause, so a starved validator read every 5 ms instead of every 12. And a starved validator whose own fragments did not measure its uplink served a catch-up without any limit.
+
+It still gives each returning peer one answer a second, which is up to 15 MB/s. Refusing those requests would need a rule for the case that every validator is starved, and was not built.
 
 ## Slow authors
 
@@ -87,4 +133,4 @@ Such a validator answers pings and reports no queue, and each of thousands of se
 | --- | --- |
 | The validator refuses clients while its blocks are committed late | Tokyo's usual lag is too near that of a slow validator, and faulty leaders could cause it |
 | A moving average per validator | After a stall of the whole quorum it blames those that answer first |
-| **The client compares the means of the same half second**, and avoids a validator that is 80 ms slower twice | Chosen. A daemon that uses one validator cannot compare, and still needs the race |
+| **The client compares the means of the same half second**, and avoids a validator that is 80 ms slower twice | Chosen. It ends when over a quarter report a queue, because avoiding some would overload the rest. A daemon that uses one validator cannot compare, and still needs the race |

@@ -38,3 +38,21 @@ impl Waker {
         *self.is_woken.lock() = false;
     }
 }
+
+#[test]
+fn wake_ends_the_sleep_until_the_next_reset() {
+    use std::time::Duration;
+
+    let poll = mio::Poll::new().unwrap();
+    let waker = Waker::new(poll.registry(), Token(0)).unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    std::thread::scope(|scope| {
+        scope.spawn(|| waker.wake().unwrap());
+        waker.sleep_until(deadline);
+    });
+    assert!(Instant::now() < deadline);
+    waker.reset();
+    let deadline = Instant::now() + Duration::from_millis(20);
+    waker.sleep_until(deadline);
+    assert!(Instant::now() >= deadline);
+}
