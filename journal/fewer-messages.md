@@ -134,3 +134,16 @@ Such a validator answers pings and reports no queue, and each of thousands of se
 | The validator refuses clients while its blocks are committed late | Tokyo's usual lag is too near that of a slow validator, and faulty leaders could cause it |
 | A moving average per validator | After a stall of the whole quorum it blames those that answer first |
 | **The client compares the means of the same half second**, and avoids a validator that is 80 ms slower twice | Chosen. It ends when over a quarter report a queue, because avoiding some would overload the rest. A daemon that uses one validator cannot compare, and still needs the race |
+
+Receipt p99 in ms on the scale model, on a busy machine. The first and the last column alternated, and the last also has the final receipts.
+
+| Scenario | baa5eea5 | 74bf0d82 | 34f574a3 |
+| --- | --- | --- | --- |
+| `slow` | 831; 785; 819 | Not run | 792; 786; 796 |
+| `starved-pause` | 653; 720; 674 | 621; 624 | **891; 743; 861** |
+| Its last 25 s, with three starved validators and no fault, per 5 s | 330 to 420 | 280 to 420 | 280 to 320, with single windows up to 435 |
+
+- **It does not fix `slow`**, which I built it for too. Two of that scenario's three victims are all of Dallas, so their clients have little to compare with, but I did not trace it.
+- It does help with starved authors, by the last row.
+- **`starved-pause` got worse**, mostly in the 10 s after the resume, and its offered rate fell by 1 to 2%. With the avoidance switched off it was no better: 904 to 1,214 ms, in three runs whose generator lagged by 35 ms.
+  A build from before the block as a tick and the later changes here had 834 ms. That leaves the final receipts, whose terms travel in blocks, or the shorter scans. It is not bisected further.
