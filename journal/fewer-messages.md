@@ -63,6 +63,8 @@ I had expected fewer packets to shorten the tail on machines with stolen cores. 
 **100 machines**, commit 74bf0d82, with the timeline's logging: a p99 of 364 ms and 0.66 core, against 412 and 0.74 on other machines before. The targets are 300 and 0.45. The sequencer took 0.32 core, evaluation 0.13, the API 0.08 and the log 0.05.
 That is 1.3 to 1.8 times their cost on slowed clocks. No profile survived from those machines, so I do not know how much of that is older processors, and how much the hosts.
 
+Commit 8158ef57 has all changes of this entry, and others. On another set of machines, with one run each, it had a p99 of **338 ms and 0.61 core**, and **582 ms** with 32% paused, with at most 889 in any 5 s.
+
 **One machine.** An idle one with 32 Zen 3 cores, which lack AVX-512, ran `possession-local.toml` on tmpfs with a target of 350 ms and a stampede of 250 rounds. The runs alternated, and ended at a timeout of 55 s.
 
 | Three runs each | Before, 0ba0a2e4 | After |
