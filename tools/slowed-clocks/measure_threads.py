@@ -159,7 +159,9 @@ def main() -> None:
             "REALTIME_ORIGIN_S": str(int(time.time())),
         }
         command = [arguments.binary, "bench", workload, "--data-dir", directory]
-        threading.Thread(target=free_old_segments, args=(directory, is_done)).start()
+        threading.Thread(
+            target=free_old_segments, args=(directory, is_done), daemon=True
+        ).start()
         with subprocess.Popen(
             command, env=environment, stderr=subprocess.PIPE, text=True
         ) as bench:
