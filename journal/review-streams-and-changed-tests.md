@@ -1,6 +1,6 @@
 # Review of the later streams, the unlimited grace and the changed tests
 
-**Problem.** A fault test may not be loosened, and its replacement needs a reader who did not write it. [The previous review](review-flow-control.md) ends at 4b038cb3. This one covers the commits after it,
+**Problem.** A fault test may not be loosened, and its replacement needs a reader who did not write it. [The previous review](review-flow-control.md) ends at 4b038cb3. This one covers the commits after it through 59b17b42,
 except 94927f76, caff4e76, 4179d742 and 3efdfc28, which had another reader.
 
 **Method.** A model that wrote none of the changes read every removed line of a test, checker, mutant or workload, and the product changes named below. **It ran no Rust test and no benchmark**, so every figure here is the author's.
@@ -17,7 +17,7 @@ except 94927f76, caff4e76, 4179d742 and 3efdfc28, which had another reader.
 
 | Test | Commit | Change | Verdict |
 | --- | --- | --- | --- |
-| `revealed_history_pauses_commits_for_less_than_a_second` | 1f9cab79, 29eea356 | From one seed below 1 s to a median of three below 1 s, and each below 1.7 s (at first 2 s, the cost of the design that it excludes) | **Still looser for a single run.** The old limit was false too: 2 of 30 seeds broke it before bbf7f8a5, and 4 after. The tail is the known issue `revealed-history`, which has no expected failure and no known cause |
+| `revealed_history_pauses_commits_for_less_than_a_second` | 1f9cab79, 29eea356 | From one seed below 1 s to a median of three below 1 s, and each below 1.7 s (at first 2 s, the cost of the design that it excludes) | **Still looser for a single run.** The old limit was false too: 2 of 30 seeds broke it before bbf7f8a5, and 4 after. The tail is the known issue `revealed-history`, whose cause is unknown. 25d4d1ac keeps the former limit as its expected failure |
 | `batching_costs_at_most_300_ms_if_the_needed_witnesses_promise_late` | 1f9cab79, 29eea356 | From a p50 of 320 ms for one seed to a median of 320 for five, and 321 for each (at first 323 for one) | Accepted. The spread was 317 to 321 before the change, and the unchanged p99 now holds for five seeds |
 | The bench's `late_certificate` | 5c49d12d | A pause after the last verdict needs no cause | Accepted. The cut is the first checkpoint with every period of the load and every challenge closed. Postponements and late closes are still checked on all checkpoints, and a test pins both sides of the cut |
 | `assert_forwarding_lags` | 1f272397, 1d77b191 | The bounds fall to 0.5 and 1.5 uploads. The expected failure moves from each run to the worst | Stricter. An expected failure bounds nothing, and each run keeps its bound |
@@ -42,6 +42,10 @@ except 94927f76, caff4e76, 4179d742 and 3efdfc28, which had another reader.
 | The provider's alert metrics, and `alerts.test.yml` | 51fae772 | Moved to `tools/deploy` and `deploy/prometheus` | Stricter: validators and dashboards too. CI runs both |
 | `faults.test.js`, and the HTTP fixture | 36e779e0 | One failure expects the new warning and no lost quorum. A second customer | As strict |
 | Ranges in `retrieval/files.rs` and `test_package.py` | 31bef0a7, c9f52976 | They pass the commitment, which a range now needs | The same assertions |
+| `lying_provider_puts_no_wrong_byte_into_the_output` | ab5c554b | It repeats a download until the error has the expected text | **Looser for the text**, which one attempt of several must now have. Every attempt must still end as `incomplete`, and the checks of the output and the redirect are unchanged |
+| The test of an untrusted certificate, and the forging mock | ab5c554b | A timeout of 24 h instead of 1 s. The mock drops an empty request instead of panicking | Stricter, because the command must give up by itself; and equal |
+| `discarded_or_cancelled_deposit_is_applied_by_its_retry`, `follower_reports_that_printed_slashes_were_discarded` | 1c3191fd | They delete the `.period` records, which now prevent the fork that they need | The same fork and assertions. `stale_backups.rs` tests the new rule |
+| `chain_continues_from_the_only_surviving_disk` | e7496907 | It also runs the printed next step | Stricter |
 | The test of `describe_excessive_age` | 60045d19 | Moved with its function | Equal |
 | `tools/audit`, and the test vectors | 95dacbc0, c695bfc4, f61962de, 85ba02bd | New formats. One vector of a version 5 manifest changed | No check was removed |
 
