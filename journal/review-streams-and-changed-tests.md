@@ -17,7 +17,7 @@ except 94927f76, caff4e76, 4179d742 and 3efdfc28, which had another reader.
 
 | Test | Commit | Change | Verdict |
 | --- | --- | --- | --- |
-| `revealed_history_pauses_commits_for_less_than_a_second` | 1f9cab79, 29eea356 | From one seed below 1 s to a median of three below 1 s, and each below 1.7 s (at first 2 s, the cost of the design that it excludes) | **Still looser for a single run.** The old limit was false too: 2 of 30 seeds broke it before bbf7f8a5, and 4 after. The tail is the known issue `revealed-history`, whose cause is unknown. 25d4d1ac keeps the former limit as its expected failure |
+| `revealed_history_pauses_commits_for_less_than_a_second` | 1f9cab79, 29eea356 | From one seed below 1 s to a median of three below 1 s, and each below 1.7 s (at first 2 s, the cost of the design that it excludes) | **Still looser for a single run.** The old limit was false too: 2 of 30 seeds broke it before bbf7f8a5, and 4 after. The tail is the known issue `revealed-history`, whose cause is unknown. 25d4d1ac keeps the former limit inside `allow_failure`, which cannot fail the test |
 | `batching_costs_at_most_300_ms_if_the_needed_witnesses_promise_late` | 1f9cab79, 29eea356 | From a p50 of 320 ms for one seed to a median of 320 for five, and 321 for each (at first 323 for one) | Accepted. The spread was 317 to 321 before the change, and the unchanged p99 now holds for five seeds |
 | The bench's `late_certificate` | 5c49d12d | A pause after the last verdict needs no cause | Accepted. The cut is the first checkpoint with every period of the load and every challenge closed. Postponements and late closes are still checked on all checkpoints, and a test pins both sides of the cut |
 | `assert_forwarding_lags` | 1f272397, 1d77b191 | The bounds fall to 0.5 and 1.5 uploads. The expected failure moves from each run to the worst | Stricter. An expected failure bounds nothing, and each run keeps its bound |
