@@ -13,6 +13,10 @@ The build was main as of b3e9f346. No confirmed response was missed, and no over
 
 **A wrong guess.** The slash first looked like a result of the missing blame. The build before the final receipt had it too, in 3 of 3 runs.
 
+**The fixes.** The first two findings are [fixed](bugs/sdk/unendorsed-openings-flood.md), and the third is a known issue. The first fix counted events, so padded events still caused slashes in 2 of 2 runs, and padded comments in 1 of 2.
+With limits on lines, 8 of 8 runs at 256 kbit/s had no miss, but the daemon returned to the source up to 9 times. With the last change it left after one stream in 8 of 8, again without a miss.
+Only the stream was flooded: padded statuses and other answers were not tried.
+
 ## What held
 
 | Test | Result |
@@ -20,7 +24,7 @@ The build was main as of b3e9f346. No confirmed response was missed, and no over
 | Twelve daemons behind a proxy that dropped, delayed, replayed or reordered events, or changed a seed, deadline, content, extent, sequence or the signers. It did so at all four validators, with a window of 60 rounds | 0 of 708 challenges missed |
 | The same at one validator, with a window of 100 rounds, seven kills or pauses of one or two validators, and as many daemon restarts | 0 of 708 |
 | Challenges and extents through a key rotation, a slot's move and a change of stakes. Then a recovery from a backup that was 6 s old, after which the first validator replayed 68 endorsed openings of the lost history | No honest miss in 611 challenges. A provider without a daemon was slashed. In the control without replays, `/v1/challenges/stream` showed all 24 of its missed challenges before the recovery |
-| Wrong and replaced keys in `challenge`, `provider run`, `withdraw`, `release` and `set-url`, and three market commands. Five commands also ran with the first validator paused or killed | Each named the key within 1.5 s, except `challenge` beside the paused validator |
+| Wrong and replaced keys in `challenge`, `provider run`, `withdraw`, `release`, `maintenance` and `set-url`, `retrieve`, and three market commands. Five commands also ran with the first validator paused or killed | Each named the key within 1.5 s, except `challenge` beside the paused validator |
 | 20,000 forged challenges in the JSON of release 0.4.0 | All got `unknown_key`, for 0.57 and 0.58 s of CPU time. That release needed 0.47 and 0.57 s |
 | `bench`, with validators that ran a tenth of the time for 2 s of every 5 s: 3,000, 6,000 and 15,000 challenges a second, with windows of 80, 40 and 70 rounds | Exact verdicts, with 89, 241 and 568 paused rounds |
 | `bench`, with 12,000 challenges at once every 8 s, on validators that ran 12% or 35% of the time, with windows of 70 and 40 rounds | Exact verdicts, with 288 and 27 paused rounds |
@@ -28,7 +32,7 @@ The build was main as of b3e9f346. No confirmed response was missed, and no over
 Three attacks failed on reading. No proposal can shorten a window or change a sample count, so endorsed terms stay true across an epoch. A promise of an earlier epoch has ended before the next one seeds anything.
 A stream verifies against the client's latest committee, and not against the one that it started with.
 
-**Not tested:** a Byzantine author together with an altered stream, a committee with other members, `retrieve` and `provider maintenance` with a wrong key, and a whole provider that is written from the docs of release 0.4.0.
+**Not tested:** a Byzantine author together with an altered stream, a committee with other members, and a whole provider that is written from the docs of release 0.4.0.
 
 ## The changed checks
 
