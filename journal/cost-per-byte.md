@@ -121,4 +121,4 @@ with 1.4 to 1.8 cores in each one's API threads, which verify a fifth of all sub
 ## Memory
 
 A heap profile of one of three validators, 25 s into the tenfold load with 4.7 million slots, had 1,027 MiB: 272 of registry, about 130 of indexes by slot and provider, 320 of challenges and openings, 92 of statuses, about 100 of fragments and batches, and 48 of snapshot segments.
-The openings are a `VecDeque`, which doubles. **Wrong guess:** a queue of chunks changed neither the peak (1,254 to 1,270 MiB against 1,272 to 1,283) nor the longest commit (162 to 216 ms against 118 to 211), in three alternating runs of `measure_execution`. It was not kept.
+The openings are a `VecDeque`, which doubles. **Wrong guess:** a queue of chunks changed neither the peak (1,254 to 1,270 MiB against 1,272 to 1,283) nor the longest commit (162 to 216 ms against 118 to 211), in three alternating runs of `measure_execution`. It was not kept; [its patch](../experiments/chunked-openings.patch) applies to b096502b.
