@@ -63,12 +63,16 @@ fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
 #[test]
 fn long_catch_up_holds_no_more_than_the_commits_that_it_lacks() {
     let schedule = load_schedule(8_101_208);
-    assert!(run_checked(&schedule).max_heap_bytes > schedule.max_heap_bytes);
     let mut limits = Limits { catch_up_items: 64, catch_up_ranges: 2, ..schedule.limits };
     (limits.dirty_log_bytes, limits.catch_up_backlog_bytes) = (512 << 10, 512 << 10);
-    let report = run_checked(&Schedule { limits, ..schedule });
-    assert!(report.counters.get(Counter::FetchedCommits) > 512);
-    assert!(report.max_heap_bytes <= schedule.max_heap_bytes);
+    let default_heap_bytes = [schedule.seed, 0, 1].map(|seed| {
+        let report = run_checked(&Schedule { limits, seed, ..schedule.clone() });
+        assert!(report.counters.get(Counter::FetchedCommits) > 512);
+        assert!(report.max_heap_bytes <= schedule.max_heap_bytes);
+        run_checked(&Schedule { seed, ..schedule.clone() }).max_heap_bytes
+    });
+    // Whether a seed's heap is measured while it holds those commits depends on the timing.
+    assert!(default_heap_bytes.iter().any(|&bytes| bytes > schedule.max_heap_bytes));
 }
 
 /// In a window of 2 s, small validators refuse just before each timeout, or report a busy network.
