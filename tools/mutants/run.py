@@ -135,12 +135,17 @@ class Runner:
             return Outcome.TIMEOUT
         return Outcome.PASSED if exit_code == 0 else Outcome.FAILED
 
-    def check_baseline(self, mutants: list[Mutant]) -> None:
+    def check_baseline(self, mutants: list[Mutant], job_count: int) -> None:
         """Exits if a test fails without a mutant: its failure would prove nothing."""
-        log_file = self.scratch_directory / "baseline.log"
-        for test in dict.fromkeys(mutant.test for mutant in mutants):
+
+        def check_test(index: int, test: str) -> None:
+            log_file = self.scratch_directory / f"baseline-{index}.log"
             if self.run_test(test, log_file) is not Outcome.PASSED:
                 sys.exit(f"`cargo test {test}` fails unmutated; see {log_file}")
+
+        tests = dict.fromkeys(mutant.test for mutant in mutants)
+        with ThreadPoolExecutor(job_count) as executor:
+            list(executor.map(check_test, range(len(tests)), tests))
 
     def create_copy(self, index: int) -> "Runner":
         """Copies the tree with its build cache, so that another mutant can run beside this one."""
@@ -208,7 +213,7 @@ def main() -> int:
     scratch_directory = arguments.scratch_directory.resolve()
     first = Runner(scratch_directory / "0", arguments.timeout_seconds)
     copy_source_tree(first.tree)
-    first.check_baseline(mutants)
+    first.check_baseline(mutants, arguments.jobs)
     runners = [first, *map(first.create_copy, range(1, arguments.jobs))]
     remaining = iter(mutants)
 
