@@ -58,7 +58,7 @@ fn short_restarts_count_as_faults_for_the_progress_of_a_period() {
     run_checked(&load_with_usual_backlog(8_044_191));
 }
 
-/// A validator crashes with about 750 fetched commits that are not evaluated yet. The default limits
+/// With most seeds, a validator crashes with about 750 fetched commits that are not evaluated. The default limits
 /// permit 64 MiB of those. With lower limits, `max_heap_bytes` alone is enough.
 #[test]
 fn long_catch_up_holds_no_more_than_the_commits_that_it_lacks() {
@@ -71,7 +71,7 @@ fn long_catch_up_holds_no_more_than_the_commits_that_it_lacks() {
         assert!(report.max_heap_bytes <= schedule.max_heap_bytes);
         run_checked(&Schedule { seed, ..schedule.clone() }).max_heap_bytes
     });
-    // Whether a seed's heap is measured while it holds those commits depends on the timing.
+    // The heap is measured only when a process stops, so timing decides whether that includes those commits.
     assert!(default_heap_bytes.iter().any(|&bytes| bytes > schedule.max_heap_bytes));
 }
 
