@@ -98,3 +98,7 @@ and writes to one file take the inode's lock, so the floor is probably close to 
 The resume records could also be BLAKE3 subtrees of the mask key's hash. Their merge would check every whole file against that key without the second pass.
 
 **Manifests.** 119 variants of two manifests, as spreadsheets and editors save them, gave no misread. Sizes such as `1.5E+03` or an ambiguous `1.500` are refused, like damaged cells, and fail only their rows.
+
+## The final build
+
+On a Zen 5 machine, 452f329c took 1.22, 1.23 and 1.26 s, against 1.89, 1.95 and 2.02 s for `curl`, which meets the target. The machine and two changes both differ from the runs that missed it, so the gain is not attributed.

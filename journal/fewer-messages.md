@@ -149,3 +149,8 @@ Receipt p99 in ms on the scale model, on a busy machine. The first and the last 
 - It does help with starved authors, by the last row.
 - **`starved-pause` got worse**, mostly in the 10 s after the resume, and its offered rate fell by 1 to 2%. With the avoidance switched off it was no better: 904 to 1,214 ms, in three runs whose generator lagged by 35 ms.
   A build from before the block as a tick and the later changes here had 834 ms. That leaves the final receipts, whose terms travel in blocks, or the shorter scans. It is not bisected further.
+
+## One machine in real time
+
+Slowed clocks had predicted 32 to 34 cores, so a miss. On an idle Zen 5 machine with 32 cores, 452f329c carried `possession-local.toml` in a tmpfs with `receipt_target_ms = 350`, at 0.27 core per validator.
+In two runs, the receipt's p50 / p99 was 309 / 521 and 326 / 643 ms. The target is 450 ms. No earlier commit ran on that machine beside it.
