@@ -67,6 +67,10 @@ groups:
           or increase(proofledger_provider_lost_receipts_total[1h]) > 0
         annotations:
           summary: "{{ $labels.instance }} cannot store trees or receipts"
+      - alert: ProviderSummariesUnprotected
+        expr: proofledger_provider_unprotected_summaries > 0
+        annotations:
+          summary: "{{ $labels.instance }} cannot protect the tuple summaries of {{ $value }} files; its log says why"
       - alert: ProviderNeedsUpgrade
         expr: proofledger_provider_unsupported_version > 0
         annotations:

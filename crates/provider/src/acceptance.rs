@@ -206,7 +206,7 @@ impl AcceptanceGate {
         (Arc::new(Self { limits, prover, state: Mutex::default(), sender }), receiver)
     }
 
-    /// Returns the limit that the offer of `slot` exceeded at its last review.
+    /// Returns why the offer of `slot` was declined at its last review.
     pub fn get_decline_reason(&self, slot: SlotId) -> Option<String> {
         self.state.lock().reasons.get(&slot).cloned()
     }
@@ -249,21 +249,26 @@ impl AcceptanceGate {
             let review = async {
                 self.state.lock().check_total(slot, self.limits)?;
                 self.check_copies(&request, slot_count, &mut copy_count).await?;
-                let result = self.prover.build_acceptance(&request).await;
-                let Ok(evidence) = &result else { return Ok(result) };
+                let (evidence, file) = match self.prover.build_acceptance(&request).await {
+                    Ok(output) => output,
+                    Err(error) => return Ok(Err(error)),
+                };
                 let parameters = self.prover.get_parameters();
-                let kind = request.statement().identify_commitment(&parameters, evidence);
+                let kind = request.statement().identify_commitment(&parameters, &evidence);
                 let others = group.other_compact_counts.iter();
                 let kept_count: u32 =
                     others.filter(|(other, _)| !is_replaced(*other, kind)).map(|it| it.1).sum();
                 self.check_copies(&request, slot_count + kept_count, &mut copy_count).await?;
+                if matches!(kind, Some(OpenedCommitment::Tuple)) {
+                    self.prover.protect_offer(&request, &file).await?;
+                }
                 let mut state = self.state.lock();
                 state.check_total(slot, self.limits)?;
                 if state.period != Some(period) {
                     return Err("its period has closed".into());
                 }
                 state.claimed_slots.insert(slot);
-                Ok(result)
+                Ok(Ok(evidence))
             };
             let result = review.await.unwrap_or_else(|reason| {
                 self.state.lock().reasons.insert(slot, reason);

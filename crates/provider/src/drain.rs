@@ -149,12 +149,13 @@ async fn list_inner_entries(context: JobContext<'_>, directory: WirePath) -> Inn
 }
 
 /// Removes from `walk` the files that are below `directory`, are reached through it, or are one of its
-/// files under another path. Fails if it holds the state directory or receipts.
+/// files under another path. Returns the slot directories that remain. Fails if it holds the state
+/// directory or receipts.
 pub async fn exclude_directory(
     context: JobContext<'_>,
     directory: &Path,
     walk: &mut DirectoryWalk,
-) -> Result<()> {
+) -> Result<Vec<PathBuf>> {
     let name = directory.display();
     let kind = run_job(context, directory, &ReadPath).await;
     let PathKind::Directory(canonical, _) = kind.with_context(|| format!("cannot read {name}"))?
@@ -190,7 +191,13 @@ pub async fn exclude_directory(
     walk.files.retain(|_| matches!(results.next(), Some(Ok(false))));
     // Only the remaining files count, and not what the catalog lists beside them.
     walk.directories.clear();
-    Ok(())
+    let mut remaining_roots = Vec::new();
+    for root in context.0.list_roots()? {
+        if matches!(is_inside(&root).await, Ok(false)) {
+            remaining_roots.push(root);
+        }
+    }
+    Ok(remaining_roots)
 }
 
 #[test]

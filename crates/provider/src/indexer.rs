@@ -14,7 +14,7 @@ use proofledger_types::{Digest, ProofScheme, Round, SlotContent, SlotId};
 use crate::catalog::{CatalogCursor, FileVersion};
 use crate::content_key::{ContentKey, TREE_SCHEMES};
 use crate::directory::DirectoryEntry;
-use crate::disk::{Class, Demand, Job, Scheduler};
+use crate::disk::{Class, Demand, Job, Scheduler, WirePath};
 use crate::file_index::FileIndex;
 use crate::jobs::{
     CreateDirectory, IndexFile, IndexedFile, LinkTrees, ReadCatalog, ReadFingerprint,
@@ -35,8 +35,28 @@ pub struct FileSource<'a> {
 
 impl FileSource<'_> {
     pub(crate) fn start_scheduler(&self) -> Result<Arc<Scheduler>> {
-        let roots: Vec<_> = self.directories.iter().map(absolute).collect::<Result<_, _>>()?;
-        Ok(Scheduler::start(self.build_launcher_command, &roots)?)
+        Ok(Scheduler::start(self.build_launcher_command, &self.list_roots()?)?)
+    }
+
+    pub(crate) fn list_roots(&self) -> std::io::Result<Vec<PathBuf>> {
+        self.directories.iter().map(absolute).collect()
+    }
+
+    /// Returns a job that gives `file` its tuple tree, and protects the summary with `roots`.
+    pub(crate) fn build_tuple_job(
+        &self,
+        file: &Path,
+        catalog: &FileIndex,
+        roots: &[PathBuf],
+    ) -> IndexFile {
+        let roots = roots.iter().map(|root| WirePath(root.as_path().into()));
+        IndexFile {
+            kind: CommitmentKind::Tuple,
+            store: self.state_directory.map(TreeStore::new),
+            known: catalog.get_record(file).filter(|it| !catalog.shares_salt(it)).cloned(),
+            protecting_directories: Some(roots.collect()),
+            ..IndexFile::new(file, ProofScheme::Compact)
+        }
     }
 
     /// Returns `None` without a state directory.
@@ -176,7 +196,8 @@ pub async fn index_directories(
 
 /// Returns the tuple content of each of `files`, which [`index_directories`] has given that keyed content.
 /// Each must have a size with a tuple commitment. With a state directory, it stores their trees, and
-/// reads only the files without an intact one.
+/// reads only the files without an intact one. A file whose summary cannot be protected fails, because a
+/// slot of genesis is owed without an acceptance.
 pub async fn compute_tuple_contents(
     source: FileSource<'_>,
     files: &[(&DirectoryEntry, SlotContent)],
@@ -186,11 +207,9 @@ pub async fn compute_tuple_contents(
     }
     let scheduler = source.start_scheduler()?;
     let catalog = source.read_catalog(&scheduler).await?;
+    let roots = source.list_roots()?;
     let build_job = |&(file, keyed): &(&DirectoryEntry, SlotContent)| {
-        let known = catalog.get_record(&file.path).filter(|it| !catalog.shares_salt(it)).cloned();
-        let (store, kind) = (source.state_directory.map(TreeStore::new), CommitmentKind::Tuple);
-        let job = IndexFile::new(&file.path, ProofScheme::Compact);
-        (keyed.size_bytes, IndexFile { store, known, kind, ..job })
+        (keyed.size_bytes, source.build_tuple_job(&file.path, &catalog, &roots))
     };
     let jobs = Vec::from_iter(files.iter().map(build_job));
     let results = run_index_jobs(&scheduler, source.timeout, &jobs).await;

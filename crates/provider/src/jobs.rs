@@ -26,6 +26,9 @@ use crate::directory::{DirectoryEntry, list_directory};
 use crate::disk::{Job, ProgressReader, WirePath, report_progress};
 use crate::drain::{CheckAncestry, ListEntry, ReadIdentity};
 use crate::fingerprint::FingerprintBuilder;
+use crate::protection::{
+    FindNearbyCopies, ReadDevice, RemoveNearbySummary, StoreNearbySummary, StoreSyncedSummary,
+};
 use crate::prover::{ListSummaryCopies, RemoveSummaryCopies, StoreSummaryCopy};
 use crate::receipts::AppendReceipts;
 use crate::state_directory::{InDirectory, LockStateDirectory};
@@ -49,10 +52,10 @@ pub fn run_named_job(name: &str, path: &Arc<Path>, job: &[u8]) -> io::Result<Vec
     try_jobs!(SampleFile, HashFile, IndexFile, ReadPath, ReadFingerprint, OpenDirectory);
     try_jobs!(ReadLeaves, CheckExistence, CheckAncestry, LockStateDirectory, AppendReceipts);
     try_jobs!(ReadCatalog, AppendRecord, CreateDirectory, LinkTrees, ListEntry, ReadIdentity);
-    try_jobs!(ReadHeaders);
+    try_jobs!(ReadHeaders, ReadDevice, StoreNearbySummary, FindNearbyCopies, RemoveNearbySummary);
     try_state_jobs!(FindTree, RebuildTree, LoadSummary, StoreSummary, FindSlotTrees);
     try_state_jobs!(ReadCatalog, AppendRecord, AppendReceipts, ReadStateFile, WriteStateFile);
-    try_state_jobs!(ListState, RemoveState);
+    try_state_jobs!(ListState, RemoveState, StoreSyncedSummary);
     try_state_jobs!(ListSummaryCopies, StoreSummaryCopy, RemoveSummaryCopies);
     #[cfg(test)]
     try_jobs!(crate::test_support::WaitForRemoval, crate::test_support::UseProcessor);

@@ -25,6 +25,7 @@ mod observer;
 mod offers;
 mod outboard;
 mod poll_timer;
+mod protection;
 mod prover;
 mod receipts;
 mod retrieval;

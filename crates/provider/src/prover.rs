@@ -12,6 +12,7 @@ mod search;
 mod steps;
 mod summaries;
 mod summary_copies;
+mod tuple_summaries;
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
@@ -73,6 +74,12 @@ pub struct Prover {
     /// One for each of `slot_directories`.
     summary_copies: Vec<Arc<SummaryCopies>>,
     copy_listing: Mutex<CopyListing>,
+    /// The directories of copies near files that are being read, or that have hung in this period.
+    nearby_directories: Mutex<HashMap<Arc<Path>, Arc<StateDirectory>>>,
+    /// The owed contents whose tuple summary could not be protected at the last attempt.
+    unprotected_contents: Mutex<HashSet<(ContentKey, Digest)>>,
+    protection_log_limit: LogLimit,
+    spare_copy_permits: Arc<Semaphore>,
     get_parameters: ParameterSource,
     metrics: Metrics,
     /// Locked before `index`.
@@ -136,6 +143,10 @@ impl Prover {
                 .collect(),
             slot_directories,
             copy_listing: Mutex::default(),
+            nearby_directories: Mutex::default(),
+            unprotected_contents: Mutex::default(),
+            protection_log_limit: LogLimit::default(),
+            spare_copy_permits: Semaphore::new(tuple_summaries::MAX_SPARE_COPIES).into(),
             state_timeout,
             state_directory,
             scheduler,
@@ -171,16 +182,19 @@ impl Prover {
         (self.get_parameters)()
     }
 
+    /// Also returns the file that gave the evidence.
     pub async fn build_acceptance(
         self: &Arc<Self>,
         request: &EvidenceRequest,
-    ) -> Result<Evidence, EvidenceError> {
+    ) -> Result<(Evidence, Arc<Path>), EvidenceError> {
         self.first_catalog_read.get_or_init(|| self.read_catalog()).await;
         let permit = Mutex::default();
         let build = self.build_evidence(request.into(), &permit);
         let result = self.admission.run_until_cancelled(build, || request.is_cancelled()).await;
         let result = result.ok_or(EvidenceError::Declined)?;
-        result.map(|(evidence, _)| evidence).map_err(EvidenceError::Failed)
+        result
+            .map(|(evidence, lease)| (evidence, lease.get_path().clone()))
+            .map_err(EvidenceError::Failed)
     }
 
     /// Runs `job` unless the part `name` of the state directory hangs. Reports a failure, and then
@@ -219,11 +233,13 @@ impl Prover {
         search.open_period(owed_slots);
         self.summaries.lock().retain(|&key, _| search.is_needed(key));
         self.coarse_summaries.lock().retain_keys(|key| search.is_needed(key));
+        self.unprotected_contents.lock().retain(|&(key, _)| search.is_needed(key));
         drop(search);
         self.admission.open_period();
         self.rebuilt_commitments.lock().clear();
         self.summary_copies.iter().for_each(|copies| copies.open_period());
         self.reset_copy_listing();
+        self.nearby_directories.lock().clear();
         self.scheduler.refresh_paths();
     }
 
@@ -234,6 +250,7 @@ impl Prover {
 
     /// Forgets the files of content that was removed from the catalog.
     pub fn remove_keys(self: &Arc<Self>, obsolete: &HashSet<ContentKey>) {
+        self.remove_nearby_summaries(obsolete);
         self.index.lock().remove_keys(obsolete);
         self.remove_summary_copies(obsolete);
     }
@@ -245,6 +262,7 @@ impl Prover {
         loop {
             wait_for_poll(REPORT_INTERVAL).await;
             metrics.tree_summaries.set(self.summaries.lock().len() as u64);
+            metrics.unprotected_summaries.set(self.unprotected_contents.lock().len() as u64);
             let withheld_count = self.admission.count_withheld() + self.steps.lock().count_queued();
             let (duration, path) = self.scheduler.update_metrics(metrics, withheld_count).unzip();
             let duration = duration.unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use crate::content_key::ContentKey;
 use crate::directory::DirectoryEntry;
 use crate::disk::Scheduler;
 use crate::drain::exclude_directory;
+use crate::file_index::FileIndex;
 use crate::indexer::{FileSource, run_index_jobs};
 use crate::jobs::{AppendRecord, IndexFile, IndexedFile, ReadHeaders};
 use crate::walk::walk_directories;
@@ -27,6 +28,8 @@ pub enum FaultKind {
     Damaged,
     Unreadable,
     Missing,
+    /// The file is intact, but its tuple summary would not outlast the drained directory and one loss.
+    Unprotected,
 }
 
 /// A slot for which no intact file was found.
@@ -49,7 +52,8 @@ type FileContents = HashMap<Arc<Path>, Result<IndexedFile>>;
 
 /// Reads only the files below the directories of `source`, and the targets of the links there. It
 /// may run beside the daemon. `epoch` gives the scheme of each slot. With a `drained_directory`, only
-/// the files that would outlast it count, and the catalog gets their records. Otherwise it writes nothing.
+/// the files that would outlast it count, the catalog gets their records, and their tuple summaries are
+/// protected. Otherwise it writes nothing.
 pub async fn scrub_slots(
     source: FileSource<'_>,
     epoch: &Epoch,
@@ -58,8 +62,10 @@ pub async fn scrub_slots(
 ) -> Result<ScrubReport> {
     let scheduler = source.start_scheduler()?;
     let mut walk = walk_directories(&scheduler, source.directories, source.timeout).await;
+    let mut remaining_roots = None;
     if let Some(directory) = drained_directory {
-        exclude_directory((&source, &scheduler), directory, &mut walk).await?;
+        remaining_roots =
+            Some(exclude_directory((&source, &scheduler), directory, &mut walk).await?);
     }
     let mut index = source.read_catalog(&scheduler).await?;
     let mut paths_by_name: HashMap<_, Vec<_>> = HashMap::new();
@@ -150,7 +156,11 @@ pub async fn scrub_slots(
         let candidates = list_candidates(owed);
         describe_fault(owed, is_compact(owed), &candidates, &reader.contents, &plain_paths)
     };
-    let faults = faulty.iter().map(describe).collect();
+    let mut faults = Vec::from_iter(faulty.iter().map(describe));
+    if let Some(roots) = remaining_roots {
+        let catalog = source.read_catalog(&reader.scheduler).await?;
+        faults.extend(reader.protect_summaries((&source, &catalog, &roots), slots).await);
+    }
     Ok(ScrubReport { read_bytes: reader.read_bytes, faults, failures: walk.failures })
 }
 
@@ -164,6 +174,33 @@ struct FileReader {
 }
 
 impl FileReader {
+    /// Protects the summary of each file that has the tuple commitment of one of `slots`.
+    async fn protect_summaries(
+        &self,
+        (source, catalog, roots): (&FileSource<'_>, &FileIndex, &[PathBuf]),
+        slots: &[OwedSlot],
+    ) -> Vec<SlotFault> {
+        let needed = HashSet::<_>::from_iter(slots.iter().map(|owed| owed.content));
+        let build_job = |(path, result): (&Arc<Path>, &Result<IndexedFile>)| {
+            let content = result.as_ref().ok()?.header?.compute_tuple_content()?;
+            let job = source.build_tuple_job(path, catalog, roots);
+            needed.contains(&content).then_some((content, (content.size_bytes, job)))
+        };
+        let (contents, jobs): (Vec<_>, Vec<_>) = self.contents.iter().filter_map(build_job).unzip();
+        let results = run_index_jobs(&self.scheduler, self.timeout, &jobs).await;
+        let outcomes = contents.into_iter().zip(&jobs).zip(results);
+        let failures = HashMap::<_, _>::from_iter(
+            outcomes
+                .filter_map(|((content, (_, job)), result)| Some((content, (job, result.err()?)))),
+        );
+        let build_fault = |owed: &OwedSlot| {
+            let (job, error) = failures.get(&owed.content)?;
+            let (file, cause) = (Some(job.file.display().to_string()), error.to_string());
+            Some(SlotFault { slot: owed.slot, kind: FaultKind::Unprotected, file, cause })
+        };
+        slots.iter().filter_map(build_fault).collect()
+    }
+
     /// Reads each of `files`, given with its size and whether a `compact` commitment is needed, and
     /// removes the slots that they hold from `faulty`.
     async fn read_files(

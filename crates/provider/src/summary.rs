@@ -58,6 +58,11 @@ impl Summary {
         content == self.content || self.find_header().is_some_and(|it| it.has_content(content))
     }
 
+    /// Returns whether `content` has the tuple commitment of this file.
+    pub fn is_tuple_content(&self, content: SlotContent) -> bool {
+        self.find_header().and_then(|header| header.compute_tuple_content()) == Some(content)
+    }
+
     /// Like [`Self::matches_content`], but ignores the size. Two files can have one [`ContentKey`].
     ///
     /// [`ContentKey`]: crate::content_key::ContentKey

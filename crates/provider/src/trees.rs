@@ -1,7 +1,7 @@
 //! The stored trees and summaries. Every function here blocks.
 //!
-//! Nothing is synced, and the directories may be deleted at any time: a Bao tree is verified against
-//! its commitment, and every other file ends with a checksum.
+//! Only [`crate::protection`] syncs, and the directories may be deleted at any time: a Bao tree is
+//! verified against its commitment, and every other file ends with a checksum.
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufReader, Read, Write};
@@ -57,7 +57,7 @@ impl TreeStore {
     }
 
     /// Returns the names under which to store `summary`, without replacing another file's.
-    fn choose_names(&self, scheme: ProofScheme, summary: &Summary) -> Vec<ContentKey> {
+    pub fn choose_names(&self, scheme: ProofScheme, summary: &Summary) -> Vec<ContentKey> {
         let key = ContentKey::from_commitment(scheme, summary.content.commitment);
         let is_taken =
             || self.read_summary(key).is_ok_and(|other| other.content != summary.content);
@@ -92,6 +92,8 @@ impl TreeStore {
         let bytes = encode(summary.shrink_nodes().as_ref().unwrap_or(summary));
         let write = |key| match self.read_summary(key) {
             Ok(stored) if summary.is_outdated_by(stored.find_header()) => Ok(()),
+            // The replacement of a synced file would not be synced.
+            Ok(stored) if encode(&stored) == bytes => Ok(()),
             _ => write_file(&self.get_summary_path(key), scheme, &bytes, true),
         };
         self.choose_names(scheme, summary).into_iter().try_for_each(write)

@@ -6,11 +6,13 @@ use anyhow::{Result, ensure};
 use clap::Args;
 
 use super::scrub::ScrubArguments;
+use crate::output::format_count;
 
 /// Check that a directory can be deleted, because every needed file has an intact copy elsewhere
 ///
 /// Reads the copies in the slot directories in full, and adds them to the daemon's catalog, so that
-/// it finds them at once under any name. Prints each slot that still needs the directory, and then
+/// it finds them at once under any name. It also stores the summaries of tuple slots beside the
+/// copies, so run it as the daemon's user. Prints each slot that still needs the directory, and then
 /// exits with code 1. It neither copies nor deletes a file, and may run beside the daemon.
 #[derive(Args)]
 #[command(after_help = "Example:
@@ -29,9 +31,10 @@ impl DrainArguments {
         let fault_count = self.scrub.check_slots(Some(&self.directory)).await?;
         ensure!(
             fault_count == 0,
-            "keep {}: {fault_count} slots have no intact file outside it; copy their files into a \
-             slot directory, and run this again",
-            self.directory.display()
+            "keep {}: {} no intact file outside it, or no protected summary; \
+             copy the files into a writable slot directory, and run this again",
+            self.directory.display(),
+            format_count(fault_count, "slot has", "slots have")
         );
         Ok(())
     }

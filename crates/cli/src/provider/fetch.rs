@@ -9,6 +9,7 @@ use proofledger_client::FileRequest;
 use proofledger_provider::get_slot_path;
 use proofledger_types::{ProviderId, Requester, SlotId, files};
 
+use crate::output::format_count;
 use crate::permit::{PermissionFile, PermittedSlot};
 use crate::retrieve::{Download, DownloadOptions};
 
@@ -73,7 +74,8 @@ impl FetchArguments {
         if self.slots.is_empty() && permitted.len() < listed_count {
             let skipped_count = listed_count - permitted.len();
             print_diagnostic!(
-                "Skipping {skipped_count} slots that are not offered to provider {provider}."
+                "Skipping {} not offered to provider {provider}.",
+                format_count(skipped_count, "slot that is", "slots that are")
             );
         }
         let plan_download = |PermittedSlot { permission, mask_key }| {

@@ -25,7 +25,7 @@ use crate::commitment::CommitmentKindArgument;
 use crate::genesis::{COMPACT_COLUMN, KEYED_COLUMN, ProofSchemeArgument, TUPLE_COLUMN};
 use crate::market::{AssignedContents, find_first_compact_slot};
 use crate::network::NetworkOptions;
-use crate::output::{Stdout, format_path_field};
+use crate::output::{Stdout, format_count, format_path_field};
 use crate::rows::{COPY_NUMBER_COLUMN, REPLACEMENT_COLUMN};
 
 type ByPath<T> = HashMap<Arc<Path>, T>;
@@ -104,7 +104,8 @@ impl IndexArguments {
         }
         if repaired_count > 0 {
             print_diagnostic!(
-                "Rebuilt the trees of {repaired_count} files, which were absent or damaged."
+                "Rebuilt the absent or damaged trees of {}.",
+                format_count(repaired_count, "file", "files")
             );
         }
         super::print_failures(&failures);
@@ -179,7 +180,11 @@ impl IndexArguments {
                 file_count - listed_count
             );
         }
-        ensure!(failures.is_empty(), "{} paths are not indexed", failures.len());
+        ensure!(
+            failures.is_empty(),
+            "{} not indexed",
+            format_count(failures.len(), "path is", "paths are")
+        );
         Ok(())
     }
 

@@ -15,7 +15,7 @@ use serde_json::json;
 
 use crate::connection::{Connection, open_current_connection};
 use crate::error::ErrorCode;
-use crate::output::{print_fields, print_json};
+use crate::output::{format_count, print_fields, print_json};
 use crate::query::QueryOptions;
 use crate::table::Table;
 
@@ -272,7 +272,11 @@ pub fn list_exit_fields(
     };
     let mut fields = Vec::new();
     if let Some(ReleaseSummary { slot_count, first_period, last_period }) = lifecycle.releases {
-        let mut text = format!("{slot_count} slots, {}", describe_opening(first_period));
+        let mut text = format!(
+            "{}, {}",
+            format_count(slot_count, "slot", "slots"),
+            describe_opening(first_period)
+        );
         if last_period > first_period {
             text += &format!(" at the earliest, and all of them with period {last_period}");
         }

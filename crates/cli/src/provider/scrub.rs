@@ -13,7 +13,7 @@ use proofledger_provider::{FileSource, ProviderNeeds, SlotFault, scrub_slots};
 use proofledger_types::{OwedSlot, ProviderId, Round};
 use serde_json::json;
 
-use crate::output::print_json;
+use crate::output::{format_count, print_json};
 use crate::query::QueryOptions;
 
 const MAX_PASS_COUNT: usize = 8;
@@ -41,7 +41,11 @@ impl ScrubCommand {
             write_metrics(path, self.scrub.provider, fault_count)
                 .with_context(|| format!("cannot write --metrics-file {}", path.display()))?;
         }
-        ensure!(fault_count == 0, "{fault_count} slots have no intact file");
+        ensure!(
+            fault_count == 0,
+            "{} no intact file",
+            format_count(fault_count, "slot has", "slots have")
+        );
         Ok(())
     }
 }

@@ -370,6 +370,13 @@ impl Scheduler {
         self.state.lock().slow_paths.get(path).map_or(Duration::ZERO, |slow| slow.duration)
     }
 
+    /// Keeps what is known of `path` for this period, although its request may never get a job.
+    pub fn record_request(&self, path: &Path) {
+        if let Some(slow) = self.state.lock().slow_paths.get_mut(path) {
+            slow.is_used = true;
+        }
+    }
+
     /// Completes once the slot file at `path` hangs, or hung calls have used up its volume's share.
     pub async fn wait_until_blocked(&self, path: &Path) {
         let is_exhausted = |state: &State| {
@@ -388,7 +395,7 @@ impl Scheduler {
         }
     }
 
-    /// Forgets the paths and volumes that had no job since the previous call, and reads the mounts.
+    /// Forgets the paths that had no request or job since the previous call, and such volumes, and reads the mounts.
     pub fn refresh_paths(&self) {
         self.refresh_mounts();
         let mut state = self.state.lock();

@@ -20,6 +20,7 @@ use crate::content_key::ContentKey;
 use crate::disk::{Job, ProgressReader, WirePath};
 use crate::fingerprint::FingerprintBuilder;
 use crate::outboard::write_outboard;
+use crate::protection::protect_summary;
 use crate::summary::{GroupHashes, Summary, SummaryNodes};
 use crate::trees::{
     MAX_SMALL_FILE_BYTES, TREE_DIRECTORY, TreeName, TreeStore, create_partial_file,
@@ -145,6 +146,8 @@ pub struct IndexFile {
     pub known: Option<FileRecord>,
     /// Reads from the disk, because the page cache would hide damage there.
     pub bypasses_cache: bool,
+    /// With these slot directories, the job fails unless it can protect the summary of a tuple tree.
+    pub protecting_directories: Option<Vec<WirePath>>,
 }
 
 impl IndexFile {
@@ -152,7 +155,15 @@ impl IndexFile {
     pub fn new(file: &Path, scheme: ProofScheme) -> Self {
         let file = WirePath(file.into());
         let kind = CommitmentKind::Keyed;
-        Self { file, scheme, kind, store: None, known: None, bypasses_cache: false }
+        Self {
+            file,
+            scheme,
+            kind,
+            store: None,
+            known: None,
+            bypasses_cache: false,
+            protecting_directories: None,
+        }
     }
 
     /// Returns whether the job needs a tuple tree for a file of `size_bytes`.
@@ -165,6 +176,11 @@ impl IndexFile {
     fn is_sufficient(&self, header: Option<IndexHeader>) -> bool {
         header
             .is_none_or(|it| it.has_tuple_tree() || !self.needs_tuple_tree(it.keys().size_bytes()))
+    }
+
+    fn protect_summary(&self, get_summary: impl FnOnce() -> Result<Summary>) -> Result<()> {
+        let Some(directories) = &self.protecting_directories else { return Ok(()) };
+        protect_summary(&self.file, get_summary()?.into(), self.store.as_ref(), directories)
     }
 
     /// Returns whether a short read agrees with the record `plain`: all of a small file, or the
@@ -243,12 +259,9 @@ impl IndexFile {
             let path = store.get_tree_path(TreeName::Content(ContentKey(commitment)));
             outboard.persist(&path).with_context(describe_failure)?;
         }
-        Ok(IndexedFile {
-            plain: record.get_content(),
-            content,
-            header: summary.find_header(),
-            was_stored: false,
-        })
+        let header = summary.find_header();
+        self.protect_summary(|| Ok(summary))?;
+        Ok(IndexedFile { plain: record.get_content(), content, header, was_stored: false })
     }
 }
 
@@ -262,6 +275,11 @@ impl Job for IndexFile {
             && self.is_sufficient(indexed.header)
             && self.confirm_record(store, plain).unwrap_or(false)
         {
+            // The tree has the tuples, which a summary that was stored beside it may lack.
+            let name = TreeName::Content(ContentKey::from_file(self.scheme, plain));
+            self.protect_summary(|| {
+                Ok(store.summarize_tree(self.scheme, name, indexed.content)?)
+            })?;
             return Ok(indexed);
         }
         let mut reader = VersionReader::open(&self.file)?;
@@ -277,7 +295,9 @@ impl Job for IndexFile {
         let size_bytes = reader.version.size_bytes;
         let (digest, commitment, header) = if self.needs_tuple_tree(size_bytes) {
             let (digest, summary) = reader.summarize_file((self.scheme, self.kind), io::empty())?;
-            (digest, summary.content.commitment, summary.find_header())
+            let output = (digest, summary.content.commitment, summary.find_header());
+            self.protect_summary(|| Ok(summary))?;
+            output
         } else if self.scheme == ProofScheme::Compact {
             let (digest, header) = index_file(reader, io::empty())?;
             (digest, header.get_content().commitment, Some(header))

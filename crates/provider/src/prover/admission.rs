@@ -226,6 +226,7 @@ impl Prover {
             let path = self.list_candidates(&parsed).into_iter().next();
             let volume_id = path.as_ref().map(|path| self.scheduler.find_volume(path));
             let path = path.unwrap_or_else(|| Path::new("").into());
+            self.scheduler.record_request(&path);
             let duration = self.scheduler.get_job_duration(&path);
             (WindowId { volume_id, is_proof: parsed.is_proof() }, path, duration)
         };

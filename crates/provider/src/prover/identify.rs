@@ -62,6 +62,8 @@ pub(super) struct SearchPlan {
     keys_by_fingerprint: HashMap<(Digest, Option<OsString>), Vec<ContentKey>>,
     hashed_sizes: HashMap<u64, HashPlan>,
     challenged_sizes: HashSet<u64>,
+    /// The sizes of the contents that may have a tuple commitment, and whose summary was not found.
+    unsummarized_sizes: HashSet<u64>,
     /// The inodes of the missing files and the results of `hash_suffixes` for their paths, each with
     /// whether such a file is challenged.
     inodes: HashMap<u64, bool>,
@@ -85,6 +87,9 @@ impl SearchPlan {
                 }
             }
             let (request, Some(fingerprint)) = (entry.request, entry.fingerprint) else { continue };
+            if fingerprint.is_none() && request.may_have_tuples() && !request.is_acceptance {
+                plan.unsummarized_sizes.insert(content.size_bytes);
+            }
             if let Some(fingerprint) = fingerprint {
                 let names = index.get_paths(request.key).iter().map(|path| path.file_name());
                 for name in names.chain([None]) {
@@ -244,6 +249,9 @@ impl Prover {
                 let fingerprint = self.run_step_job(path, &ReadFingerprint, permit).await?;
                 if let Some(file) = self.search.lock().examined_files.get_mut(path) {
                     file.fingerprint = Some(fingerprint);
+                }
+                if self.search.lock().plan.unsummarized_sizes.contains(&version.size_bytes) {
+                    self.load_nearby_fingerprints(path, &step.scan, permit).await?;
                 }
                 (version, false)
             }

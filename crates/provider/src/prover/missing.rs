@@ -87,6 +87,12 @@ impl MissingSet {
         entries.any(|entry| entry.fingerprint == Some(Some(fingerprint)))
     }
 
+    /// Returns the requests with one of `keys` for which no summary was found.
+    pub fn list_requests_without_summary(&self, keys: &[ContentKey]) -> Vec<Request> {
+        let entries = keys.iter().filter_map(|key| self.entries.get(key)).flatten();
+        entries.filter(|entry| entry.fingerprint.flatten().is_none()).map(|it| it.request).collect()
+    }
+
     pub fn set_fingerprint(&mut self, request: &Request, fingerprint: Option<Digest>) {
         let entries = self.entries.get_mut(&request.key).into_iter().flatten();
         for entry in entries.filter(|entry| entry.request.has_same_need(request)) {

@@ -427,6 +427,9 @@ impl Prover {
             drop(lease);
             summary = self.load_summary(request).await;
             if summary.is_none() {
+                summary = self.load_nearby_summary(request, path).await;
+            }
+            if summary.is_none() {
                 // The few workers for hashes bound the memory of such samples.
                 (summary, is_coarse, demand.class) =
                     (self.get_coarse_summary(request), true, Class::Hash);

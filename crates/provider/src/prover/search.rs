@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofledger_types::{OwedSlot, ProofScheme, Round, SlotId};
-use tokio::sync::watch;
+use tokio::sync::{OnceCell, watch};
 
 use super::Prover;
 use super::identify::{ExaminedFile, SearchPlan};
@@ -68,6 +68,8 @@ pub(super) struct Scan {
     pub is_full: bool,
     /// The canonical directories that it has listed. Links can form cycles.
     visited: Mutex<HashSet<Arc<Path>>>,
+    /// The possible directories of summaries near its files, each with whether it has been read.
+    pub copy_directories: Mutex<HashMap<Arc<Path>, Arc<OnceCell<()>>>>,
 }
 
 /// A file or directory below a slot directory.
@@ -222,8 +224,8 @@ impl Prover {
                 self.search.lock().has_slot_named_trees = output == Some(true);
             }
             self.load_fingerprints().await;
-            let (mut search, deadlines) = (self.search.lock(), self.get_deadlines());
-            search.plan = SearchPlan::new(&search.missing, &self.index.lock(), deadlines);
+            let mut search = self.search.lock();
+            self.update_plan(&mut search);
             for root in self.slot_directories.iter().filter(|_| !search.missing.is_empty()) {
                 let path: Arc<Path> = root.as_path().into();
                 let listed = ListedPath { name: path.clone(), path, slot: None };
@@ -232,6 +234,10 @@ impl Prover {
             }
             search.is_planning = false;
         }
+    }
+
+    pub(super) fn update_plan(&self, search: &mut SearchState) {
+        search.plan = SearchPlan::new(&search.missing, &self.index.lock(), self.get_deadlines());
     }
 
     /// Adds the records that are new since the last call.

@@ -33,7 +33,7 @@ impl Prover {
         cached.into_iter().find(|summary| request.matches_summary(summary))
     }
 
-    fn cache_summary(&self, key: ContentKey, summary: &Arc<Summary>) {
+    pub(super) fn cache_summary(&self, key: ContentKey, summary: &Arc<Summary>) {
         let summary = summary.shrink_nodes().map_or(summary.clone(), Arc::new);
         let permit = self.summary_permits.clone().try_acquire_many_owned(summary.count_bytes());
         if let (Ok(permit), true) = (permit, summary.content.size_bytes > MAX_SMALL_FILE_BYTES) {

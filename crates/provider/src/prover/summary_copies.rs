@@ -3,12 +3,11 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
-use std::io::ErrorKind;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -21,6 +20,7 @@ use super::summaries::WRITE_PART;
 use crate::content_key::ContentKey;
 use crate::disk::{Class, Demand, Job, Scheduler, report_progress};
 use crate::jobs::LoadSummary;
+use crate::protection::{create_copy_directory, find_directory_index};
 use crate::state_directory::StateDirectory;
 use crate::summary::Summary;
 use crate::trees::{SUMMARY_DIRECTORY, TreeStore};
@@ -32,11 +32,14 @@ const WRITE_DEMAND: Demand = Demand::new(Class::Background, Round::MAX);
 /// The contents with a copy in each slot directory. The first lookup lists the directories.
 pub(super) type CopyListing = Arc<OnceCell<Vec<Mutex<HashSet<ContentKey>>>>>;
 
+/// A content, and the file that has given its evidence.
+type CheckedCopy = ((ContentKey, Digest), Arc<Path>);
+
 /// The copies in one slot directory.
 pub(super) struct SummaryCopies {
-    directory: Arc<StateDirectory>,
+    pub directory: Arc<StateDirectory>,
     /// The copies that were checked in this period, and whether that is still in progress.
-    checked_keys: Mutex<HashMap<(ContentKey, Digest), bool>>,
+    checked_keys: Mutex<HashMap<CheckedCopy, bool>>,
     /// Allows one check at a time.
     permits: Semaphore,
     /// Whether a write has failed in this period. Then no other is tried.
@@ -91,13 +94,8 @@ impl Job for StoreSummaryCopy {
     type Output = ();
 
     fn run(self, directory: &Arc<Path>) -> Result<()> {
-        // A slot directory that has been removed must not be created again.
-        match fs::create_dir(directory) {
-            Err(error) if error.kind() != ErrorKind::AlreadyExists => {
-                Err(error).with_context(|| format!("cannot create {}", directory.display()))
-            }
-            _ => TreeStore::new(directory).write_summary(self.0, &self.1),
-        }
+        create_copy_directory(directory)?;
+        TreeStore::new(directory).write_summary(self.0, &self.1)
     }
 }
 
@@ -125,11 +123,6 @@ impl Prover {
         job: J,
     ) -> Result<J::Output> {
         copies.directory.query_cache(name, demand.with_min_timeout(self.state_timeout), job).await
-    }
-
-    /// Returns the slot directory that contains `file`, or else the first one.
-    fn find_directory_index(&self, file: &Path) -> usize {
-        self.slot_directories.iter().position(|root| file.starts_with(root)).unwrap_or(0)
     }
 
     /// Returns an intact copy in any slot directory. An acceptance needs a full hash anyway, and gets none.
@@ -173,12 +166,14 @@ impl Prover {
     }
 
     /// Checks the copy for `file` in the background, once per period, and writes it unless it is intact.
-    pub(super) fn ensure_summary_copy(self: &Arc<Self>, request: &Request, file: &Path) {
-        let own_index = self.find_directory_index(file);
+    /// A tuple summary that cannot be protected is tried again after the next evidence.
+    pub(super) fn ensure_summary_copy(self: &Arc<Self>, request: &Request, file: &Arc<Path>) {
+        let own_index = find_directory_index(&self.slot_directories, file);
+        let checked = (request.get_content_id(), file.clone());
         let Some(copies) = self.summary_copies.get(own_index).cloned() else { return };
         match copies.checked_keys.lock() {
-            keys if keys.contains_key(&request.get_content_id()) => return,
-            mut keys => keys.insert(request.get_content_id(), true),
+            keys if keys.contains_key(&checked) => return,
+            mut keys => keys.insert(checked.clone(), true),
         };
         let (prover, request) = (self.clone(), Request { deadline_round: Round::MAX, ..*request });
         tokio::spawn(async move {
@@ -192,7 +187,10 @@ impl Prover {
                      is lost, such files are read in full before their next proof"
                 );
             }
-            copies.checked_keys.lock().insert(request.get_content_id(), false);
+            match Box::pin(prover.restore_protection(&request, &checked.1)).await {
+                true => copies.checked_keys.lock().insert(checked, false),
+                false => copies.checked_keys.lock().remove(&checked),
+            };
         });
     }
 

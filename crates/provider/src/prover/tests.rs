@@ -1,3 +1,4 @@
+mod protection;
 mod tuples;
 
 use std::fs;

@@ -172,7 +172,7 @@ fn index_repairs_trees_and_summaries() {
             for damaged in [&flipped[..], &bytes[..bytes.len() / 2], &[]] {
                 fs::write(path, damaged).unwrap();
                 let output = directory.build_command(&command).output().unwrap();
-                assert_contains(str::from_utf8(&output.stderr).unwrap(), "trees of 1 files");
+                assert_contains(str::from_utf8(&output.stderr).unwrap(), "trees of 1 file.");
                 assert_eq!(output.stdout, table.as_bytes());
                 assert!(read_state() == expected);
             }

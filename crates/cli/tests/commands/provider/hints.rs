@@ -238,7 +238,7 @@ fn accepted_offer_keeps_its_tree_and_is_scrubbed() {
     assert_eq!(["state-0/trees-v1", "state-0/summaries-v1"].map(count_files), [2, 1]);
 
     let command = "provider scrub --provider 0 --slot-directory slots-0";
-    directory.assert_error(command, "1 slots have no intact file");
+    directory.assert_error(command, "1 slot has no intact file");
     directory
         .assert_output(&format!("{command} --slot-directory intact"), "2 of 2 slots are intact");
 }
@@ -313,7 +313,7 @@ fn scrub_is_not_misled_about_the_content_of_a_challenged_slot() {
         "provider scrub --provider 0 --slot-directory slots-0 --genesis proxied.json --validator 0";
     // The command prefers validator 0 only if that is among the first to be current.
     wait_until(|| {
-        directory.assert_error(command, "1 slots have no intact file");
+        directory.assert_error(command, "1 slot has no intact file");
         lie_count.load(Relaxed) > 0
     });
 }
@@ -333,7 +333,7 @@ fn scrub_is_not_misled_by_a_certificate_from_before_an_acceptance() {
     directory.write_file("intact/new", &contents);
     directory.run_command(&format_offer(ProofScheme::Compact, &contents, 0));
     start_agent(&network).wait_for_output("accepted, and owed");
-    directory.assert_error(command, "1 slots have no intact file");
+    directory.assert_error(command, "1 slot has no intact file");
 }
 
 #[test]

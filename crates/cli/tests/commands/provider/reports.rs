@@ -238,6 +238,7 @@ fn rejected_tls_certificate_is_reported() {
     });
     files::write_json(&network.directory.get_path("tls.json"), &genesis).unwrap();
     let mut agent = network.start_agent(0, &format!("{METRICS_OPTION} --genesis tls.json"));
+    network.directory.assert_error("status --genesis tls.json", "PROOFLEDGER_ROOT_CERTIFICATE");
     agent.wait_for_output("UnknownIssuer");
     agent.wait_for_output("its TLS certificate is rejected: check --root-certificate");
     wait_until(|| fetch_metric(&agent, "failing_validators") == 4);

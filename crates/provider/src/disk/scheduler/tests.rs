@@ -152,6 +152,20 @@ async fn duration_of_a_slow_call_is_remembered_until_its_path_has_no_job_in_a_pe
     assert_eq!(scheduler.get_job_duration(&path), Duration::ZERO);
 }
 
+/// Hung files go last, so their requests can wait for a whole period behind first attempts.
+#[tokio::test]
+async fn hung_path_is_remembered_while_it_has_requests_without_a_job() {
+    let (scheduler, path) = (start_scheduler(&[]), Arc::<Path>::from(Path::new("/hung")));
+    drop(scheduler.simulate_timeout(&path));
+    for _ in 0..3 {
+        scheduler.record_request(&path);
+        scheduler.refresh_paths();
+        assert!(scheduler.is_hung(&path));
+    }
+    scheduler.refresh_paths();
+    assert!(!scheduler.is_hung(&path));
+}
+
 #[tokio::test]
 async fn runnable_worker_does_not_time_out() {
     let (scheduler, path) = (start_scheduler(&[]), Arc::<Path>::from(Path::new("/srv/0")));
