@@ -1,6 +1,7 @@
 //! Resumable server-sent event streams.
 
 use std::io;
+use std::mem::take;
 use std::time::Duration;
 
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
@@ -35,6 +36,8 @@ struct Connection {
     received_at: Instant,
     event_count: u64,
     other_line_count: u64,
+    /// The bytes of the lines since the last event was taken.
+    byte_count: usize,
     /// It has exceeded a limit on its lines.
     is_flooding: bool,
 }
@@ -49,6 +52,7 @@ impl Connection {
             self.is_flooding = matches!(line, Some(Err(LinesCodecError::MaxLineLengthExceeded)));
             let mut line = line.ok_or("the stream ended")?.map_err(|error| error.to_string())?;
             self.received_at = Instant::now();
+            self.byte_count += line.len();
             if line.starts_with("data:") {
                 self.event_count += 1;
                 line.drain(.."data:".len());
@@ -68,8 +72,8 @@ impl Connection {
     }
 }
 
-/// Decodes and verifies the data of one event.
-type EventParser<T> = Box<dyn FnMut(&str) -> Result<T, String> + Send + Sync>;
+/// Decodes and verifies the data of one event. It also gets the stream's bytes since the previous event.
+type EventParser<T> = Box<dyn FnMut(&str, usize) -> Result<T, String> + Send + Sync>;
 
 fn parse_json<T: DeserializeOwned>(data: &str) -> Result<T, String> {
     serde_json::from_str(data).map_err(|error| error.to_string())
@@ -102,7 +106,14 @@ impl Client {
     ) -> EventStream<ChallengeInfo> {
         let path_prefix = format!("/v1/challenges/stream?providers={}&", join_providers(providers));
         let get_sequence = |info: &ChallengeInfo| info.terms.get_opening().sequence.unwrap_or(0);
-        EventStream::new(self, path_prefix, cursor, Box::new(parse_json), get_sequence, false)
+        EventStream::new(
+            self,
+            path_prefix,
+            cursor,
+            Box::new(|data, _| parse_json(data)),
+            get_sequence,
+            false,
+        )
     }
 
     /// Streams the same openings about two rounds later, and verifies their endorsements.
@@ -113,8 +124,9 @@ impl Client {
     ) -> EventStream<StreamedOpening> {
         let path_prefix = format!("/v1/openings/stream?providers={}&", join_providers(providers));
         let (chain, mut verifier) = (self.shared.chain.clone(), OpeningVerifier::default());
-        let parse =
-            move |data: &str| verifier.verify_event(chain.latest_epoch(), parse_json(data)?);
+        let parse = move |data: &str, byte_count| {
+            verifier.verify_event(chain.latest_epoch(), parse_json(data)?, byte_count)
+        };
         let get_sequence = |streamed: &StreamedOpening| streamed.opening.get_sequence();
         EventStream::new(self, path_prefix, cursor, Box::new(parse), get_sequence, false)
     }
@@ -125,7 +137,7 @@ impl Client {
             self,
             "/v1/slashes/stream?".into(),
             cursor,
-            Box::new(parse_json),
+            Box::new(|data, _| parse_json(data)),
             |slash: &Slash| slash.sequence,
             true,
         )
@@ -174,8 +186,9 @@ impl<T> EventStream<T> {
             let (validator, opened_at) = (connection.validator, connection.opened_at);
             let request_timeout = self.client.shared.config.request_timeout;
             let data = connection.receive_data(request_timeout * IDLE_TIMEOUT_FACTOR).await;
-            let is_flooding = connection.is_flooding;
-            let cause = match data.map(|data| (self.accept_event(&data), data)) {
+            let (is_flooding, byte_count) =
+                (connection.is_flooding, take(&mut connection.byte_count));
+            let cause = match data.map(|data| (self.accept_event(&data, byte_count), data)) {
                 Ok((Ok(event), _)) => return Ok(event),
                 // An honest validator ends a stream with an error body, and finishes other requests.
                 Ok((Err(cause), data)) if parse_json::<ErrorBody>(&data).is_err() => {
@@ -208,8 +221,8 @@ impl<T> EventStream<T> {
         }
     }
 
-    fn accept_event(&mut self, data: &str) -> Result<T, String> {
-        let event = (self.parse_event)(data)?;
+    fn accept_event(&mut self, data: &str, byte_count: usize) -> Result<T, String> {
+        let event = (self.parse_event)(data, byte_count)?;
         let identifier = (self.get_identifier)(&event);
         if identifier < self.cursor || self.is_dense && identifier > self.cursor {
             return Err(format!("event {identifier} at cursor {}", self.cursor));
@@ -242,6 +255,7 @@ impl<T> EventStream<T> {
                     received_at: Instant::now(),
                     event_count: 0,
                     other_line_count: 0,
+                    byte_count: 0,
                     is_flooding: false,
                 })
             });

@@ -16,7 +16,10 @@ use crate::local_delay::await_answer;
 use crate::{Client, ClientError};
 
 /// The running checks, and those that have found no fault. It has one entry per key that the program uses.
-pub(crate) type KeyChecks = Mutex<HashMap<(KeyOwner, PublicKey), Arc<OnceCell<Option<Rejection>>>>>;
+pub(crate) type KeyChecks = Mutex<HashMap<(KeyOwner, PublicKey), Arc<OnceCell<KeyCheck>>>>;
+
+/// `None` if too few validators have answered in time.
+type KeyCheck = Option<Result<(), Rejection>>;
 
 async fn fetch_current_key(
     endpoint: &Endpoint,
@@ -50,33 +53,26 @@ impl Client {
     ) -> Result<(), ClientError> {
         let (checks, entry) = (&self.shared.key_checks, (owner, key.public_key()));
         let check = checks.lock().entry(entry).or_default().clone();
-        match *check.get_or_init(|| self.find_key_rejection(owner, entry.1)).await {
-            None => Ok(()),
-            Some(reason) => {
-                checks.lock().remove(&entry);
-                Err(ClientError::Rejected(reason))
-            }
+        let result = *check.get_or_init(|| self.compare_key(owner, entry.1)).await;
+        if result != Some(Ok(())) {
+            checks.lock().remove(&entry);
         }
+        // Without an answer, the validators judge the submission.
+        result.unwrap_or(Ok(())).map_err(ClientError::Rejected)
     }
 
-    /// Only a difference needs the quorum. Without an answer, the validators judge the submission.
-    async fn find_key_rejection(
-        &self,
-        owner: KeyOwner,
-        public_key: PublicKey,
-    ) -> Option<Rejection> {
-        let first = self.get_endpoint(*self.list_candidates().first()?).for_single_request();
-        let timeout = self.shared.view.load().get_hedge_delay();
-        let (claimed_key, _) =
-            await_answer(timeout, fetch_current_key(&first, owner)).await?.ok()?;
+    /// Only a difference needs the quorum.
+    async fn compare_key(&self, owner: KeyOwner, public_key: PublicKey) -> KeyCheck {
+        let timeout = 4 * self.shared.view.load().get_hedge_delay();
+        let fetch = |endpoint| fetch_current_key(endpoint, owner);
+        let (claimed_key, _) = await_answer(timeout, self.fetch_from_any(fetch)).await?.ok()?;
         if claimed_key == public_key {
-            return None;
+            return Some(Ok(()));
         }
-        let agreed =
-            self.fetch_agreed(Roster::is_quorum, |endpoint| fetch_current_key(endpoint, owner));
-        let (current_key, key_index) = await_answer(4 * timeout, agreed).await?.ok()?;
+        let agreed = self.fetch_agreed(Roster::is_quorum, fetch);
+        let (current_key, key_index) = await_answer(timeout, agreed).await?.ok()?;
         let reason =
             if key_index == 0 { Rejection::InvalidSignature } else { Rejection::UnauthorizedKey };
-        (current_key != public_key).then_some(reason)
+        Some(if current_key == public_key { Ok(()) } else { Err(reason) })
     }
 }

@@ -6,6 +6,7 @@ mod extent_set;
 mod partial_file;
 mod queries;
 mod source;
+mod speed;
 mod transfer;
 
 use std::collections::HashMap;
@@ -34,7 +35,8 @@ const MAX_REQUESTS: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct RetrievalConfig {
-    /// Whether each extent that the provider does not deliver becomes a challenge.
+    /// Whether each extent that the provider does not deliver becomes a challenge. So do the remaining
+    /// ones once it has delivered, for `timeout`, at less than a quarter of the rate of challenges.
     pub escalate: bool,
     /// The limit for one request. A provider that delivers nothing for this long withholds the rest.
     pub timeout: Duration,
@@ -231,6 +233,7 @@ impl Retriever {
             pending,
             report: RetrievalReport { size_bytes, resumed_bytes, ..Default::default() },
             handle_event,
+            is_slow: false,
         };
         let result = transfer.fill_file(terms, escalate).await;
         // After an error, the job of another request may hold the file until the process exits.

@@ -14,7 +14,8 @@ class Client:
     """A connection to the validators of the network that the file `genesis` describes.
 
     Methods block without holding the interpreter's lock, so threads can share one client. A forked process needs its
-    own. `root_certificate` is an additional PEM file for validators with `https` URLs.
+    own. `root_certificate` is an additional PEM file for validators with `https` URLs. It defaults to the
+    environment variable `PROOFLEDGER_ROOT_CERTIFICATE`.
 
     An answer is either verified against a certificate, or given by more than 1/3 of stake. It includes everything that
     was committed or certified before the call. Otherwise the method raises `UnavailableError`.

@@ -145,6 +145,8 @@ impl Client {
     #[new]
     #[pyo3(signature = (genesis, *, root_certificate = None))]
     fn new(genesis: PathBuf, root_certificate: Option<PathBuf>) -> PyResult<Self> {
+        let variable = std::env::var_os("PROOFLEDGER_ROOT_CERTIFICATE").filter(|it| !it.is_empty());
+        let root_certificate = root_certificate.or(variable.map(PathBuf::from));
         let create_client = || {
             let pem = root_certificate.map(|path| {
                 std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))

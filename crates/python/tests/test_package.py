@@ -53,6 +53,16 @@ def test_missing_proof_has_the_evidence_and_the_slash_that_the_commands_show(cli
     assert client.list_slashes(start=slash["sequence"], limit=1) == [slash]
 
 
+def test_root_certificate_defaults_to_the_environment_variable(network, monkeypatch):
+    monkeypatch.setenv("PROOFLEDGER_ROOT_CERTIFICATE", "absent.crt")
+    with pytest.raises(OSError, match="absent.crt"):
+        proofledger.Client("genesis.json")
+    with pytest.raises(OSError, match="argument.crt"):
+        proofledger.Client("genesis.json", root_certificate="argument.crt")
+    monkeypatch.setenv("PROOFLEDGER_ROOT_CERTIFICATE", "")
+    proofledger.Client("genesis.json")
+
+
 def test_altered_or_unrelated_evidence_is_refused(client, tmp_path):
     evidence = tmp_path / "evidence.json"
     client.get_proof_verdict(4, 0, wait=True, evidence_file=evidence)

@@ -11,6 +11,7 @@ use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use proofledger_resolver::NEXT_ADDRESS_DELAY;
+use rustls::CertificateError::UnknownIssuer;
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
@@ -28,6 +29,8 @@ use crate::tls::{ValidityCheck, build_tls_config};
 use crate::{ClientConfig, ClientError};
 
 const HTTP2_PROTOCOL: &[u8] = b"h2";
+const ROOT_CERTIFICATE_ADVICE: &str = " (for a private authority, set PROOFLEDGER_ROOT_CERTIFICATE to the \
+    path of its certificate, or root_certificate_pem in the Rust SDK)";
 const HTTP1_PROTOCOL: &[u8] = b"http/1.1";
 const MIN_DIAL_DELAY: Duration = Duration::from_millis(50);
 /// Leaves evidence in its fallback, which begins 56 rounds before a deadline, three dials.
@@ -135,7 +138,15 @@ impl ConnectionSettings {
         let timeout = self.request_timeout;
         match await_answer(timeout, handshake).await {
             Some(Ok(output)) => Ok(output),
-            Some(Err(error)) => Err(create_error(format!("{protocol} connect error: {error}"))),
+            Some(Err(error)) => {
+                let advice = match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                    Some(rustls::Error::InvalidCertificate(UnknownIssuer)) => {
+                        ROOT_CERTIFICATE_ADVICE
+                    }
+                    _ => "",
+                };
+                Err(create_error(format!("{protocol} connect error: {error}{advice}")))
+            }
             None => Err(create_error(format!("no {protocol} handshake within {timeout:?}"))),
         }
     }

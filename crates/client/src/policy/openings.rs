@@ -20,6 +20,8 @@ pub struct StreamedOpening {
     /// The generation of the chain in which more than 1/3 of stake has endorsed `opening`. Without
     /// it, `opening` is only that validator's claim, which a certified status can confirm.
     pub endorsed_generation: Option<u32>,
+    /// What the stream has sent since its previous event, with this one.
+    pub byte_count: usize,
 }
 
 /// The state of one stream.
@@ -47,6 +49,7 @@ impl OpeningVerifier {
         &mut self,
         latest_epoch: &Epoch,
         OpeningEvent { opening, path, endorsed }: OpeningEvent,
+        byte_count: usize,
     ) -> Result<StreamedOpening, String> {
         if let Some(endorsed) = endorsed {
             self.batch = None;
@@ -56,7 +59,7 @@ impl OpeningVerifier {
             }
         }
         let Some((batch, path)) = self.batch.zip(path) else {
-            return Ok(StreamedOpening { opening, endorsed_generation: None });
+            return Ok(StreamedOpening { opening, endorsed_generation: None, byte_count });
         };
         if !batch.contains_opening(&opening, &path) {
             let challenge = opening.terms.challenge;
@@ -64,6 +67,10 @@ impl OpeningVerifier {
                 "the path of challenge {challenge} does not lead to openings_root"
             ));
         }
-        Ok(StreamedOpening { opening, endorsed_generation: Some(batch.identity.generation) })
+        Ok(StreamedOpening {
+            opening,
+            endorsed_generation: Some(batch.identity.generation),
+            byte_count,
+        })
     }
 }

@@ -31,9 +31,11 @@ use super::{
     StreamedOpening,
 };
 
-/// After this many events that start no response, or that share the link with a late status, the
-/// stream is closed until the next status, which gives the same challenges in far fewer bytes.
-const MAX_UNUSED_EVENTS: usize = 256;
+/// After this many bytes of events that start no response, or that share the link with a late status,
+/// the stream is closed until the next status, which gives the same challenges in far fewer bytes.
+const MAX_UNUSED_BYTES: usize = 128 << 10;
+/// A shorter event counts as this long, because it takes CPU time too.
+const MIN_EVENT_BYTES: usize = 512;
 /// A stream that sends more new openings without endorsements between two statuses loses its turn.
 /// They cost a faulty validator nothing, and one suffices to bring the status forward.
 const MAX_UNENDORSED_EVENTS: usize = 16;
@@ -122,11 +124,11 @@ pub struct Session {
     building_count: usize,
     /// The responses that the stream has started since the last status.
     streamed_count: usize,
-    /// The events since then that count toward [`MAX_UNUSED_EVENTS`].
-    unused_event_count: usize,
-    /// Those of them that named no new opening.
-    ignored_event_count: usize,
-    /// Those of them that count toward [`MAX_UNENDORSED_EVENTS`].
+    /// The bytes since then that count toward [`MAX_UNUSED_BYTES`].
+    unused_byte_count: usize,
+    /// Those of them whose events had no new endorsed opening.
+    useless_byte_count: usize,
+    /// The events since then that count toward [`MAX_UNENDORSED_EVENTS`].
     unendorsed_event_count: usize,
     /// Since when the stream has needed the next status, to confirm an opening or to be opened again.
     status_needed_at: Option<Duration>,
@@ -166,8 +168,8 @@ impl Session {
             unfinished_count: 0,
             building_count: 0,
             streamed_count: 0,
-            unused_event_count: 0,
-            ignored_event_count: 0,
+            unused_byte_count: 0,
+            useless_byte_count: 0,
             unendorsed_event_count: 0,
             status_needed_at: None,
             admission: Admission::default(),
@@ -289,10 +291,14 @@ impl Session {
             self.start_response(context, &terms, Some(content));
         } else if is_new {
             self.status_needed_at.get_or_insert(context.now);
-        } else {
-            self.ignored_event_count += 1;
         }
-        self.unused_event_count += usize::from(!is_used || self.poller.is_status_late(context));
+        let byte_count = streamed.byte_count.max(MIN_EVENT_BYTES);
+        if !is_new || !is_endorsed {
+            self.useless_byte_count += byte_count;
+        }
+        if !is_used || self.poller.is_status_late(context) {
+            self.unused_byte_count += byte_count;
+        }
         if self.is_stream_paused() {
             // A closed stream is not blamed for hidden challenges, so junk must not close it for free.
             if let Some((source, _)) = self.subscription.take()
@@ -311,14 +317,14 @@ impl Session {
 
     /// Returns whether the stream stays closed until the next status.
     fn is_stream_paused(&self) -> bool {
-        self.unused_event_count > MAX_UNUSED_EVENTS
+        self.unused_byte_count > MAX_UNUSED_BYTES
             || self.unendorsed_event_count > MAX_UNENDORSED_EVENTS
     }
 
     /// Returns whether the session has closed its stream, and blames the source for that.
     pub fn has_useless_stream(&self) -> bool {
         self.is_stream_paused()
-            && (self.ignored_event_count > MAX_UNUSED_EVENTS / 2
+            && (self.useless_byte_count > MAX_UNUSED_BYTES / 2
                 || self.unendorsed_event_count > MAX_UNENDORSED_EVENTS)
     }
 

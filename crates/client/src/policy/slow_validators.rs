@@ -2,7 +2,8 @@
 //!
 //! A validator that lacks CPU time, or has slow links to its peers, answers pings and reports no queue.
 //! Only receipts of the same time are compared, so a slow quorum or a stop of the client blames nobody.
-//! While validators have queues, their capacity is needed, so none is avoided.
+//! The others must carry the evidence of an avoided validator, which makes them slower. So at most a quarter
+//! of the validators in use are avoided, and none while validators have queues.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -16,7 +17,8 @@ use super::view::get_meter_index;
 const WINDOW: Duration = Duration::from_millis(500);
 /// Fewer receipts in a window show only how long each waited for its fragment.
 const MIN_RECEIPT_COUNT: u32 = 4;
-/// A validator is slow if its mean exceeds the lower quartile of the means by this, in two consecutive windows.
+/// A validator is slow if its mean exceeds that of three quarters of the validators by this, in two
+/// consecutive windows.
 const MARGIN: Duration = Duration::from_millis(80);
 const AVOIDANCE_DURATION: Duration = Duration::from_secs(30);
 
@@ -45,7 +47,7 @@ impl Default for SlowValidators {
 
 impl SlowValidators {
     pub fn contains(&self, now: Duration, validator: ValidatorId) -> bool {
-        now < Duration::from_nanos(self.avoided_until[get_meter_index(validator)].load(Relaxed))
+        is_future(now, &self.avoided_until[get_meter_index(validator)])
     }
 
     /// `latency` excludes the ping and the reported queue, which the choice of a validator already considers.
@@ -65,7 +67,12 @@ impl SlowValidators {
             }
             let late = find_late_validators(&totals);
             let end_ns = (now + AVOIDANCE_DURATION).as_nanos() as u64;
-            for &slow in late.intersection(&window.previously_late) {
+            let avoided_count =
+                self.avoided_until.iter().filter(|time| is_future(now, time)).count();
+            let used_count = totals.keys().filter(|&&other| !self.contains(now, other)).count();
+            let free_count = ((avoided_count + used_count) / 4).saturating_sub(avoided_count);
+            let slow = late.intersection(&window.previously_late);
+            for &slow in slow.filter(|&&other| !self.contains(now, other)).take(free_count) {
                 self.avoided_until[get_meter_index(slow)].store(end_ns, Relaxed);
             }
             (window.previously_late, window.end) = (late, now + WINDOW);
@@ -76,11 +83,16 @@ impl SlowValidators {
     }
 }
 
+fn is_future(now: Duration, time_ns: &AtomicU64) -> bool {
+    now < Duration::from_nanos(time_ns.load(Relaxed))
+}
+
 fn find_late_validators(totals: &BTreeMap<ValidatorId, (Duration, u32)>) -> BTreeSet<ValidatorId> {
     let measured = totals.iter().filter(|(_, (_, count))| *count >= MIN_RECEIPT_COUNT);
     let mut means = Vec::from_iter(measured.map(|(&id, &(sum, count))| (sum / count, id)));
     means.sort_unstable();
-    let max_mean = means.get(means.len() / 4).map_or(Duration::MAX, |quartile| quartile.0 + MARGIN);
+    let upper_quartile = means.iter().nth_back(means.len() / 4);
+    let max_mean = upper_quartile.map_or(Duration::MAX, |quartile| quartile.0 + MARGIN);
     means.into_iter().filter(|&(mean, _)| mean > max_mean).map(|(_, id)| id).collect()
 }
 
@@ -88,9 +100,10 @@ fn find_late_validators(totals: &BTreeMap<ValidatorId, (Duration, u32)>) -> BTre
 fn only_a_validator_that_stays_slower_than_the_others_is_avoided() {
     type GetLatency = fn(u64, u16) -> u64;
     // Each case gives the milliseconds of a receipt by its time and validator, and the slow validators.
-    let cases: [(GetLatency, &[u16]); 5] = [
+    let cases: [(GetLatency, &[u16]); 6] = [
         (|_, id| 200 + 10 * u64::from(id), &[]),
-        (|_, id| if id % 3 == 0 { 300 } else { 200 }, &[0, 3, 6]),
+        (|_, id| if id % 4 == 0 { 300 } else { 200 }, &[0, 4]),
+        (|_, id| if id % 3 == 0 { 300 } else { 200 }, &[]),
         (|time_ms, _| if time_ms < 1230 { 200 } else { 900 }, &[]),
         (|time_ms, id| if id == 1 && (1000..1500).contains(&time_ms) { 900 } else { 200 }, &[]),
         (|_, id| if id == 0 { 10 } else { 200 }, &[]),
@@ -111,4 +124,19 @@ fn only_a_validator_that_stays_slower_than_the_others_is_avoided() {
         }
         assert!(list_slow(to_time(4010)).is_empty(), "case {index} with queues");
     }
+}
+
+/// The first validator that is not avoided gets the evidence of those that are, and so is the slowest.
+#[test]
+fn avoidance_ends_at_a_quarter_of_the_validators() {
+    let slow = SlowValidators::default();
+    let list_used =
+        |now| Vec::from_iter((0..20).map(ValidatorId).filter(|&id| !slow.contains(now, id)));
+    for now in (0..200).map(|step| step * Duration::from_millis(100)) {
+        for (index, validator) in list_used(now).into_iter().enumerate() {
+            let latency = Duration::from_millis(if index == 0 { 400 } else { 200 });
+            slow.record_receipt(now, validator, latency, false);
+        }
+    }
+    assert_eq!(list_used(Duration::from_secs(20)).len(), 15);
 }

@@ -56,6 +56,8 @@ pub(super) struct ProviderSource {
     /// The length of the next runs. It keeps requests far below the timeout on any link.
     max_run_extents: AtomicU64,
     pub delivered_at: Mutex<Option<Instant>>,
+    /// The verified bytes of all files.
+    pub delivered_bytes: AtomicU64,
     /// Until when files fail without an attempt, and why.
     outage: Mutex<Option<(Instant, String)>>,
 }
@@ -75,6 +77,7 @@ impl ProviderSource {
             idle_connections: Mutex::default(),
             max_run_extents: 1.into(),
             delivered_at: Mutex::default(),
+            delivered_bytes: 0.into(),
             outage: Mutex::default(),
         }
     }

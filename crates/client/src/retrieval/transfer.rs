@@ -1,6 +1,7 @@
 //! Fetches the extents of one file from its provider, and verifies them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,9 +14,10 @@ use super::error::PermissionFault;
 use super::extent_set::ExtentSet;
 use super::partial_file::PartialFile;
 use super::source::{Failure, FailureKind, ProviderSource};
+use super::speed::{SpeedMeter, compute_min_rate};
 use super::{
-    EventHandler, MAX_REQUESTS, RetrievalError, RetrievalEvent, RetrievalReport, Retriever,
-    SlotTerms, run_blocking,
+    ChallengeResult, EventHandler, MAX_REQUESTS, RetrievalError, RetrievalEvent, RetrievalReport,
+    Retriever, SlotTerms, run_blocking,
 };
 use crate::Backoff;
 
@@ -32,11 +34,15 @@ pub(super) struct Transfer<'a> {
     pub pending: ExtentSet,
     pub report: RetrievalReport,
     pub handle_event: EventHandler<'a>,
+    /// Whether the last direct download was given up for its low rate.
+    pub is_slow: bool,
 }
 
 /// The result of one request.
 struct Attempt {
     run: ExtentRun,
+    /// The backoff before `started_at`.
+    delay: Duration,
     started_at: Instant,
     stored_runs: Vec<ExtentRun>,
     stored_bytes: u64,
@@ -48,9 +54,46 @@ impl Transfer<'_> {
     /// Stores every pending extent.
     pub async fn fill_file(
         &mut self,
-        mut terms: SlotTerms,
+        terms: SlotTerms,
         escalate: bool,
     ) -> Result<(), RetrievalError> {
+        let Self { retriever, slot, .. } = *self;
+        // Without `escalate`, the caller goes on to another slot with the same file.
+        let can_escalate =
+            retriever.config.escalate && matches!(self.requester, Requester::Customer(_));
+        let min_rate = compute_min_rate(retriever.client.chain().latest_epoch().parameters());
+        let mut cause = self.download_directly(terms, can_escalate.then_some(min_rate)).await?;
+        if let Requester::Customer(customer) = self.requester
+            && escalate
+            && !self.pending.is_empty()
+        {
+            let extent_count = self.pending.count_extents();
+            (self.handle_event)(RetrievalEvent::Escalating { extent_count, cause });
+            cause = self.challenge_extents(customer).await?;
+            // Without further quota, a slow provider is still better than none.
+            let is_missed =
+                self.report.challenges.iter().any(|it| it.result == ChallengeResult::Missing);
+            if self.is_slow && !is_missed && !self.pending.is_empty() {
+                let terms = retriever.client.get_slot_terms(slot).await?;
+                self.download_directly(terms, None).await?;
+            }
+        }
+        if self.pending.is_empty() {
+            return Ok(());
+        }
+        let missing_ranges =
+            self.pending.iter().map(|it| self.file.clip_extents(it.clone())).collect();
+        let challenges = std::mem::take(&mut self.report.challenges);
+        Err(RetrievalError::Incomplete { slot, missing_ranges, cause, challenges })
+    }
+
+    /// Returns why any extent is still pending. It gives up on a provider that delivers fewer bytes per
+    /// second than `min_rate`.
+    async fn download_directly(
+        &mut self,
+        mut terms: SlotTerms,
+        min_rate: Option<f64>,
+    ) -> Result<String, RetrievalError> {
         let (retriever, slot, mut failed) = (self.retriever, self.slot, None);
         let mut cause = String::new();
         for _ in 0..MAX_SOURCES {
@@ -66,27 +109,14 @@ impl Transfer<'_> {
             if failed.is_some_and(|failed| Arc::ptr_eq(&failed, &source)) {
                 break;
             }
+            self.is_slow = false;
             cause = match source.find_obstacle(retriever.config.timeout).await {
                 Some(obstacle) => obstacle,
-                None => self.download_extents(&source).await?,
+                None => self.download_extents(&source, min_rate).await?,
             };
             failed = Some(source);
         }
-        if let Requester::Customer(customer) = self.requester
-            && escalate
-            && !self.pending.is_empty()
-        {
-            let extent_count = self.pending.count_extents();
-            (self.handle_event)(RetrievalEvent::Escalating { extent_count, cause });
-            cause = self.challenge_extents(customer).await?;
-        }
-        if self.pending.is_empty() {
-            return Ok(());
-        }
-        let missing_ranges =
-            self.pending.iter().map(|it| self.file.clip_extents(it.clone())).collect();
-        let challenges = std::mem::take(&mut self.report.challenges);
-        Err(RetrievalError::Incomplete { slot, missing_ranges, cause, challenges })
+        Ok(cause)
     }
 
     /// Fails if an honest provider would refuse every request.
@@ -111,10 +141,11 @@ impl Transfer<'_> {
     }
 
     /// Requests the pending extents until the provider has delivered or refused each, or has delivered
-    /// nothing for the timeout. Returns its last failure.
+    /// nothing, or less than `min_rate`, for the timeout. Returns its last failure.
     async fn download_extents(
         &mut self,
         source: &ProviderSource,
+        min_rate: Option<f64>,
     ) -> Result<String, RetrievalError> {
         let timeout = self.retriever.config.timeout;
         let initial_backoff = Backoff::new(MIN_RETRY_DELAY.min(timeout / 8), timeout / 8);
@@ -123,8 +154,12 @@ impl Transfer<'_> {
         // The start of the time without a delivery, and the failure that has ended it so far.
         let (mut stalled_at, mut last_failure) = (None::<Instant>, None::<Failure>);
         let mut delivered_at = Instant::now();
+        let mut meter =
+            SpeedMeter::new(timeout, source.delivered_bytes.load(Relaxed), delivered_at);
+        let mut low_rate = None;
         loop {
             while attempts.len() < MAX_REQUESTS
+                && low_rate.is_none()
                 && stalled_at.is_none_or(|it| it.elapsed() < timeout)
             {
                 // Random extents keep a damaged part of the file from using up the timeout.
@@ -144,7 +179,19 @@ impl Transfer<'_> {
                 attempts.push(self.attempt_run(source, run, delay));
             }
             let Some(attempt) = attempts.next().await else { break };
-            let Attempt { run, started_at, stored_runs, stored_bytes, failure } = attempt?;
+            let Attempt {
+                run,
+                delay: backoff_delay,
+                started_at,
+                stored_runs,
+                stored_bytes,
+                failure,
+            } = attempt?;
+            let total_bytes =
+                source.delivered_bytes.fetch_add(stored_bytes, Relaxed) + stored_bytes;
+            let rate = meter.record_wait(started_at - backoff_delay, Instant::now(), total_bytes);
+            // A provider that delivers nothing ends the download below, with the cause of its failure.
+            low_rate = low_rate.or(rate.filter(|&rate| rate > 0.0 && Some(rate) < min_rate));
             unsent.insert(run.get_extents());
             for stored in stored_runs {
                 unsent.remove(stored.get_extents());
@@ -169,6 +216,12 @@ impl Transfer<'_> {
                 *stalled_at = source.delivered_at.lock().unwrap_or(*stalled_at).max(*stalled_at);
             }
             last_failure = Some(failure);
+        }
+        if let Some(rate) = low_rate {
+            self.is_slow = true;
+            return Ok(
+                source.describe_failure(&format!("it delivers only {rate:.0} bytes a second"))
+            );
         }
         let Some(Failure { kind, message }) = last_failure else { return Ok(String::new()) };
         let cause = source.describe_failure(&message);
@@ -224,7 +277,7 @@ impl<'a> Transfer<'a> {
                 let message = format!("extent {} does not match the commitment", run.first_extent);
                 fetched.err().unwrap_or(Failure::new(FailureKind::Withheld, message))
             });
-            Ok(Attempt { run, started_at, stored_runs, stored_bytes, failure })
+            Ok(Attempt { run, delay, started_at, stored_runs, stored_bytes, failure })
         }
     }
 }

@@ -146,6 +146,8 @@ impl Client {
             }
         }));
         while let Some(result) = aborted.run_until_cancelled(stream.receive_event()).await {
+            // Buffered events are ready at once, and each can build and sign a response.
+            tokio::task::coop::consume_budget().await;
             let Ok(streamed) = result else { continue };
             let provider = streamed.opening.provider;
             if providers.binary_search(&provider).is_err() {

@@ -103,6 +103,8 @@ impl Shared {
         };
         let answer = result.inspect_err(|error| self.record_error(validator, error)).ok();
         for StatusQuery(provider, driver) in batch {
+            // A whole batch would keep the runtime's timers and sockets waiting for tens of milliseconds.
+            tokio::task::coop::consume_budget().await;
             let Some(driver) = driver.upgrade() else { continue };
             let status = answer.as_ref().map(|CertifiedStatus { certified, statuses }| {
                 let index = statuses.binary_search_by_key(&provider, |proof| proof.status.provider);

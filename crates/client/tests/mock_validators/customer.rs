@@ -8,7 +8,12 @@ use proofledger_types::*;
 
 use crate::network::*;
 
-fn answer_certificate(request: &Request) -> Response {
+/// Answers with the customer's account, or else with a certificate.
+fn answer_query(request: &Request) -> Response {
+    if request.uri.path() == "/v1/customers/0" {
+        let public_key = derive_client_key().public_key();
+        return encode_response(&CustomerAccount { public_key, ..decode(&[0; 52]).unwrap() });
+    }
     let (index, commit_round) = (CheckpointIndex(1), Round(50));
     encode_response(&request.certify_checkpoint(Checkpoint {
         index,
@@ -24,7 +29,7 @@ async fn start_network(
     Network::start(move |request| match request.uri.path() {
         "/v1/submissions" if request.validator == FIRST => request.answer_items(first_result),
         "/v1/submissions" => request.answer_items(honest_result),
-        _ => answer_certificate(request),
+        _ => answer_query(request),
     })
     .await
 }
@@ -88,7 +93,7 @@ async fn extent_challenge_is_retried_after_the_retry_timeout() {
             "/v1/submissions" => {
                 request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
             }
-            _ => answer_certificate(request),
+            _ => answer_query(request),
         })
         .await;
         let client = network.create_client(ClientConfig { retry_timeout, ..Default::default() });
@@ -131,7 +136,7 @@ async fn undecided_challenge_is_not_resent_while_the_network_sheds_others() {
             let results = request.submissions.iter().map(to_result).collect();
             encode_response(&SubmitResponse { results, receipt: None })
         }
-        None => answer_certificate(request),
+        None => answer_query(request),
     })
     .await;
     let (retry_timeout, key) = (Duration::from_secs(600), derive_client_key());
@@ -203,7 +208,7 @@ async fn partly_filed_batch_is_not_retried_until_the_timeout() {
             let results = counts.flat_map(to_results).collect();
             encode_response(&SubmitResponse { results, receipt: None })
         }
-        _ => answer_certificate(request),
+        _ => answer_query(request),
     })
     .await;
     let (retry_timeout, key) = (Duration::from_secs(600), derive_client_key());
@@ -228,7 +233,7 @@ async fn shed_challenge_is_retried_to_confirm_its_identifier() {
             request.reject_items(Rejection::Overloaded)
         }
         "/v1/submissions" => request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) }),
-        _ => answer_certificate(request),
+        _ => answer_query(request),
     })
     .await;
     let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
@@ -260,7 +265,7 @@ async fn shed_challenge_awaits_its_copy_at_a_failing_validator() {
             Response::Delayed(Duration::from_secs(3), body)
         }
         "/v1/submissions" => request.reject_items(Rejection::Overloaded),
-        _ => answer_certificate(request),
+        _ => answer_query(request),
     })
     .await;
     let key = derive_client_key();
@@ -411,7 +416,7 @@ async fn market_operation_is_rejected_only_if_it_cannot_be_applied() {
 async fn file_concurrent_challenges(has_rejection: bool) {
     let (network, client) = Network::start(move |request| {
         if request.uri.path() != "/v1/submissions" {
-            return answer_certificate(request);
+            return answer_query(request);
         }
         let results = request.submissions.iter().flat_map(|Submission { body, .. }| {
             (0..body.count_items()).map(|index| match body.get_challenge(index).unwrap().slot.0 {
@@ -534,7 +539,7 @@ async fn key_that_a_quorum_contradicts_is_rejected_before_anything_is_sent() {
                     ..account
                 })
             }
-            _ => answer_certificate(request),
+            _ => answer_query(request),
         })
         .await;
         let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(0)).await;
@@ -544,5 +549,35 @@ async fn key_that_a_quorum_contradicts_is_rejected_before_anything_is_sent() {
         });
         assert_eq!(result, expected);
         assert_eq!(network.list_requests("/v1/submissions").is_empty(), expected.is_err());
+    }
+}
+
+#[tokio::test]
+async fn wrong_key_is_rejected_beside_a_silent_validator_and_after_a_failed_check() {
+    let is_serving = Arc::new(AtomicBool::new(false));
+    let (network, client) = Network::start({
+        let is_serving = is_serving.clone();
+        move |request| match request.uri.path() {
+            "/v1/submissions" => {
+                request.answer_items(ItemResult::Filed { challenge: ChallengeId(7) })
+            }
+            "/v1/customers/0" if request.validator == FIRST || !is_serving.load(Relaxed) => {
+                Response::Hang
+            }
+            "/v1/customers/0" => {
+                let public_key = derive_keys(FIRST).signing_key.public_key();
+                encode_response(&CustomerAccount { public_key, ..decode(&[0; 52]).unwrap() })
+            }
+            _ => answer_query(request),
+        }
+    })
+    .await;
+    let key = derive_client_key();
+    client.file_challenge(CustomerId(0), &key, SlotId(0)).await.unwrap();
+    is_serving.store(true, Relaxed);
+    for client in [client, network.create_client(ClientConfig::default())] {
+        let result = client.file_challenge(CustomerId(0), &key, SlotId(0)).await;
+        let is_rejected = matches!(result, Err(ClientError::Rejected(Rejection::InvalidSignature)));
+        assert!(is_rejected, "{result:?}");
     }
 }

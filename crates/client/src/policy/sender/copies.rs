@@ -27,6 +27,8 @@ const PROBE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// All of this many validators, drawn by stake, are faulty with a probability below 1/27.
 pub(super) const RETRY_TARGET_COUNT: usize = 3;
+/// The second check asks one validator at each of this many distances.
+const NEAREST_TARGET_COUNT: usize = 2;
 /// A copy takes the credit of this many first sends.
 const COPY_COST: u32 = 10;
 const MAX_CREDIT: u32 = 2 * COPY_COST;
@@ -71,21 +73,24 @@ impl Sender {
         transfer.check_count = transfer.check_count.max(2);
         let is_retry = !transfer.late_validators.is_empty();
         let is_target = |&other: &_| transfer.delivery.can_send(other);
-        let mut targets = Targets::new();
-        let count = if is_retry || self.is_silent(context, validator, Duration::ZERO) {
-            RETRY_TARGET_COUNT
-        } else {
-            1
+        let is_wide = is_retry || self.is_silent(context, validator, Duration::ZERO);
+        // A whole region can fail, or be slow.
+        let list_nearest = || {
+            Targets::from_iter(
+                self.route.iter_by_distance(view, 0, is_target).take(NEAREST_TARGET_COUNT),
+            )
         };
-        if transfer.check_count == 2 && !is_retry {
-            // A whole region can fail.
-            let nearest = self.route.iter_by_distance(view, 0, is_target);
-            targets.extend(nearest.take(count.min(RETRY_TARGET_COUNT - 1)));
-        }
+        let (mut targets, already_asked) = match transfer.check_count {
+            2 if !is_retry => (list_nearest(), Targets::new()),
+            3 if !is_wide => (Targets::new(), list_nearest()),
+            _ => (Targets::new(), Targets::new()),
+        };
         // Batches that time out together draw the same validators.
         let nonce = u64::from(transfer.check_count) << 32 | transfer.late_validators.len() as u64;
-        let drawn = self.route.iter_by_stake(view, nonce).filter(is_target);
-        let drawn = drawn.filter(|other| !targets.contains(other)).take(count - targets.len());
+        let count: usize = if is_wide { RETRY_TARGET_COUNT } else { 1 };
+        let drawn = (self.route.iter_by_stake(view, nonce).filter(is_target))
+            .filter(|other| !targets.contains(other) && !already_asked.contains(other))
+            .take(count.saturating_sub(targets.len()));
         targets.extend(Targets::from_iter(drawn));
         targets.into_iter().for_each(|target| self.request_table(context, target));
         let remaining_copy_count = if is_retry { RETRY_TARGET_COUNT } else { 1 };

@@ -87,7 +87,7 @@ impl Session {
         self.notice_new_period(checkpoint.period);
         self.learn_open_challenges(context, checkpoint, status);
         self.review_pending(context, checkpoint, status);
-        (self.streamed_count, self.unused_event_count, self.ignored_event_count) = (0, 0, 0);
+        (self.streamed_count, self.unused_byte_count, self.useless_byte_count) = (0, 0, 0);
         (self.unendorsed_event_count, self.status_needed_at) = (0, None);
         let progress = SessionProgress {
             generation: self.generation,

@@ -75,7 +75,7 @@ pub fn list_owed_slots(period: Period) -> Arc<[OwedSlot]> {
 pub fn build_streamed_opening(terms: OpenChallenge) -> StreamedOpening {
     let content = TestnetSeed(0).derive_slot_content(terms.slot);
     let opening = SeededOpening::new(ProviderId(0), content, terms);
-    StreamedOpening { opening, endorsed_generation: Some(0) }
+    StreamedOpening { opening, endorsed_generation: Some(0), byte_count: 500 }
 }
 
 fn get_period_seed(period: Period) -> Digest {

@@ -46,6 +46,17 @@ fn silent_region_costs_no_second_timeout() {
     assert_eq!(script.attempts.len(), 1);
 }
 
+/// Its validators answer, and report their delay.
+#[test]
+fn slow_region_costs_no_second_timeout() {
+    for salt in 0..10 {
+        let mut script = Script::new(salt, 1);
+        script.request_proofs(0..1);
+        script.serve_tables_for(TIMEOUT, |other| Some(if other.0 > 2 { 0 } else { 500 }));
+        assert!(script.attempts.len() == 1 && script.attempts[0].validator.0 > 2, "salt={salt}");
+    }
+}
+
 #[test]
 fn client_without_a_link_sends_no_copy_and_avoids_nobody() {
     let mut script = Script::new(0, 1);

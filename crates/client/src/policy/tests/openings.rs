@@ -55,7 +55,10 @@ fn only_the_terms_that_more_than_a_third_of_stake_has_signed_are_endorsed() {
     let (chain, signer_count) = (Script::new(0, 1).view.chain, VALIDATOR_COUNT as u16 / 3 + 1);
     let epoch = chain.genesis_epoch();
     let verify = |event| {
-        OpeningVerifier::default().verify_event(epoch, event).map(|it| it.endorsed_generation).ok()
+        OpeningVerifier::default()
+            .verify_event(epoch, event, 0)
+            .map(|it| it.endorsed_generation)
+            .ok()
     };
     assert_eq!(verify(build_event(epoch, 100, signer_count)), Some(Some(0)));
     assert_eq!(verify(build_event(epoch, 200, signer_count - 1)), None);
@@ -178,6 +181,44 @@ fn stream_of_unendorsed_openings_is_closed_and_loses_its_turn() {
         script.serve_status(&build_checkpoint(script.get_round()));
         script.stream_sources.dedup();
         assert_eq!(script.stream_sources.len(), expected_count, "{event_count} events");
+    }
+}
+
+#[test]
+fn padding_gives_a_stream_no_larger_share_of_the_link() {
+    // The longest line with 100 validators.
+    const LINE_BYTES: usize = 17_296;
+    // Replays, invented openings before and after the status, and true ones beside a late status.
+    for (opening_count, is_endorsed, is_status_late) in
+        [(2000, true, false), (2000, false, false), (0, false, false), (0, true, true)]
+    {
+        let mut script = Script::new(0, 1);
+        let serve_status = |script: &mut Script| {
+            script.now += Duration::from_secs(1);
+            let mut checkpoint = build_checkpoint(script.get_round());
+            checkpoint.extension.as_mut().unwrap().opening_count = opening_count;
+            script.serve_status(&checkpoint);
+        };
+        serve_status(&mut script);
+        script.status_sources.clear();
+        while is_status_late && script.status_sources.len() < 2 {
+            script.advance_time(ROUND_INTERVAL);
+        }
+        let (source, mut byte_count) = (script.stream_sources[0], 0);
+        for challenge in 0..2000 {
+            if script.session.is_subscribed(source) {
+                let streamed = StreamedOpening {
+                    endorsed_generation: is_endorsed.then_some(0),
+                    byte_count: LINE_BYTES,
+                    ..build_streamed_opening(build_terms(challenge))
+                };
+                stream_openings(&mut script, [streamed]);
+                byte_count += LINE_BYTES;
+            }
+        }
+        let case = format!("opening_count {opening_count}, is_endorsed {is_endorsed}");
+        assert!(byte_count <= (128 << 10) + LINE_BYTES, "{case}: {byte_count} bytes were read");
+        assert_eq!(script.session.has_useless_stream(), !is_status_late, "{case}");
     }
 }
 
