@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proofledger_protocol::{Epoch, Round, SigningKey, ValidatorIndex};
 
 use crate::dag::{Node, ResolvedBlock};
-use crate::fetch_server::{build_response, select_history, select_queried};
+use crate::fetch_server::{SentBlocks, build_response, select_history, select_queried};
 use crate::intake::Intake;
 use crate::pacemaker::{MAX_UNCOMMITTED_ROUNDS, Pacemaker};
 use crate::restore::restore_dag;
@@ -41,6 +41,7 @@ pub struct Consensus {
     view: View,
     intake: Intake,
     pacemaker: Pacemaker,
+    sent_blocks: Vec<SentBlocks>,
     unsynced_proposal: Option<ResolvedBlock>,
     /// The own floor, if it has risen since the last own block. It shares the next block's write.
     unsent_floor: Option<Round>,
@@ -72,6 +73,7 @@ impl Consensus {
             view,
             intake: Intake::new(validator_count),
             pacemaker: Pacemaker::new(validator_count, config.leader_timeout),
+            sent_blocks: vec![SentBlocks::default(); validator_count],
             unsynced_proposal: None,
             unsent_floor: None,
             rebroadcast_at: now + REBROADCAST_INTERVAL,
@@ -106,19 +108,28 @@ impl Consensus {
             Message::FetchRequest(_)
             | Message::ProbeRequest(_)
             | Message::HistoryRequest { .. } => {
-                let answer = self.answer_request(message);
+                let answer = self.answer_request(Some(from), message);
                 self.view.events.extend(answer.map(|message| Event::Send { to: from, message }));
             }
         }
     }
 
-    /// Returns the answer if `message` is a request. Its sender need not be a member.
-    pub fn answer_request(&mut self, message: Message) -> Option<Message> {
+    /// Returns the answer if `message` is a request. `member` is its sender, unless that is outside the
+    /// committee.
+    pub fn answer_request(
+        &mut self,
+        member: Option<ValidatorIndex>,
+        message: Message,
+    ) -> Option<Message> {
         let limits = *self.view.epoch.limits();
         match message {
             Message::FetchRequest(mut queries) => {
                 queries.truncate(limits.fetch_queries);
-                let nodes = select_queried(&self.view, queries);
+                let sent = match member {
+                    Some(member) => &mut self.sent_blocks[member.to_usize()],
+                    None => &mut SentBlocks::default(),
+                };
+                let nodes = select_queried(&self.view, queries, sent);
                 Some(build_response(&self.view.dag, limits.fetch_response_bytes, nodes))
             }
             Message::ProbeRequest(request_count) => Some(Message::ProbeResponse(request_count)),
@@ -156,6 +167,7 @@ impl Consensus {
         self.view.peers[peer.to_usize()].is_connected = true;
         // The requests of an earlier connection get no answer.
         self.intake.fetcher.tracker.close_requests(peer, u64::MAX);
+        self.sent_blocks[peer.to_usize()] = SentBlocks::default();
         let proofs = self.view.equivocators.iter_proofs(self.view.get_shared_floor());
         let proofs = proofs.map(|proof| Message::Equivocation(proof.into()));
         let messages = proofs.chain(self.build_progress_messages());

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proofledger_protocol::Round;
 
-use crate::dag::{Dag, Node};
+use crate::dag::{Dag, Node, NodeId};
 use crate::message::MAX_FETCHED_BLOCKS;
 use crate::view::View;
 use crate::{BlockQuery, BlockRef, Message, build_repetition_filter};
@@ -33,12 +33,35 @@ pub(crate) fn build_response<'a>(
     Message::FetchResponse(envelopes)
 }
 
+/// The highest [`MAX_FETCHED_BLOCKS`] withheld blocks that one connection has been sent.
+#[derive(Clone, Default)]
+pub(crate) struct SentBlocks(BTreeSet<NodeId>);
+
+impl SentBlocks {
+    /// Returns whether `id` is new.
+    fn insert(&mut self, id: NodeId) -> bool {
+        let is_new = self.0.insert(id);
+        if self.0.len() > MAX_FETCHED_BLOCKS {
+            self.0.pop_first();
+        }
+        is_new
+    }
+}
+
 /// Selects the queried blocks, and then the withheld ancestors of the withheld ones, highest first.
 /// Such a history would otherwise cost the requester one round trip for each of its rounds.
 ///
+/// The ancestors end at the blocks in `sent`. The credit has a long history cited a few rounds at a
+/// time, and each answer would otherwise repeat all earlier ones. A query for one of those blocks shows
+/// that the requester has dropped them, and clears `sent`.
+///
 /// An uncommitted block was probably withheld if a committed leader of a higher round did not order
 /// it, or if its author equivocates and so can give each validator another history.
-pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iterator<Item = &Node> {
+pub(crate) fn select_queried<'a>(
+    view: &'a View,
+    queries: Vec<BlockQuery>,
+    sent: &mut SentBlocks,
+) -> impl Iterator<Item = &'a Node> {
     let (dag, floor) = (&view.dag, view.get_shared_floor());
     let is_withheld = move |node: &Node| {
         let BlockRef { round, author, .. } = node.reference;
@@ -49,10 +72,16 @@ pub(crate) fn select_queried(view: &View, queries: Vec<BlockQuery>) -> impl Iter
     let queried = Vec::from_iter(queries.into_iter().filter_map(|query| dag.find_node(query)));
     let roots: BTreeSet<_> =
         queried.iter().filter(|(_, node)| is_withheld(node)).map(|&(id, _)| id).collect();
+    if !roots.is_disjoint(&sent.0) {
+        sent.0.clear();
+    }
     let mut frontier = roots.clone();
     let ancestors = std::iter::from_fn(move || {
         loop {
             let id = frontier.pop_last()?;
+            if !sent.insert(id) {
+                continue;
+            }
             dag.visit_parents(dag.get_node(id), |parent_id, parent| {
                 frontier.extend(is_withheld(parent).then_some(parent_id));
             });

@@ -77,27 +77,29 @@ pub fn import_history(reader: &mut RecordReader, storage: &Storage, chain: &Chai
             let index = record.checkpoint.index;
             gaps.iter().any(|gap| (gap.first_index..=gap.last_index).contains(&index))
         });
-        group.par_iter().try_for_each(|entry| {
-            let index = entry.record.checkpoint.index;
-            verify_entry(entry, chain)
-                .with_context(|| format!("the bundle's record of checkpoint {index} is invalid"))
-        })?;
+        verify_entries(&group, |entry| verify_certificate(entry, chain))?;
         // The index and the digest to which the authentic records above lead.
         let mut link = None;
-        let mut commands = Vec::new();
-        for Entry { record, certificate, customers } in group {
-            let checkpoint = &record.checkpoint;
+        let mut authentic = Vec::new();
+        for entry in group {
+            let checkpoint = &entry.record.checkpoint;
             let gap_link = gaps.iter().map(|gap| (gap.last_index, gap.last_digest));
             match gap_link.chain(link).find(|&(index, _)| index == checkpoint.index) {
                 Some((_, digest)) => {
                     ensure!(digest == checkpoint.compute_digest(), RestartError::ConflictingHistory)
                 }
                 // Below a lost range, only a certificate authenticates a record.
-                None if certificate.is_some() && chain.check_history(checkpoint).is_ok() => {}
+                None if entry.certificate.is_some() && chain.check_history(checkpoint).is_ok() => {}
                 None => continue,
             }
             link = Some((checkpoint.index - 1, checkpoint.previous_digest));
-            let first = checkpoint.closed_challenge_start;
+            authentic.push(entry);
+        }
+        // That takes memory in proportion to the ranges that a checkpoint states, so it comes last.
+        verify_entries(&authentic, verify_contents)?;
+        let mut commands = Vec::new();
+        for Entry { record, certificate, customers } in authentic {
+            let first = record.checkpoint.closed_challenge_start;
             commands.push(ArchiveCommand::AddRecord(record.into()));
             commands.extend(
                 certificate.map(|certificate| ArchiveCommand::AddCertificate {
@@ -114,7 +116,16 @@ pub fn import_history(reader: &mut RecordReader, storage: &Storage, chain: &Chai
     }
 }
 
-fn verify_entry(Entry { record, certificate, customers }: &Entry, chain: &Chain) -> Result<()> {
+fn verify_entries(entries: &[Entry], verify: impl Fn(&Entry) -> Result<()> + Sync) -> Result<()> {
+    entries.par_iter().try_for_each(|entry| {
+        let index = entry.record.checkpoint.index;
+        verify(entry)
+            .with_context(|| format!("the bundle's record of checkpoint {index} is invalid"))
+    })
+}
+
+/// The caller must have authenticated the checkpoint.
+fn verify_contents(Entry { record, customers, .. }: &Entry) -> Result<()> {
     let checkpoint = &record.checkpoint;
     record.verify_contents()?;
     let closed_count =
@@ -123,7 +134,11 @@ fn verify_entry(Entry { record, certificate, customers }: &Entry, chain: &Chain)
         customers.as_ref().is_none_or(|customers| Some(customers.len() as u64) == closed_count),
         "the number of customers differs from that of the closed challenges"
     );
-    let Some(certificate) = certificate else { return Ok(()) };
+    Ok(())
+}
+
+fn verify_certificate(Entry { record, certificate, .. }: &Entry, chain: &Chain) -> Result<()> {
+    let (checkpoint, Some(certificate)) = (&record.checkpoint, certificate) else { return Ok(()) };
     ensure!(
         (certificate.index, certificate.digest) == (checkpoint.index, checkpoint.compute_digest()),
         "its certificate signs another checkpoint"

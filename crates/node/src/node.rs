@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
-use proofledger_migrate::{VotedPeriodWriter, read_signed_position};
+use proofledger_migrate::{PeriodPosition, VotedPeriodWriter, read_signed_position};
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
@@ -32,7 +32,7 @@ use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
 use crate::supervisor::Supervisor;
 use crate::watchdog::run_watchdog;
-use crate::workers::{RoutedEffects, WorkerContext};
+use crate::workers::{RoutedEffects, WorkerContext, record_vote};
 use crate::{Extension, NodeArguments, NodeConfig};
 
 /// The replay at start-up writes to the archive in groups of this many commands or bytes.
@@ -95,24 +95,30 @@ pub(crate) fn run<E: Extension>(
     load_own_address(config, &chain, &identity.keys)?;
     let applied_generation = get_validator_files(config, &chain, own_id).read_generation()?;
     if let Err(error) = sequencer.require_generation(applied_generation) {
-        storage.mark_abandoned(&[])?;
+        mark_abandoned(&storage, &chain, own_id, &[])?;
         warn!("{error}");
         return Ok(Outcome::Abandoned);
     }
     let period_file = get_validator_files(config, &chain, own_id).get_period_file();
     let disk_period = evaluator.ledger().read().get_status().period;
-    // A recovery can reopen a period, so a record of another generation shows nothing.
+    // A recovery can reopen a period, so a record of an earlier generation shows nothing.
     if let Some(voted) = read_signed_position(&period_file, chain.identity(), public_key)
-        && voted.generation == sequencer.get_generation()
-        && voted.period > disk_period
+        && voted > (PeriodPosition { generation: sequencer.get_generation(), period: disk_period })
     {
         warn!(
             %disk_period,
             voted_period = %voted.period,
+            voted_generation = voted.generation,
             period_file = %period_file.display(),
             "the data directory is stale; no block is signed until recovery ends"
         );
         sequencer.mark_disk_as_lost(Duration::ZERO);
+    }
+    let mut voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key.clone());
+    // The replay has queued votes, whose record a crash may have prevented. Opening the log has synced it.
+    let last_index = evaluator.ledger().read().get_status().checkpoint_index;
+    if let Some((checkpoint, _)) = storage.history().read_checkpoint(last_index)? {
+        record_vote(&mut voted_period, &evaluator, &checkpoint, false);
     }
     let lost_ranges = config.lost_history_ranges.iter().map(|&[first, last]| first..=last);
     sequencer.set_lost_history_ranges(lost_ranges.collect());
@@ -190,7 +196,6 @@ pub(crate) fn run<E: Extension>(
     supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
-    let voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key);
     let context = WorkerContext {
         marker_file,
         storage: storage.clone(),
@@ -209,7 +214,7 @@ pub(crate) fn run<E: Extension>(
         log_commands: Vec::new(),
         peer_metrics,
         serving_bytes: BTreeMap::new(),
-        chain,
+        chain: chain.clone(),
         public_key,
         feeds,
         peers: Vec::new(),
@@ -227,7 +232,7 @@ pub(crate) fn run<E: Extension>(
     if let Err(error) = &result
         && let Some(error @ FatalError::MissedRestart { handovers, .. }) = error.downcast_ref()
     {
-        storage.mark_abandoned(handovers)?;
+        mark_abandoned(&storage, &chain, own_id, handovers)?;
         // A controlling process must send the first line again, so it also starts the next process.
         if !control_stdin {
             warn!("{error}");
@@ -295,6 +300,20 @@ pub(crate) fn find_directory_owner(
     }
     let stored = Storage::read_owner(&config.data_directory)?;
     Ok(if epoch.roster().contains(stored) { ValidatorId::NONE } else { stored })
+}
+
+/// Only a handover names a validator that has joined, and the next start may lack that one. So its
+/// directory then has no owner, like a new one.
+fn mark_abandoned(
+    storage: &Storage,
+    chain: &Chain,
+    own_id: ValidatorId,
+    handovers: &[proofledger_types::Handover],
+) -> anyhow::Result<()> {
+    if !chain.genesis_epoch().roster().contains(own_id) {
+        storage.assign_owner(ValidatorId::NONE)?;
+    }
+    Ok(storage.mark_abandoned(handovers)?)
 }
 
 pub(crate) fn load_registry(config: &NodeConfig, chain: &Chain) -> anyhow::Result<Arc<Registry>> {

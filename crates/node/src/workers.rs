@@ -12,7 +12,7 @@ use proofledger_migrate::{PeriodPosition, VotedPeriodWriter};
 use proofledger_storage::{History, LogWriter, Storage};
 use proofledger_transport::Frame;
 use proofledger_types::api::NodePhase;
-use proofledger_types::{Limits, ValidatorId};
+use proofledger_types::{Checkpoint, Limits, ValidatorId};
 use proofledger_validator::{
     ArchiveCommand, CatchUpRequest, EpochTag, Evaluator, EvaluatorEffect, EvaluatorInput,
     EvaluatorReport, LogCommand, PromiseCheck, SignatureCheck, serve_request,
@@ -96,6 +96,25 @@ fn trace_checkpoint_step(command: &ArchiveCommand) {
             trace!(target: "timeline", id = certificate.index.0, "certificate")
         }
         _ => {}
+    }
+}
+
+/// See [`VotedPeriodWriter::record_vote`]. A failure is only logged.
+pub(crate) fn record_vote(
+    writer: &mut VotedPeriodWriter,
+    evaluator: &Evaluator,
+    checkpoint: &Checkpoint,
+    is_current: bool,
+) {
+    let next_epoch = evaluator.ledger().read().get_next_epoch();
+    if let Err(error) =
+        writer.record_vote(evaluator.epoch(), next_epoch.as_ref(), checkpoint, is_current)
+    {
+        warn!(
+            %error,
+            "cannot record the period beside key_file, so a restored backup may go unnoticed, and a \
+             `recover` may waive slots needlessly"
+        );
     }
 }
 
@@ -238,15 +257,7 @@ impl WorkerContext {
                 *synced_position = position;
             }
             let is_current = self.sequencer.status.read().consensus.phase == NodePhase::Ready;
-            let next_epoch = evaluator.ledger().read().get_next_epoch();
-            if let Err(error) = writer.record_vote(
-                evaluator.epoch(),
-                next_epoch.as_ref(),
-                &record.checkpoint,
-                is_current,
-            ) {
-                warn!(%error, "cannot record the period beside key_file, so a `recover` may waive slots needlessly");
-            }
+            record_vote(writer, evaluator, &record.checkpoint, is_current);
         }
         Ok(())
     }

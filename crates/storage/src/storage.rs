@@ -124,7 +124,7 @@ impl Storage {
         Directory::check_identity(directory, chain.id(), validator)
     }
 
-    /// Replaces the owner [`ValidatorId::NONE`] with `validator`.
+    /// Makes `validator` the directory's owner. One that has joined replaces [`ValidatorId::NONE`].
     pub fn assign_owner(&self, validator: ValidatorId) -> Result<()> {
         self.directory.assign_owner(validator)
     }

@@ -344,7 +344,8 @@ impl CatchUp {
         let are_commits_overdue =
             is_stalled && now >= self.progress.1 + stall_timeout + 3 * link.round_trip;
         self.snapshot.set_claimed_index(self.network.snapshot_commit_index, prefers_snapshot);
-        let mut blobs = self.snapshot.plan_blobs(complete, prefers_snapshot || are_commits_overdue);
+        let is_snapshot_needed = prefers_snapshot || are_commits_overdue;
+        let mut blobs = self.snapshot.plan_blobs(self.epoch.limits(), complete, is_snapshot_needed);
         self.needs_commits_too &= prefers_snapshot;
         if !needs_snapshot && (!prefers_snapshot || is_stalled || self.needs_commits_too) {
             blobs.extend(self.commits.plan_blobs(link));

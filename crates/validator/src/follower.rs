@@ -379,7 +379,7 @@ impl Follower {
 
     /// Answers `message` of a peer outside the committee, if that is a request.
     pub fn answer_consensus_request(&mut self, peer: ValidatorId, message: Message) {
-        if let Some(answer) = self.core.consensus.answer_request(message) {
+        if let Some(answer) = self.core.consensus.answer_request(None, message) {
             self.send_to_peer(peer, PeerMessage::Consensus(answer));
         }
     }

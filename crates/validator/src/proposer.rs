@@ -289,6 +289,10 @@ impl<Ticket> Proposer<Ticket> {
         self.mempool.queue_delay()
     }
 
+    pub fn get_uplink_delay(&self, now: Duration) -> Duration {
+        self.sender.get_uplink_delay(now)
+    }
+
     pub fn get_promise_delay(&self, now: Duration) -> QueueDelay {
         self.sender.get_promise_delay(now)
     }
@@ -325,6 +329,7 @@ impl<Ticket> Proposer<Ticket> {
             epoch_first_round: self.epoch.descriptor().first_round,
             round_duration: self.pacing.round_duration(),
             oldest_admitted_round: self.mempool.get_oldest_admitted_round(),
+            expects_refusal: self.witness.promises.expects_own_refusal(),
             // The first rounds of a chain follow no absence.
             is_absent: state.index() > 0
                 && (follower.is_behind() || self.pacing.is_stalled(now, self.epoch.parameters())),

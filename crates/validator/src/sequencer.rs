@@ -83,6 +83,8 @@ pub struct Sequencer<Ticket> {
     /// How far the log or the evaluator is behind, if that is as much as a saturated queue.
     stall_delay: QueueDelay,
     promise_delay: QueueDelay,
+    /// The real or virtual queue of the own uplink, up to just below saturation.
+    uplink_delay: QueueDelay,
     /// The refusals of clients, and the follower's effects that precede them.
     effects: VecDeque<Effect<Ticket>>,
 }
@@ -102,6 +104,7 @@ impl<Ticket> Sequencer<Ticket> {
             phase: NodePhase::Starting,
             stall_delay: QueueDelay::default(),
             promise_delay: QueueDelay::default(),
+            uplink_delay: QueueDelay::default(),
             effects: VecDeque::new(),
         };
         sequencer.membership = sequencer.find_membership();

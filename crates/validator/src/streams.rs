@@ -15,6 +15,7 @@ mod sender;
 mod server;
 mod standing_delay;
 mod timeline;
+mod virtual_queue;
 mod window;
 mod witness;
 

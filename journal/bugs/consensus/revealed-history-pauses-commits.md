@@ -17,6 +17,6 @@ The simulator's commit timeout no longer adds a relay time.
 
 **Cost.** Each new block adds a pass over the uncommitted ones before a proposal. A validator whose backlog exceeds the credit is ordered over several rounds, by the leaders.
 
-**What remains.** The victim still relays the coalition's credit and one leader's allowance.
+**What remains.** The victim still relays the coalition's credit and one leader's allowance. [Repeated ancestors](answers-repeat-withheld-ancestors.md) made that take longer than necessary.
 
 **Wrong guess.** The earlier comparison on paper dismissed the credit for version 3, because it delays distant honest validators. But it defers nothing until the uncommitted blocks exceed the authors' credits by a whole unit.

@@ -320,6 +320,26 @@ fn waiting_blocks_of_one_author_share_the_growth_of_the_budget() {
     assert!((20..=100).contains(&mebibytes), "4 s of stall admit {mebibytes} MiB");
 }
 
+/// The stalled quorum needs validator 1, which cites 100 MiB of conflicting blocks by a quarter of
+/// stake. It can be honest, so its block must be accepted.
+#[test]
+fn stall_behind_conflicting_blocks_of_a_large_key_ends_within_30_seconds() {
+    let mut dag = DagBuilder::with_large_blocks(4);
+    for _ in 0..50 {
+        dag.add_round(|author, parent| parent != 3 || author == 3);
+    }
+    let (mut observer, mut parents) = (Observer::observe(&dag), Vec::new());
+    for round in Round::iter(1..=50) {
+        let conflicting = fill_payload(&dag, dag.fixture.sign_block(3, round, 0, &parents));
+        let reference = dag.insert_block(conflicting);
+        parents = [dag.list_blocks(round, &[0, 1, 2]), vec![reference]].concat();
+    }
+    let root = dag.add_block(1, Round(51), &parents);
+    let other = dag.add_block(2, Round(51), &parents[..3]);
+    observer.receive_blocks(&dag, &[other]);
+    assert!(deliver_root(&mut observer, &dag, root, 30), "the stall does not end");
+}
+
 /// The stalled quorum needs validator 1, which cites 100 MiB of conflicting blocks. It can be honest,
 /// so its block must be accepted in the end. Its linear growth ends at 16 MiB.
 #[test]

@@ -81,6 +81,29 @@ fn withheld_chain_is_fetched_in_few_round_trips() {
     }
 }
 
+/// The requester asks for ever higher blocks of one chain, as it does while a peer cites that chain
+/// within its credit.
+#[test]
+fn withheld_ancestors_are_sent_again_only_after_a_repeated_query_or_a_new_connection() {
+    const HONEST: [usize; 5] = [0, 1, 2, 3, 4];
+    let mut dag = DagBuilder::with_rounds(7, 0);
+    dag.add_rounds_by(&HONEST, 16);
+    let chain = add_chain(&mut dag, 6, &HONEST, Round(12));
+    let mut server = Observer::new(&dag, 1);
+    server.deliver_all(&dag);
+    let fetch_rounds = |server: &mut Observer, round: usize| {
+        let answer = serve_request(server, Message::FetchRequest(vec![chain[round - 1].into()]));
+        let Message::FetchResponse(envelopes) = answer else { panic!("{answer:?}") };
+        Vec::from_iter(envelopes.iter().map(|envelope| envelope.block.round().0))
+    };
+    assert_eq!(fetch_rounds(&mut server, 2), [2, 1]);
+    assert_eq!(fetch_rounds(&mut server, 5), [5, 4, 3]);
+    assert_eq!(fetch_rounds(&mut server, 3), [3, 2, 1]);
+    server.consensus.handle_connected(server.now, to_validator(0));
+    server.advance_ms(0);
+    assert_eq!(fetch_rounds(&mut server, 4), [4, 3, 2, 1]);
+}
+
 /// No leader is committed above the chain, as in the stall that such chains cause.
 #[test]
 fn conflicting_chain_above_the_last_leader_is_fetched_in_few_round_trips() {

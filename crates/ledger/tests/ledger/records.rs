@@ -1,5 +1,6 @@
 //! Events, slot states, customers, quotas and refunds.
 
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::MarketOperation::*;
 use proofledger_types::SlotChangeReason::*;
 use proofledger_types::*;
@@ -177,6 +178,42 @@ fn opening_reports_each_changed_slot_with_its_reason() {
     let events = Vec::from_iter(harness.records.iter().flat_map(|record| &record.events));
     assert!(events.iter().map(|event| event.sequence).eq(0..13));
     assert_eq!([0, 1].map(|index| events[index].time_ms), [None, Some(1200)]);
+}
+
+/// Returns the events of the checkpoint that closes period 0, in which each of `slot_count` slots is
+/// evicted and gets a customer twice.
+fn count_closing_events(slot_count: u32) -> usize {
+    let mut registry = SEED.build_registry(1, 2, (0..slot_count).map(|_| ProviderId(0)));
+    registry.providers[0].collateral = Amount(u64::from(slot_count) * 1000);
+    let mut harness =
+        Harness::new(Parameters { eviction_miss_count: 1, ..build_parameters() }, registry);
+    harness.announce_first_period();
+    let slots = Vec::from_iter(0..slot_count);
+    for customer in [0, 1] {
+        let chunks = slots.chunks(MAX_SLOTS_PER_OPERATION);
+        harness
+            .apply_operations(&Vec::from_iter(chunks.map(|it| set_customer(Some(customer), it))));
+    }
+    harness.settle_period(&[]);
+    harness.find_closing_record(0).events.len()
+}
+
+#[test]
+fn start_of_a_period_emits_one_event_for_a_slot_with_several_changes() {
+    assert_eq!(count_closing_events(1000), 1000);
+}
+
+/// The known issue `slow-close`. The commit builds and hashes each event of its checkpoint.
+#[test]
+fn work_of_a_closing_commit_does_not_grow_with_the_changed_slots() {
+    let slot_count = Limits::default().block_items as u32;
+    let [smaller_count, larger_count] = [slot_count, 2 * slot_count].map(count_closing_events);
+    expect_failure("one commit hashes", || {
+        assert!(
+            larger_count <= smaller_count,
+            "one commit hashes {larger_count} events, and {smaller_count} with half of the changes"
+        );
+    });
 }
 
 /// The cached roots must follow every change, also at a validator that has started from a snapshot.

@@ -101,6 +101,21 @@ fn damaged_or_forged_bundle_is_refused() {
     cluster.apply(&bundle, 1).unwrap();
 }
 
+/// The tree of such a record would take petabytes.
+#[test]
+fn bundle_with_a_record_that_closes_endless_challenges_is_refused() {
+    let (cluster, checkpoint) = lose_disks_of_running_cluster();
+    let bundle = cluster.prepare(Recovery, &[0]).unwrap();
+    let forged = Checkpoint { closed_challenge_end: ChallengeId(1 << 60), ..checkpoint.clone() };
+    let (original, forged) = (encode(&checkpoint), encode(&forged));
+    edit_records(&bundle.get_path(), |body| {
+        let offset = body.windows(original.len()).position(|window| window == original);
+        let replace = |offset| [&body[..offset], &forged, &body[offset + forged.len()..]].concat();
+        offset.map_or_else(|| body.to_vec(), replace)
+    });
+    assert_refusal(cluster.apply(&bundle, 1), "record of checkpoint 2");
+}
+
 fn list_names(directory: &Path) -> Vec<PathBuf> {
     directory.read_dir().unwrap().map(|entry| entry.unwrap().file_name().into()).collect()
 }

@@ -275,11 +275,15 @@ impl Downloader {
         requests
     }
 
-    /// Lets a peer serve several small blobs of the history at once, unless chunks have timed out.
+    /// Lets a peer serve several small blobs of the history or a snapshot at once, unless chunks have timed out.
     fn widen_link(&self, link: Link, blob: BlobId, max_bytes: u64) -> Link {
-        let is_small = matches!(blob, BlobId::Checkpoints { .. } | BlobId::Records { .. })
-            && 2 * max_bytes <= self.chunk_bytes as u64
-            && self.doubling_count == 0;
+        let max_small_bytes = match blob {
+            BlobId::Checkpoints { .. } | BlobId::Records { .. } => self.chunk_bytes / 2,
+            // The size of a segment is exact. Together they take no longer than half a chunk.
+            BlobId::Segment(..) => self.chunk_bytes / (2 * (1 + EXTRA_SMALL_BLOBS)),
+            BlobId::Commits { .. } | BlobId::SnapshotCheckpoint => return link,
+        };
+        let is_small = max_bytes <= max_small_bytes as u64 && self.doubling_count == 0;
         Link {
             extra_chunks: link.extra_chunks + if is_small { EXTRA_SMALL_BLOBS } else { 0 },
             ..link

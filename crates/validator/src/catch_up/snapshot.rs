@@ -9,7 +9,7 @@ use proofledger_ledger::{
     Segment, SegmentRef, SnapshotBytes, read_consensus_state, summarize_segments,
 };
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, EpochIndex, decode,
+    CertifiedCheckpoint, Chain, CheckpointIndex, CommitIndex, EpochIndex, Limits, decode,
 };
 
 use super::BlobRequest;
@@ -20,6 +20,8 @@ use crate::{BlobId, Snapshot};
 const MAX_CERTIFIED_BYTES: u64 = 16 << 20;
 /// The most segments that are downloaded at once.
 const MAX_PARALLEL_SEGMENTS: usize = 8;
+/// The same, if they fit in one chunk together.
+const MAX_PARALLEL_SMALL_SEGMENTS: usize = 32;
 
 /// A replay of fewer bytes is too short to be worth a snapshot install and its backfill.
 const MIN_SKIPPED_BYTES: u64 = 32 << 20;
@@ -70,15 +72,26 @@ impl SnapshotFetch {
 
     /// Returns the next blobs. A download starts only if `is_needed` holds once its size is known,
     /// and continues until `commit_index` has passed its snapshot. A complete one is then dropped too.
-    pub fn plan_blobs(&mut self, commit_index: CommitIndex, is_needed: bool) -> Vec<BlobRequest> {
+    pub fn plan_blobs(
+        &mut self,
+        limits: &Limits,
+        commit_index: CommitIndex,
+        is_needed: bool,
+    ) -> Vec<BlobRequest> {
         let is_declined = std::mem::take(&mut self.is_checkpoint_new) && !is_needed;
         self.certified
             .take_if(|certified| is_declined || certified.checkpoint.commit_index <= commit_index);
         self.downloaded.take_if(|(_, state)| state.commits.index() <= commit_index);
         match &self.certified {
             Some(CertifiedCheckpoint { checkpoint, .. }) => {
-                let missing =
-                    self.missing.iter().take(MAX_PARALLEL_SEGMENTS.min(1 + self.arrived_count));
+                let mut total_bytes = 0;
+                let small = self.missing.values().take(MAX_PARALLEL_SMALL_SEGMENTS);
+                let small = small.take_while(|segment| {
+                    total_bytes += segment.byte_count;
+                    total_bytes <= limits.blob_chunk_bytes as u64
+                });
+                let max_count = small.count().max(MAX_PARALLEL_SEGMENTS);
+                let missing = self.missing.iter().take(max_count.min(1 + self.arrived_count));
                 let to_blob = |position| BlobId::Segment(checkpoint.index, position);
                 missing
                     .map(|(&position, segment)| (to_blob(position), segment.byte_count))

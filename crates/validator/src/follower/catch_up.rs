@@ -11,7 +11,7 @@ use tracing::info;
 
 use super::epoch_core::EpochCore;
 use super::{Follower, FragmentCache};
-use crate::backlog::Unevaluated;
+use crate::backlog::{MAX_UNEVALUATED_COMMITS, Unevaluated};
 use crate::catch_up::LocalIndexes;
 use crate::peer_budget::cost;
 use crate::sequence_state::SequenceState;
@@ -56,11 +56,12 @@ impl Follower {
     }
 
     /// Returns the bytes that await evaluation. A node outside the committee gets no fragment before its
-    /// commit, so a few commits always wait for a round trip. The fetch window bounds what those hold.
+    /// commit, so a few commits always wait for a round trip and then reach the evaluator together.
+    /// Those do not count, because the fetch window bounds their fragments.
     pub(super) fn count_backlog_bytes(&self) -> usize {
-        match self.core.own_index.is_some() || self.get_local_indexes().is_payload_behind() {
+        match self.core.own_index.is_some() || self.evaluation.len() >= MAX_UNEVALUATED_COMMITS {
             true => self.evaluation.byte_count(),
-            false => self.evaluation.evaluating_bytes(),
+            false => 0,
         }
     }
 

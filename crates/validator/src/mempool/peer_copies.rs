@@ -3,37 +3,36 @@
 //! After a partition, several validators have queued the same backlog. The ledger shows a copy only
 //! seconds after another author has sent it, and by then each of them has sent it too.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 
+use bytes::Bytes;
+use foldhash::HashMap;
 use proofledger_types::{Fragment, QueueDelay, Round};
 
 use super::removal::ORDERING_ROUNDS;
 use super::{Batch, BatchId, Mempool, Priority};
 
-/// The end of a submission, which is part of its signature or its evidence. An author that forges a
-/// match gains no more than by sending the submission itself and never listing it.
-type Fingerprint = [u8; 16];
-
 #[derive(Default)]
 pub(super) struct PeerCopies {
-    /// The evidence that has never left the queue. So a batch is held back once at most.
-    queued: HashMap<Fingerprint, BatchId>,
+    /// The evidence that has never left the queue. So a batch is held back once at most. The key is the
+    /// whole submission, because parts of it are equal in all evidence of one file.
+    queued: HashMap<Bytes, BatchId>,
     /// Each batch that is held back, with the round from which it is queued again.
     held_back: VecDeque<(Round, BatchId)>,
 }
 
-fn get_fingerprint(batch: &Batch) -> Option<Fingerprint> {
+fn get_evidence(batch: &Batch) -> Option<&Bytes> {
     let is_eligible = batch.is_evidence && batch.priority != Priority::Forwarded;
-    batch.submissions.first().filter(|_| is_eligible)?.last_chunk().copied()
+    batch.submissions.first().filter(|_| is_eligible)
 }
 
 impl PeerCopies {
     pub fn insert_batch(&mut self, id: BatchId, batch: &Batch) {
-        self.queued.extend(get_fingerprint(batch).map(|fingerprint| (fingerprint, id)));
+        self.queued.extend(get_evidence(batch).map(|submission| (submission.clone(), id)));
     }
 
     pub fn remove_batch(&mut self, batch: &Batch) {
-        get_fingerprint(batch).and_then(|fingerprint| self.queued.remove(&fingerprint));
+        get_evidence(batch).and_then(|submission| self.queued.remove(submission));
     }
 }
 
@@ -44,8 +43,8 @@ impl<Ticket> Mempool<Ticket> {
         if self.queue_delay() < QueueDelay::SATURATED {
             return;
         }
-        for fingerprint in fragment.submissions.iter().filter_map(|bytes| bytes.last_chunk()) {
-            if let Some(&id) = self.peer_copies.queued.get(fingerprint) {
+        for submission in &fragment.submissions {
+            if let Some(&id) = self.peer_copies.queued.get(submission) {
                 self.dequeue_entry(id, false);
                 self.entries.get_mut(&id).expect("the entry was queued").is_held_back = true;
                 self.peer_copies.held_back.push_back((round + ORDERING_ROUNDS, id));
@@ -68,6 +67,8 @@ impl<Ticket> Mempool<Ticket> {
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
+
+    use proofledger_types::FragmentBody;
 
     use super::*;
     use crate::mempool::fixture::Author;
@@ -106,6 +107,22 @@ mod tests {
         author.mempool.release_held_back(Round::MAX);
         assert!(author.take_batches(1 << 20).is_empty());
         assert!(author.mempool.get_entry(0).is_none());
+    }
+
+    /// All evidence of a file with a tuple commitment ends in the same bytes, which anybody can know.
+    #[test]
+    fn submission_that_differs_in_any_byte_holds_nothing_back() {
+        let (mut author, _) = start_with_copies(Duration::from_secs(1));
+        let queued = author.build_fragment(&[2]).submissions[0].clone();
+        let change_byte = |index: usize| {
+            let mut bytes = queued.to_vec();
+            bytes[index] ^= 1;
+            bytes.into()
+        };
+        let submissions = (0..queued.len()).map(change_byte).collect();
+        let fragment = Fragment::new(FragmentBody { submissions, ..Default::default() });
+        author.mempool.hold_back_copies(Round(5), &fragment);
+        assert_eq!(author.take_batches(1 << 20), [2]);
     }
 
     #[test]

@@ -134,6 +134,15 @@ fn firewall_between_validators_beside_an_absent_provider_pauses_only_once() {
     assert_eq!(fixture.run_rounds(0..1, 100), 100 - TIMEOUT);
 }
 
+/// Provider 127 has never run, and all others are healthy.
+#[test]
+fn known_issue_firewall_since_genesis_pauses_a_network_with_one_absent_provider() {
+    let paused_count = Fixture::new(ProbeFailed).run_rounds(0..127, 100);
+    proofledger_expected_failure::expect_failure("a healthy network is paused", || {
+        assert_eq!(paused_count, 0, "a healthy network is paused");
+    });
+}
+
 #[test]
 fn overdue_probe_is_no_failed_probe() {
     let mut fixture = Fixture::start_providers(0..0);

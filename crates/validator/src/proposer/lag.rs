@@ -7,7 +7,8 @@
 //! After an absence, the messages that waited look like progress, so only the commit of a new own
 //! block shows that the validator is back. If the network has continued meanwhile, the submissions
 //! from before must be ordered too: witnesses promise nothing while one of their fragments is
-//! overdue, and new clients would wait behind them.
+//! overdue, and new clients would wait behind them. The suspensions for forwarding those fragments
+//! must have ended as well.
 
 use std::time::Duration;
 
@@ -16,6 +17,10 @@ use proofledger_types::Round;
 /// Own blocks are late if they are committed this many rounds and this long after their round.
 const MAX_LAG_ROUNDS: u64 = 16;
 const MAX_LAG: Duration = Duration::from_secs(2);
+/// A fragment is overdue after 16 rounds. An absence of more than this many leaves it too few, and so
+/// can a pause of the process that lasts this long.
+const MAX_HARMLESS_ROUNDS: u64 = 8;
+const MAX_HARMLESS_PAUSE: Duration = Duration::from_secs(1);
 /// An overload can keep old submissions queued, so they prolong the lag by at most this many rounds.
 /// Every fragment from before the absence has expired by then.
 const MAX_DRAINING_ROUNDS: u64 = 64;
@@ -30,6 +35,8 @@ pub(super) struct LagSample {
     pub round_duration: Duration,
     /// The own round at the admission of the oldest submission in the mempool.
     pub oldest_admitted_round: Option<Round>,
+    /// Witnesses may refuse to promise a new own fragment.
+    pub expects_refusal: bool,
     /// The validator is catching up, or no round has begun for a while.
     pub is_absent: bool,
 }
@@ -46,8 +53,10 @@ pub(super) struct LagDetector {
     sampled_at: Option<Duration>,
     /// The validator lags until an own block of this round or a later one is committed.
     required_round: Option<Round>,
-    /// It also lags while it holds a submission from the first of these rounds or earlier, until a
-    /// leader of the second is committed.
+    /// It has been absent, and no own block of this round or a later one is committed yet.
+    return_round: Option<Round>,
+    /// It also lags while it holds a submission from the first of these rounds or earlier, or
+    /// `expects_refusal`, until a leader of the second is committed.
     draining: Option<(Round, Round)>,
 }
 
@@ -57,19 +66,22 @@ impl LagDetector {
         let LagSample { own_round, committed_round, leader_round, .. } = sample;
         let round_count = sample.count_lag_rounds();
         let lag = sample.round_duration.saturating_mul(round_count.try_into().unwrap_or(u32::MAX));
-        let was_paused = self.sampled_at.replace(now).is_some_and(|time| now > time + MAX_LAG);
-        if was_paused || sample.is_absent {
+        let pause = now.saturating_sub(self.sampled_at.replace(now).unwrap_or(now));
+        if pause > MAX_LAG || sample.is_absent {
             self.required_round = Some(own_round + 1);
         } else if round_count > MAX_LAG_ROUNDS && lag > MAX_LAG {
             self.required_round = self.required_round.max(Some(committed_round + 1));
         }
-        if self.required_round.is_some() && round_count > MAX_LAG_ROUNDS {
+        let pause_round = (pause > MAX_HARMLESS_PAUSE).then_some(own_round + 1);
+        self.return_round = self.return_round.max(self.required_round).max(pause_round);
+        if self.return_round.is_some() && round_count > MAX_HARMLESS_ROUNDS {
             self.draining = Some((own_round, leader_round + MAX_DRAINING_ROUNDS));
         }
         self.required_round.take_if(|required_round| committed_round >= *required_round);
+        self.return_round.take_if(|return_round| committed_round >= *return_round);
         self.draining.take_if(|&mut (last_round, end_round)| {
-            leader_round >= end_round
-                || sample.oldest_admitted_round.is_none_or(|round| round > last_round)
+            let is_drained = sample.oldest_admitted_round.is_none_or(|round| round > last_round);
+            leader_round >= end_round || is_drained && !sample.expects_refusal
         });
         self.is_lagging()
     }
@@ -122,12 +134,34 @@ mod tests {
     }
 
     #[test]
+    fn short_pause_is_a_lag_only_if_the_network_has_continued() {
+        for (pause_ms, leader_round, expected) in
+            [(1500, 20, true), (1500, 15, false), (900, 20, false)]
+        {
+            let [own_round, committed_round, leader_round] = [10, 8, leader_round].map(Round);
+            let oldest_admitted_round = Some(own_round);
+            let sample = LagSample {
+                own_round,
+                committed_round,
+                oldest_admitted_round,
+                ..LagSample::default()
+            };
+            let mut detector = LagDetector::default();
+            assert!(!detector.observe_sample(Duration::ZERO, sample));
+            let (now, sample) =
+                (Duration::from_millis(pause_ms), LagSample { leader_round, ..sample });
+            assert_eq!(detector.observe_sample(now, sample), expected, "{pause_ms} ms");
+        }
+    }
+
+    #[test]
     fn old_submissions_prolong_the_lag_for_a_limited_time_if_the_network_has_continued() {
-        for (leader_round, admitted_round, round, expected) in [
-            (50, 10, 53, true),
-            (50, 11, 53, false),
-            (50, 10, 50 + MAX_DRAINING_ROUNDS, false),
-            (8, 10, 53, false),
+        for (leader_round, admitted_round, expects_refusal, round, expected) in [
+            (50, 10, false, 53, true),
+            (50, 11, false, 53, false),
+            (50, 11, true, 53, true),
+            (50, 10, true, 50 + MAX_DRAINING_ROUNDS, false),
+            (8, 10, true, 53, false),
         ] {
             let mut detector = LagDetector::default();
             let oldest_admitted_round = Some(Round(admitted_round));
@@ -136,6 +170,7 @@ mod tests {
                 own_round,
                 leader_round,
                 oldest_admitted_round,
+                expects_refusal,
                 ..LagSample::default()
             };
             assert!(

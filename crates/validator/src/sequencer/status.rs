@@ -30,7 +30,7 @@ impl<Ticket> Sequencer<Ticket> {
             commit_index,
             network_commit_index: follower.get_network_commit_index().max(commit_index),
             backfill_checkpoint_count: follower.count_missing_records(),
-            queue_delay,
+            queue_delay: queue_delay.max(self.uplink_delay),
             stall_delay: self.stall_delay,
             promise_delay: self.promise_delay,
             heartbeats: proposer.map(Proposer::get_heartbeat_status).unwrap_or_default(),
@@ -99,8 +99,18 @@ impl<Ticket> Sequencer<Ticket> {
             info!("this node is {membership}");
         }
         self.update_stall_delay(now);
+        self.update_uplink_delay(now);
         let proposer = self.proposer.as_ref();
         self.promise_delay = proposer.map(|it| it.get_promise_delay(now)).unwrap_or_default();
+    }
+
+    /// An uplink fills before the mempool has a queue. Clients would take that for a slow validator, avoid
+    /// it for long, and fill the uplinks of its neighbors. Only the mempool saturates, because only that
+    /// moves deadlines for the clients that then send less.
+    fn update_uplink_delay(&mut self, now: Duration) {
+        let delay = self.proposer.as_ref().map(|proposer| proposer.get_uplink_delay(now));
+        let max_delay = QueueDelay(QueueDelay::SATURATED.0 - 1);
+        self.uplink_delay = QueueDelay::from_duration(delay.unwrap_or_default()).min(max_delay);
     }
 
     /// A slow disk or evaluator stops the blocks while the mempools are empty. Clients would take

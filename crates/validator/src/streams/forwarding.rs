@@ -1,5 +1,6 @@
 //! When a witness forwards the evidence of an overdue promise.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use proofledger_types::{Digest, Epoch, Fragment, Round, margins};
@@ -32,13 +33,34 @@ pub(super) fn draw_queue_round(secret: &Digest, fragment: &Fragment, batch_index
 /// Returns the evaluated round from which this witness forwards `fragment`. `secret` keeps the
 /// author from predicting it.
 pub(super) fn draw_forwarding_round(epoch: &Epoch, secret: &Digest, fragment: &Fragment) -> Round {
-    let last_round = fragment.due_round.saturating_sub(epoch.config().admission_margin_rounds);
+    let last_round = get_last_forwarding_round(epoch, fragment);
     let is_drawn = |&(round_count, witness_count): &(u64, u64)| {
         let draw = draw_integer("proofledger/v3/forwarding", secret, fragment, round_count);
         draw % (epoch.committee().size() as u64) < witness_count
     };
     let stage = STAGES.into_iter().find(is_drawn);
     stage.map_or(last_round, |(round_count, _)| last_round.min(fragment.round + round_count))
+}
+
+fn get_last_forwarding_round(epoch: &Epoch, fragment: &Fragment) -> Round {
+    fragment.due_round.saturating_sub(epoch.config().admission_margin_rounds)
+}
+
+/// Returns twice the mean number of bytes of a pending `fragment` that a witness forwards while it
+/// evaluates `rounds`. Summed over an author's fragments, few witnesses exceed that.
+pub(super) fn estimate_forwarded_bytes(
+    epoch: &Epoch,
+    fragment: &Fragment,
+    rounds: RangeInclusive<Round>,
+) -> usize {
+    let (last_round, size) = (get_last_forwarding_round(epoch, fragment), epoch.committee().size());
+    let stages = (STAGES.into_iter())
+        .map(|(round_count, witness_count)| (fragment.round + round_count, witness_count as usize))
+        .filter(|&(round, _)| round < last_round)
+        .chain([(last_round, size)]);
+    let witness_count: usize =
+        stages.filter(|(round, _)| rounds.contains(round)).map(|(_, count)| count).sum();
+    fragment.count_bytes() * size.min(2 * witness_count) / size
 }
 
 /// The verification of overdue fragments. It can take seconds, so it must delay neither the sequencer

@@ -4,9 +4,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use proofledger_types::{Digest, Epoch, Fragment, Round, Signature, SigningKey};
+use proofledger_types::{Digest, Epoch, Fragment, Round, Signature, SigningKey, ValidatorIndex};
 
-use super::forwarding::{CheckedPromises, OVERDUE_ROUNDS, draw_forwarding_round, draw_queue_round};
+use super::forwarding::{
+    CheckedPromises, OVERDUE_ROUNDS, draw_forwarding_round, draw_queue_round,
+    estimate_forwarded_bytes,
+};
 use super::receive_window::get_window_bytes;
 use super::{EvaluatedPayload, Progress};
 use crate::Batch;
@@ -81,10 +84,13 @@ pub(crate) struct Promises {
     epoch: Arc<Epoch>,
     signing_key: SigningKey,
     forwarding_secret: Digest,
-    /// Each fragment was held when it was promised, and an author with an overdue promise gets no
-    /// other, so the receive windows bound these.
+    /// Each fragment was held when it was promised, and an author gets no other promise while one is
+    /// overdue or its fragment ignored, so the receive windows bound these.
     open: BTreeMap<Digest, Promise>,
     authors: Vec<Author>,
+    own_index: ValidatorIndex,
+    /// An estimate of this validator's record at the other witnesses.
+    own_record: Author,
     /// A check is running.
     is_checking: bool,
     /// Both are those of the last evaluated commit.
@@ -93,7 +99,7 @@ pub(crate) struct Promises {
 }
 
 impl Promises {
-    pub fn new(epoch: Arc<Epoch>, signing_key: SigningKey) -> Self {
+    pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, signing_key: SigningKey) -> Self {
         let start_round = epoch.descriptor().first_round - 1;
         // No fragment has this digest, so the signature is never sent.
         let signature = epoch.identity().sign_promise(&signing_key, &Digest::default());
@@ -102,6 +108,8 @@ impl Promises {
             signing_key,
             open: BTreeMap::new(),
             authors: vec![Author::default(); epoch.committee().size()],
+            own_index,
+            own_record: Author::default(),
             is_checking: false,
             leader_round: start_round,
             settled_round: start_round,
@@ -116,6 +124,13 @@ impl Promises {
 
     pub fn has_open_promises(&self) -> bool {
         !self.open.is_empty()
+    }
+
+    /// Returns whether too many witnesses may refuse to promise a new own fragment, because an earlier
+    /// one was overdue. They may have evaluated up to `MAX_ROUNDS_AHEAD` rounds less.
+    pub fn expects_own_refusal(&self) -> bool {
+        let end_round = self.own_record.suspended_until_round;
+        end_round > 0 && self.leader_round < end_round + MAX_ROUNDS_AHEAD
     }
 
     pub(super) fn can_promise(&self, progress: Progress, fragment: &Fragment) -> bool {
@@ -161,9 +176,17 @@ impl Promises {
     }
 
     pub(super) fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
-        (self.leader_round, self.settled_round) = (evaluated.leader_round, evaluated.settled_round);
+        let previous_round = std::mem::replace(&mut self.leader_round, evaluated.leader_round);
+        self.settled_round = evaluated.settled_round;
         for counted in evaluated.fragments.iter().filter(|ordered| !ordered.is_ignored) {
             self.open.remove(&counted.digest());
+        }
+        // An ignored fragment has left the receive window, which so no longer bounds its author's promises.
+        for promise in evaluated.fragments.iter().filter_map(|each| self.open.get(&each.digest())) {
+            let Author { suspended_until_round, .. } =
+                &mut self.authors[promise.fragment.author.to_usize()];
+            let overdue_round = promise.fragment.round + OVERDUE_ROUNDS;
+            *suspended_until_round = overdue_round.max(*suspended_until_round);
         }
         self.open.retain(|_, promise| promise.fragment.due_round > evaluated.settled_round);
         for Promise { fragment, state, .. } in self.open.values_mut() {
@@ -172,6 +195,23 @@ impl Promises {
             {
                 *state = PromiseState::Overdue;
             }
+        }
+        self.update_own_record(previous_round);
+    }
+
+    /// Repeats what the other witnesses do about overdue own fragments after `previous_round`.
+    fn update_own_record(&mut self, previous_round: Round) {
+        let Self { epoch, own_record: record, own_index, leader_round, .. } = self;
+        let overdue = self.open.values().filter(|Promise { fragment, state, .. }| {
+            fragment.author == *own_index && !matches!(state, PromiseState::Waiting)
+        });
+        let byte_counts = overdue.map(|promise| {
+            estimate_forwarded_bytes(epoch, &promise.fragment, previous_round + 1..=*leader_round)
+        });
+        if let Some(byte_count) = byte_counts.reduce(|sum, count| sum + count) {
+            let window_bytes = get_window_bytes(epoch, *own_index);
+            record.suspend_for_forwarding(*leader_round, byte_count, window_bytes);
+            record.suspended_until_round = record.suspended_until_round.max(*leader_round + 1);
         }
     }
 

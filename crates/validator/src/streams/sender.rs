@@ -22,6 +22,7 @@ use super::batching::{Batching, MAX_WAITING_BYTES, Plan};
 use super::evaluation_window::EvaluationWindow;
 use super::receipt_timer::ReceiptTimer;
 use super::timeline::trace_step;
+use super::virtual_queue::VirtualQueue;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, Progress};
 use crate::mempool::{BatchId, Capacity, Mempool};
 use crate::{BatchOutcome, StreamAcknowledgement, StreamMessage};
@@ -92,6 +93,7 @@ pub(crate) struct Sender {
     next_sequence: u64,
     peers: BTreeMap<ValidatorIndex, Peer>,
     evaluation_window: EvaluationWindow,
+    virtual_queue: VirtualQueue,
     receipt_timer: ReceiptTimer,
     /// The validators that have sent an invalid promise.
     offenders: Bitmap,
@@ -107,6 +109,7 @@ impl Sender {
     pub fn new(epoch: Arc<Epoch>, own_index: ValidatorIndex, batching: Batching) -> Self {
         let mut sender = Self {
             offenders: Bitmap::new(epoch.committee().size()),
+            virtual_queue: VirtualQueue::new(&epoch, own_index),
             epoch,
             own_index,
             fragments: BTreeMap::new(),
@@ -156,6 +159,11 @@ impl Sender {
             .collect();
         let committee = self.epoch.committee();
         committee.find_threshold(&mut delays, Committee::exceeds_one_third)
+    }
+
+    /// Returns the longer of the uplink's standing queue and the [`VirtualQueue`].
+    pub fn get_uplink_delay(&self, now: Duration) -> Duration {
+        self.virtual_queue.get_delay(now).max(self.get_uplink_queue_delay(now).unwrap_or_default())
     }
 
     /// Once the queued batches can wait no longer, opens as many fragments as the windows hold.
@@ -456,7 +464,9 @@ impl Sender {
         }
         // Without a queue, a fragment reaches the witnesses with the block that lists it, or earlier.
         let is_listed_early = expiry_count == 0 && mempool.queue_delay() < QueueDelay::BUSY;
-        let flight_bytes = self.count_flight_bytes() + fragment.reference().byte_count as usize;
+        let byte_count = fragment.reference().byte_count as usize;
+        let flight_bytes = self.count_flight_bytes() + byte_count;
+        self.virtual_queue.add_bytes(tick.now, byte_count);
         let own = self.fragments.entry(sequence).or_insert_with(|| OwnFragment {
             batch_ids: Vec::new(),
             admitted_at,

@@ -11,7 +11,7 @@ use proofledger_types::{
 
 use super::batching::MAX_DELAY;
 use super::promises::Promises;
-use super::receive_window::ReceiveWindow;
+use super::receive_window::{ReceiveWindow, WindowScale};
 use super::timeline::trace_step;
 use super::{EvaluatedPayload, MAX_FRAGMENT_ROUNDS_AHEAD, PayloadOrder, Progress};
 use crate::log_backlog::LogBacklog;
@@ -53,6 +53,8 @@ struct Connection {
 struct Author {
     window: ReceiveWindow,
     held_count: usize,
+    /// The leader round of the last evaluated commit that ordered one of its fragments.
+    ordered_round: Option<Round>,
     connection: Option<Connection>,
 }
 
@@ -81,6 +83,7 @@ pub(crate) struct Witness {
     pub promises: Promises,
     leader_round: Round,
     reopened_at: Option<Duration>,
+    window_scale: WindowScale,
 }
 
 impl Witness {
@@ -88,6 +91,7 @@ impl Witness {
         let build_author = |index| Author {
             window: ReceiveWindow::new(&epoch, index),
             held_count: 0,
+            ordered_round: None,
             connection: None,
         };
         let start_round = epoch.descriptor().first_round - 1;
@@ -96,9 +100,10 @@ impl Witness {
             held: HashMap::new(),
             expiry_index: BTreeMap::new(),
             ordered: Default::default(),
-            promises: Promises::new(epoch.clone(), signing_key),
+            promises: Promises::new(epoch.clone(), own_index, signing_key),
             leader_round: start_round,
             reopened_at: None,
+            window_scale: WindowScale::default(),
             epoch,
         };
         witness.reset_connection(own_index);
@@ -282,7 +287,11 @@ impl Witness {
     /// the capacity just when crashes slow the rounds, while clients send as much as before.
     pub fn reopen_windows(&mut self, now: Duration) {
         let elapsed = now - self.reopened_at.replace(now).unwrap_or(now);
-        self.authors.iter_mut().for_each(|author| author.window.reopen_bytes(&self.epoch, elapsed));
+        self.window_scale.add_time(&self.epoch, elapsed);
+        for author in &mut self.authors {
+            let scale = self.window_scale.select_for(author.ordered_round, self.leader_round);
+            author.window.reopen_bytes(&self.epoch, elapsed, scale);
+        }
     }
 
     pub fn get_fragment(&self, digest: &Digest) -> Option<&Arc<Fragment>> {
@@ -304,10 +313,15 @@ impl Witness {
     /// Releases the fragments that `evaluated` orders or lets expire. Their bytes leave the window
     /// even while a promise is open, because the forwarding that ends it needs windows too.
     pub fn handle_evaluated(&mut self, evaluated: &EvaluatedPayload) {
+        let round_count = evaluated.leader_round.saturating_sub(self.leader_round);
+        self.window_scale.add_evaluated_rounds(round_count);
         self.leader_round = evaluated.leader_round;
         for ordered in &evaluated.fragments {
             trace_step!("evaluated", ordered.digest());
             self.mark_ordered(&ordered.fragment);
+            if let Some(author) = self.authors.get_mut(ordered.fragment.author.to_usize()) {
+                author.ordered_round = Some(self.leader_round);
+            }
         }
         while let Some((&round, _)) = self.expiry_index.first_key_value()
             && self.is_expired(round)

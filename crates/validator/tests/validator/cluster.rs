@@ -19,9 +19,10 @@ pub struct Network {
     pub chain: Arc<Chain>,
     pub keys: Vec<ValidatorKeys>,
     pub storage: Arc<Storage>,
-    registry: Arc<Registry>,
-    writer: LogWriter,
-    _directory: TempDir,
+    pub registry: Arc<Registry>,
+    pub writer: LogWriter,
+    #[allow(dead_code, reason = "only a fuzz target reads the directory")]
+    pub directory: TempDir,
 }
 
 impl Network {
@@ -47,7 +48,7 @@ impl Network {
         Storage::initialize(directory.path(), &chain, ValidatorId(0)).unwrap();
         let (storage, writer) =
             Storage::open(directory.path(), &chain, ValidatorId(0), 8 << 20).unwrap();
-        Self { chain, keys, storage, registry, writer, _directory: directory }
+        Self { chain, keys, storage, registry, writer, directory }
     }
 
     /// Returns a copy of `empty`, which must have four stakes of 1, whose storage holds the history

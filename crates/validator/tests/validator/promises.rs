@@ -324,6 +324,24 @@ fn author_of_forged_submissions_is_suspended_in_proportion_to_their_size() {
     }
 }
 
+/// The author has 0.025% of stake, and a larger key gets at most four times its share of the windows.
+#[test]
+fn known_issue_small_key_has_more_signed_duplicates_stored_than_its_stake_allows() {
+    let mut cluster = start_cluster();
+    let proof = cluster.encode_proof();
+    let mut stored_bytes = 0;
+    for index in 0..5 {
+        let body = build_body(vec![proof.clone(); (100 << 10) / proof.len() - index]);
+        if cluster.request_promise(0, &body) {
+            stored_bytes += cluster.build_fragment(&body).count_bytes();
+        }
+    }
+    let max_bytes = Limits::default().receive_window_bytes / 1000;
+    proofledger_expected_failure::expect_failure("bytes of duplicates", || {
+        assert!(stored_bytes <= max_bytes, "a witness stores {stored_bytes} bytes of duplicates");
+    });
+}
+
 /// Every validator stores the copies and verifies their signatures, up to the author's receive window.
 #[test]
 fn small_key_gets_a_small_receive_window() {
@@ -344,6 +362,23 @@ fn author_with_an_overdue_promise_gets_no_other() {
     let round = ROUND + 40;
     cluster.run_without_fragments(round);
     assert!(!cluster.request_promise(0, &FragmentBody { round, due_round: round + 50, ..body }));
+}
+
+/// An ignored fragment leaves the receive window, so its author could have more than a window promised.
+#[test]
+fn author_of_an_ignored_promised_fragment_gets_no_promise_before_that_one_is_overdue() {
+    for is_forged in [false, true] {
+        let mut cluster = start_cluster();
+        let proof = cluster.encode_proof();
+        let second = if is_forged { forge_signature(&proof) } else { proof.clone() };
+        let body = build_body(vec![proof, second]);
+        assert!(WITNESSES.into_iter().all(|witness| cluster.request_promise(witness, &body)));
+        cluster.list_fragment(&body);
+        let round = ROUND + 14;
+        cluster.run_until_round(round);
+        let next_body = FragmentBody { round, due_round: round + 50, ..body };
+        assert_eq!(cluster.request_promise(0, &next_body), !is_forged);
+    }
 }
 
 #[test]

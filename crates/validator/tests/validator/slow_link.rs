@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use proofledger_types::api::NodePhase;
 use proofledger_types::*;
-use proofledger_validator::{BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, serve_request};
+use proofledger_validator::{
+    BlobId, CatchUpRequest, CatchUpResponse, PeerMessage, StreamMessage, serve_request,
+};
 
 use crate::durable_cluster::{Cluster, Packet, to_validator};
 
@@ -53,6 +55,40 @@ fn check_restart(missed_rounds: u64, is_disk_erased: bool, max_round_trips: u64)
         [NodePhase::Ready, NodePhase::Isolated],
         "only the late one tells its clients"
     );
+}
+
+/// Pings overtake fragments, so a delay of the fragments alone is a queue of their author's uplink.
+#[test]
+fn queue_of_the_uplink_is_reported_to_clients_but_never_saturates() {
+    for (delay_ms, expected) in [(0, 0..5), (150, 12..20), (1000, 29..30)] {
+        let parameters = Parameters { signatures: SignatureMode::Simulated, ..Default::default() };
+        let mut cluster = Cluster::start(parameters, &[Stake(1); 4], 4);
+        cluster.run_until_round(Round(30));
+        let (submissions, now) = (vec![cluster.sign_valid_proof(0)], cluster.now);
+        let request = api::SubmitRequest { submissions, wait_for_commit: false };
+        let sequencer = &mut cluster.get_validator(0).sequencer;
+        let admission = sequencer.admission().unwrap();
+        let (_, mut batches) =
+            admission.admit_request(request, NodePhase::Ready, Default::default());
+        sequencer.handle_batch(now, batches.remove(0), ());
+
+        let (mut delayed, mut max_delay) = (VecDeque::new(), QueueDelay(0));
+        cluster.run_with_timeout(2, |cluster| {
+            let (now, due_at) = (cluster.now, cluster.now + Duration::from_millis(delay_ms));
+            let is_fragment = |packet: &mut Packet| {
+                matches!(packet.message, PeerMessage::Stream(StreamMessage::Fragment { .. }))
+            };
+            delayed.extend(cluster.packets.extract_if(.., is_fragment).map(|it| (due_at, it)));
+            while let Some((_, packet)) = delayed.pop_front_if(|(due_at, _)| *due_at <= now) {
+                cluster.packets.push(packet);
+            }
+            let sequencer = &cluster.get_validator(0).sequencer;
+            max_delay = max_delay.max(sequencer.get_status().queue_delay);
+            assert_eq!(sequencer.get_peer_statuses()[0].queue_delay, Some(QueueDelay(0)));
+            false
+        });
+        assert!(expected.contains(&max_delay.0), "{max_delay:?} with a queue of {delay_ms} ms");
+    }
 }
 
 #[test]

@@ -40,7 +40,8 @@ fn download_that_every_snapshot_restarts_still_ends() {
             (0..SEGMENT_COUNT).map(|each| Segment::new(build_segment(index.0, each)).reference());
         start_download(&mut fetch, index, listed.collect());
         for _ in 0..30 {
-            let (BlobId::Segment(_, position), _) = fetch.plan_blobs(CommitIndex(0), true)[0]
+            let (BlobId::Segment(_, position), _) =
+                fetch.plan_blobs(&Limits::default(), CommitIndex(0), true)[0]
             else {
                 break;
             };
@@ -53,7 +54,10 @@ fn download_that_every_snapshot_restarts_still_ends() {
             return assert_eq!(request_count, 500 + 25 * 10);
         }
         fetch.forget_checkpoint();
-        assert_eq!(fetch.plan_blobs(CommitIndex(0), true)[0].0, BlobId::SnapshotCheckpoint);
+        assert_eq!(
+            fetch.plan_blobs(&Limits::default(), CommitIndex(0), true)[0].0,
+            BlobId::SnapshotCheckpoint
+        );
     }
 }
 
@@ -89,7 +93,7 @@ fn count_saves_under_attack(secret_seed: u64, select_changed: impl Fn(u32) -> Ra
             download_index = latest;
         }
         for _ in 0..SEGMENTS_PER_SAVE {
-            let blobs = fetch.plan_blobs(CommitIndex(0), true);
+            let blobs = fetch.plan_blobs(&Limits::default(), CommitIndex(0), true);
             let BlobId::Segment(index, position) = blobs[0].0 else { panic!("{blobs:?}") };
             let bytes = stored[&index][position as usize].bytes().to_vec();
             fetch.handle_segment(&chain, (index, position), bytes);
