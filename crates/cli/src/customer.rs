@@ -10,7 +10,7 @@ use proofledger_types::{CustomerId, SlotId};
 
 use crate::listing::{ListOptions, report_next_cursor};
 use crate::network::NetworkOptions;
-use crate::output::print_json;
+use crate::output::{format_count, print_json};
 use crate::query::{QueryOptions, StateDocument, describe_deadline, print_state};
 use crate::rows::read_slots;
 
@@ -84,7 +84,11 @@ async fn print_quota(customer: CustomerId, options: QueryOptions) -> Result<()> 
         return print_json(&StateDocument { state: &account, stale_reason });
     }
     let describe_quota = |quota: Quota| {
-        format!("{} challenges, {} extents", quota.challenge_quota, quota.extent_quota)
+        format!(
+            "{}, {}",
+            format_count(quota.challenge_quota, "challenge", "challenges"),
+            format_count(quota.extent_quota, "extent", "extents")
+        )
     };
     print_state(
         stale_reason,

@@ -18,6 +18,7 @@ use self::input::{Identifiers, read_records};
 use self::market_checks::{
     check_unique_keys, warn_about_dominant_provider, warn_about_uncovered_slots,
 };
+use crate::output::format_count;
 use crate::parameters;
 use crate::rows::{
     COMPACT_COLUMNS, CsvRecord, list_commitment_columns, parse_public_key, parse_slot_row,
@@ -201,7 +202,12 @@ fn print_summary(chain: &Chain, registry: &Registry) -> Result<()> {
     let Registry { providers, customers, slots } = registry;
     print_line!("chain id {}", chain.id())?;
     let (provider_count, customer_count) = (providers.len(), customers.len());
-    print_line!("{provider_count} providers, {} slots, {customer_count} customers", slots.len())?;
+    print_line!(
+        "{}, {}, {}",
+        format_count(provider_count, "provider", "providers"),
+        format_count(slots.len(), "slot", "slots"),
+        format_count(customer_count, "customer", "customers")
+    )?;
     let total_stake = chain.latest_epoch().roster().total_stake();
     for (index, ValidatorEntry { name, stake, .. }) in chain.genesis().validators.iter().enumerate()
     {

@@ -334,6 +334,11 @@ impl OperationOptions for AssignSlot {
         request_row.digest =
             build_row(latest_columns).map_or(request_row.digest, |latest| latest.digest);
         request_row.slot_details = Some(Box::new(parse_slot_details(row, commitment_columns)?));
+        anyhow::ensure!(
+            row.has_column(CUSTOMER_COLUMN) || row.parse_integer::<u32>("customer").is_err(),
+            "the column customer has a number; rename it to {CUSTOMER_COLUMN} if that is the customer's \
+             identifier, and otherwise to another name"
+        );
         let customer = row.has_value(CUSTOMER_COLUMN).then(|| row.parse_integer(CUSTOMER_COLUMN));
         Ok(request_row.with_customer(customer.transpose()?.map(CustomerId)))
     }

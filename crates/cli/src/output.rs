@@ -1,5 +1,6 @@
 //! Standard output and standard error, without the panic of `println!` on a closed pipe.
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -59,6 +60,15 @@ pub fn is_pipe_closed() -> bool {
 
 pub fn print_json(value: &impl Serialize) -> anyhow::Result<()> {
     Ok(print_line!("{}", serde_json::to_string_pretty(value)?)?)
+}
+
+/// Returns `count` with `singular` if it is 1, and otherwise with `plural`.
+pub fn format_count<T: Display + PartialEq + From<u8>>(
+    count: T,
+    singular: &str,
+    plural: &str,
+) -> String {
+    format!("{count} {}", if count == T::from(1) { singular } else { plural })
 }
 
 /// Returns `path` for a CSV field. A spreadsheet would evaluate a name such as `=1+1`, so that gets

@@ -13,6 +13,7 @@ use tempfile::NamedTempFile;
 
 use crate::error::ErrorCode;
 use crate::network::NetworkOptions;
+use crate::output::format_count;
 use crate::retrieve::{SelectedFile, Selection};
 use crate::table::Table;
 
@@ -98,7 +99,8 @@ impl PermitArguments {
         };
         write_file().with_context(|| format!("cannot create {}", output.display()))?;
         Ok(print_line!(
-            "Provider {provider} may download {slot_count} slots until round {expiry_round}. Send it {}.",
+            "Provider {provider} may download {} until round {expiry_round}. Send it {}.",
+            format_count(slot_count, "slot", "slots"),
             output.display()
         )?)
     }

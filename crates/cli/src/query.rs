@@ -16,7 +16,7 @@ use crate::listing::ListFormat;
 use crate::market::describe_protocol;
 use crate::missing::MissingArguments;
 use crate::network::NetworkOptions;
-use crate::output::{format_duration, print_fields, print_json};
+use crate::output::{format_count, format_duration, print_fields, print_json};
 use crate::rows::read_slots;
 use crate::validators::{ValidatorsArguments, print_restart_votes};
 
@@ -159,8 +159,10 @@ async fn print_status(options: QueryOptions) -> Result<()> {
     }
     let NodeStatus { consensus, ledger, .. } = &status;
     let market = format!(
-        "{} providers, {} slots, {} customers",
-        ledger.provider_count, ledger.slot_count, ledger.customer_count
+        "{}, {}, {}",
+        format_count(ledger.provider_count, "provider", "providers"),
+        format_count(ledger.slot_count, "slot", "slots"),
+        format_count(ledger.customer_count, "customer", "customers")
     );
     let (filed_count, closed_count) = (ledger.challenge_count, ledger.closed_challenge_count);
     print_state(

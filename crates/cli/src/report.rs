@@ -1,6 +1,6 @@
 //! `proofledger report`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::Permissions;
 use std::io::{BufWriter, Write};
 use std::os::unix::fs::PermissionsExt;
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
 use proofledger_evidence::{ReportHeader, SlotSummary, list_needed_handovers};
 use proofledger_types::api::{MAX_SLOTS_PER_REQUEST, PeriodEvidence};
-use proofledger_types::{Digest, Period, SlotId};
+use proofledger_types::{CustomerId, Digest, Period, SlotId};
 use tempfile::NamedTempFile;
 
 use crate::connection::Connection;
@@ -21,8 +21,9 @@ use crate::history::fetch_with_states;
 use crate::listing::ListFormat;
 use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_closing_checkpoint};
-use crate::rows::{COMPACT_COLUMNS, parse_hex};
-use crate::table::Table;
+use crate::retrieve::{fetch_slots_by_salt, get_salt};
+use crate::rows::{COMPACT_COLUMNS, UNKEYED_COLUMN, parse_hex};
+use crate::table::{Row, Table};
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
 
@@ -34,10 +35,13 @@ const CONCURRENT_REQUEST_COUNT: usize = 8;
 #[command(after_help = "Example:
   proofledger report --manifest survey.csv --first-period 0 --last-period 719 --output survey.jsonl")]
 pub struct ReportArguments {
-    /// A CSV file with the column `slot`. If a row has commitments, as `proofledger commitment` prints
-    /// them, the command fails unless its slot has one of them
+    /// A CSV file with the column `slot`, or the output of `proofledger commitment`. If a row has
+    /// commitments, the command fails unless its slot has one of them
     #[arg(long, value_name = "FILE")]
     manifest: PathBuf,
+    /// A row without a slot means all slots that store its file for this customer now
+    #[arg(long)]
+    customer: Option<CustomerId>,
     #[command(flatten)]
     periods: PeriodOptions,
     /// The evidence file [default: report-FIRST-to-LAST.jsonl]
@@ -52,27 +56,35 @@ pub struct ReportArguments {
 /// The number of a row, and the commitments of which its slot must have one, if any.
 type ManifestRow = (u64, Vec<Digest>);
 
-fn read_manifest(path: &Path) -> Result<BTreeMap<SlotId, Vec<ManifestRow>>> {
-    let mut slots = BTreeMap::<_, Vec<_>>::new();
-    Table::read_file(path)?.parse_rows(&["slot"], |row| {
-        let columns = ["commitment"]
+/// A row has a slot, or else commitments and the command `has_customer`.
+fn read_manifest(path: &Path, has_customer: bool) -> Result<Vec<(Option<SlotId>, ManifestRow)>> {
+    let parse_row = |row: &Row| {
+        let columns = ["commitment", UNKEYED_COLUMN]
             .into_iter()
             .chain(COMPACT_COLUMNS)
             .filter(|column| row.has_value(column));
         let commitments = columns.map(|column| row.parse_field(column, parse_hex).map(Digest));
-        let entry = (row.number, commitments.collect::<Result<_>>()?);
-        slots.entry(SlotId(row.parse_integer("slot")?)).or_default().push(entry);
-        Ok(())
-    })?;
-    ensure!(!slots.is_empty(), "{} has no row", path.display());
-    Ok(slots)
+        let commitments = commitments.collect::<Result<Vec<_>>>()?;
+        let is_resolved = !row.has_value("slot") && !commitments.is_empty();
+        ensure!(has_customer || !is_resolved, "the row has no slot; look it up with --customer");
+        let slot = (!is_resolved).then(|| row.parse_integer("slot").map(SlotId)).transpose()?;
+        Ok((slot, (row.number, commitments)))
+    };
+    let table = Table::read_file(path)?;
+    let has_slots = table.parse_rows(&["slot"], |_| Ok(())).is_ok();
+    let has_only_commitments = !has_slots && table.parse_rows(&["commitment"], |_| Ok(())).is_ok();
+    let rows =
+        table.parse_rows(&[if has_only_commitments { "commitment" } else { "slot" }], parse_row)?;
+    ensure!(!rows.is_empty(), "{} has no row", path.display());
+    Ok(rows)
 }
 
 impl ReportArguments {
     pub async fn run(self) -> Result<()> {
-        let manifest = read_manifest(&self.manifest)
+        let rows = read_manifest(&self.manifest, self.customer.is_some())
             .map_err(|error| ErrorCode::InvalidInput.attach_to(error))?;
         let connection = self.network.connect().await?;
+        let manifest = self.resolve_slots(&connection, rows).await?;
         let head = connection.fetch_head().await?;
         let periods = self.periods.get_closed_range(&head)?;
         let slots = Vec::from_iter(manifest.keys().copied());
@@ -112,6 +124,42 @@ impl ReportArguments {
         self.format.start_list().write_items(&summaries)?;
         print_diagnostic!("Check the report offline: proofledger verify {}", path.display());
         Ok(())
+    }
+
+    async fn resolve_slots(
+        &self,
+        connection: &Connection,
+        rows: Vec<(Option<SlotId>, ManifestRow)>,
+    ) -> Result<BTreeMap<SlotId, Vec<ManifestRow>>> {
+        let (mut manifest, mut slots_by_salt) = (BTreeMap::<_, Vec<_>>::new(), None);
+        for (slot, row) in rows {
+            let Some(customer) = self.customer.filter(|_| slot.is_none()) else {
+                manifest
+                    .entry(slot.expect("`read_manifest` has checked it"))
+                    .or_default()
+                    .push(row);
+                continue;
+            };
+            let slots_by_salt = match &mut slots_by_salt {
+                Some(slots) => slots,
+                absent => {
+                    absent.insert(fetch_slots_by_salt(&connection.current_client, customer).await?)
+                }
+            };
+            let salts = BTreeSet::from_iter(row.1.iter().copied().map(get_salt));
+            let slots =
+                Vec::from_iter(salts.iter().filter_map(|it| slots_by_salt.get(it)).flatten());
+            ensure_coded!(
+                !slots.is_empty(),
+                NotFound,
+                "{}: row {}: no slot of customer {customer} has this commitment; for a released slot, \
+                 give its identifier in the column slot",
+                self.manifest.display(),
+                row.0
+            );
+            slots.into_iter().for_each(|&slot| manifest.entry(slot).or_default().push(row.clone()));
+        }
+        Ok(manifest)
     }
 
     /// Fails if a slot of `manifest` does not exist, or has another file in the last closed `period`.

@@ -15,9 +15,10 @@ use futures::{StreamExt, stream};
 use proofledger_client::{Client, FileRequest, RetrievalConfig, RetrievalError, Retriever};
 use proofledger_types::{Requester, SigningKey, is_valid_provider_url};
 
-pub use self::manifest::format_file_field;
+pub use self::manifest::{format_file_field, get_salt};
 use self::progress::Progress;
 use self::results::FileResult;
+pub use self::selection::fetch_slots_by_salt;
 pub use self::selection::{SelectedFile, Selection};
 use crate::listing::ListFormat;
 use crate::network::{NetworkOptions, run_async};

@@ -91,6 +91,10 @@ impl Row<'_> {
         self.iter_indexes(column).any(|index| !self.record.get_field(index).is_empty())
     }
 
+    pub fn has_column(&self, column: &str) -> bool {
+        self.iter_indexes(column).next().is_some()
+    }
+
     fn iter_indexes(&self, column: &str) -> impl Iterator<Item = usize> {
         let columns = self.section.column_names.iter().enumerate();
         columns.filter(move |(_, name)| *name == column).map(|(index, _)| index)

@@ -15,6 +15,7 @@ use super::results::{Outcome, RowResult, format_table};
 use super::{Input, MarketArguments, OperationOptions};
 use crate::connection::Connection;
 use crate::error::ErrorCode;
+use crate::output::format_count;
 use crate::rows::{COPY_NUMBER_COLUMN, list_commitment_columns, list_required_columns};
 use crate::table::Table;
 
@@ -117,9 +118,10 @@ fn report_existing_slots(results: &[RowResult]) {
     let count = results.iter().filter(|result| result.outcome == Outcome::ExistingSlot).count();
     if count > 0 {
         print_diagnostic!(
-            "Skipping {count} rows whose provider has a slot for that content (existing_slot). A \
+            "Skipping {} whose provider has a slot for that content (existing_slot). A \
              further copy gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 and so on, and so does a \
-             copy for another {CUSTOMER_COLUMN}. An existing slot without a customer gets that of its row"
+             copy for another {CUSTOMER_COLUMN}. An existing slot without a customer gets that of its row",
+            format_count(count, "row", "rows")
         );
     }
 }
@@ -186,17 +188,20 @@ impl Summary<'_> {
         };
         if unoffered_move_count > 0 && single_operation.is_none() {
             text += &format!(
-                " {unoffered_move_count} rows make no offer, because their provider owes the slot \
-                 already."
+                " {} no offer, because the provider owes the slot already.",
+                format_count(unoffered_move_count, "row makes", "rows make")
             );
         }
         text += &match count_rows(Outcome::AppliedEarlier) {
             0 => String::new(),
             _ if single_operation.is_some() => " It was applied earlier, and not again.".into(),
-            count => format!(" {count} of these rows were applied earlier, and not again."),
+            count => format!(
+                " {} applied earlier, and not again.",
+                format_count(count, "of these rows was", "of these rows were")
+            ),
         };
         if let count @ 1.. = count_rows(Outcome::ExistingSlot) {
-            text += &format!(" {count} rows got no new slot.");
+            text += &format!(" {} got no new slot.", format_count(count, "row", "rows"));
         }
         text
     }

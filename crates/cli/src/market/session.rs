@@ -23,7 +23,7 @@ use super::results::{RowResult, collect_results};
 use super::send_window::SendWindow;
 use crate::connection::{Connection, open_current_connection};
 use crate::error::ErrorCode;
-use crate::output::is_pipe_closed;
+use crate::output::{format_count, is_pipe_closed};
 
 /// A batch fits one request, which a validator orders as a whole. Each waits for its commit.
 pub(super) const OPERATIONS_PER_BATCH: usize = proofledger_types::MAX_SUBMIT_ITEMS;
@@ -179,7 +179,10 @@ impl Session {
         let (plan, existing_slots, refunded) =
             build_plan.await.with_context(|| match earlier_count {
                 0 => "nothing was applied".into(),
-                count => format!("{count} rows are applied, and nothing more was signed"),
+                count => format!(
+                    "{} applied, and nothing more was signed",
+                    format_count(count, "row is", "rows are")
+                ),
             })?;
         let check = self.journal.state.created.check_plan(request, &plan);
         check
@@ -369,8 +372,8 @@ fn precedes_recovery(planned: &PlannedOperation, next_sequence: u64) -> bool {
 fn report_batch(batch: &[PlannedOperation]) {
     if batch[0].row_number.is_some() {
         print_diagnostic!(
-            "Applying {} operations from {}",
-            batch.len(),
+            "Applying {} from {}",
+            format_count(batch.len(), "operation", "operations"),
             format_position(&batch[0])
         );
     }

@@ -63,6 +63,20 @@ pub struct StoredFile {
     pub size_bytes: Option<u64>,
 }
 
+/// Returns the slots of `customer` by [`get_salt`]. Those that a provider owes come first.
+pub async fn fetch_slots_by_salt(
+    client: &Client,
+    customer: CustomerId,
+) -> Result<HashMap<[u8; 16], Vec<SlotId>>> {
+    let mut slots = client.list_customer_slots(customer).await?;
+    slots.sort_by_key(|terms| terms.provider.is_none());
+    let mut slots_by_salt = HashMap::<_, Vec<_>>::new();
+    for terms in slots {
+        slots_by_salt.entry(get_salt(terms.content.commitment)).or_default().push(terms.slot);
+    }
+    Ok(slots_by_salt)
+}
+
 impl Selection {
     /// Returns the customer's key, and the slots of each selected file.
     pub async fn resolve_files(&self, client: &Client) -> Result<(SigningKey, Vec<SelectedFile>)> {
@@ -135,16 +149,9 @@ impl Selection {
         rows.retain(|row| {
             self.names.is_empty() || row.name.as_ref().is_some_and(|it| self.names.contains(it))
         });
-        let mut slots_by_salt = HashMap::<_, Vec<_>>::new();
+        let mut slots_by_salt = HashMap::new();
         if rows.iter().flat_map(|row| &row.entry).any(|entry| entry.slot.is_none()) {
-            let mut slots = client.list_customer_slots(customer).await?;
-            slots.sort_by_key(|terms| terms.provider.is_none());
-            for terms in slots {
-                slots_by_salt
-                    .entry(get_salt(terms.content.commitment))
-                    .or_default()
-                    .push(terms.slot);
-            }
+            slots_by_salt = fetch_slots_by_salt(client, customer).await?;
         }
         let find_slots = |entry: ManifestEntry| {
             let matches = entry.salt.iter().flat_map(|salt| slots_by_salt.get(salt));

@@ -151,6 +151,7 @@ fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
     wait_until(|| network.get_period() > period);
 
     network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    network.devnet.get_validator(CANDIDATE).back_up_data("backup").unwrap();
     let option = "--config validator-2/node.toml";
     let directory = &network.directory;
     directory.run_command(&format!("recover prepare {option} --from outdated --output bundle"));
@@ -171,6 +172,20 @@ fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
     network.wait_until_ready(ValidatorId(2));
     network.directory.run_command("market end-grace");
     network.assert_only_provider_1_is_slashed(network.get_period() + 1);
+
+    // The joined validator moves a backup of the abandoned generation aside, and returns.
+    network.devnet.get_validator(ValidatorId(1)).start().unwrap();
+    network.wait_until_ready(ValidatorId(1));
+    let joined = network.devnet.get_validator(CANDIDATE);
+    joined.kill().unwrap();
+    joined.roll_back_data("backup").unwrap();
+    joined.start().unwrap();
+    // The process that replaces this one would wait for a first control line.
+    wait_until(|| joined.get_data_directory().join("abandoned.pending").exists());
+    joined.kill().unwrap();
+    joined.start().unwrap();
+    network.wait_for_log(CANDIDATE, "moved the data of an abandoned history");
+    network.wait_until_ready(CANDIDATE);
 }
 
 #[test]
@@ -184,9 +199,10 @@ fn daemon_follows_a_move_of_all_validators() {
         .into();
     for validator in (0..4).map(ValidatorId) {
         let process = network.devnet.get_validator(validator);
-        // A validator that moves must know the current address of at least one other.
+        // A validator that moves must know the current address of at least one other. The address of one
+        // that has yet to move does not suffice, because that may stop before it has relayed anything.
         let stored_file = process.get_data_directory().join("addresses");
-        wait_until(|| validator.0 < 3 || stored_file.exists());
+        wait_until(|| validator.0 == 0 || stored_file.exists());
         process
             .kill()
             .and_then(|()| process.move_to_new_ports())

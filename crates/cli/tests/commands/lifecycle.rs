@@ -154,7 +154,7 @@ fn provider_that_leaves_is_paid_once() {
     let release = "provider release --provider 1 --key provider-1.key";
     directory.assert_error(&format!("{release} --slot 3 --slot 2"), "does not owe slot 2");
     directory.write_file("slots.csv", "\u{feff}note;slot\r\nold disk;4\r\n");
-    directory.assert_output(&format!("{release} --from-csv slots.csv"), "1 slots, when period");
+    directory.assert_output(&format!("{release} --from-csv slots.csv"), "1 slot, when period");
     let exit = directory.query_json(&format!("provider exit {PROVIDER_0}"));
     assert_eq!(exit["lifecycle"]["releases"]["slot_count"], 3);
     let withdrawal = &exit["lifecycle"]["withdrawal"];

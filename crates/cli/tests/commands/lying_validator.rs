@@ -5,7 +5,7 @@ use std::process::Output;
 use std::sync::{Arc, Mutex};
 
 use proofledger_types::api::VerdictInfo;
-use proofledger_types::{Amount, Digest, ProofScheme, ValidatorId, encode};
+use proofledger_types::{Amount, Digest, ProofScheme, Round, ValidatorId, encode};
 use serde_json::{Value, json};
 
 use crate::harness::{assert_contains, wait_until};
@@ -169,9 +169,14 @@ fn queries_print_the_truth() {
     network.wait_for_deadline(0);
     let export = directory.run_command("slashes --period 0 --provider 1 --csv");
     assert_eq!(export.lines().count(), 1 + 3, "{export}");
-    // Once no slot is owed and every miss is slashed, the answers stay constant.
-    wait_until(|| directory.query_json("status")["ledger"]["owed_count"] == 0);
-    let period = directory.query_json("certificate")["checkpoint"]["period"].as_u64().unwrap();
+    // Once no slot is owed, the challenge has closed and every miss is slashed, the answers stay constant.
+    let mut ledger = Value::Null;
+    wait_until(|| {
+        ledger = directory.query_json("status")["ledger"].take();
+        ledger["owed_count"] == 0 && ledger["closed_challenge_count"] == 1
+    });
+    let period = ledger["period"].as_u64().unwrap();
+    network.wait_for_round(Round(ledger["commit_round"].as_u64().unwrap()));
     let command = format!("slashes --period {}", period - 1);
     wait_until(|| directory.build_command(&command).output().unwrap().stderr.is_empty());
 

@@ -33,8 +33,13 @@ impl Network {
 }
 
 fn start_network() -> Network {
+    start_network_with_window(20)
+}
+
+fn start_network_with_window(response_window_rounds: u64) -> Network {
     Network::start_with(ProofScheme::Token, |config| {
-        (config.parameters.period_rounds, config.parameters.response_window_rounds) = (80, 20);
+        config.parameters.period_rounds = 80;
+        config.parameters.response_window_rounds = response_window_rounds;
         config.parameters.snapshot_interval_checkpoints = 8;
     })
 }
@@ -55,7 +60,8 @@ fn move_slot(network: &Network) -> Period {
 
 #[test]
 fn evidence_names_each_owner_of_a_moved_slot() {
-    let network = start_network();
+    // The daemon must answer a challenge, which 20 rounds leave it less than a second for.
+    let network = start_network_with_window(160);
     let (directory, _agent) = (&network.directory, network.start_agent(0, ""));
     let last = move_slot(&network);
     for (period, provider, customer) in [(0, 1, json!(null)), (last, 0, json!(0))] {
@@ -347,6 +353,10 @@ fn assign_gives_each_customer_its_own_copy_however_often_it_runs() {
         get_commitment(9)
     );
     directory.assert_error(&command, "customer 2 does not exist");
+    let header = "provider,commitment,size_bytes,Customer";
+    directory.write_file("named.csv", format!("{header}\n0,{},1,1\n", get_commitment(20)));
+    directory.assert_error("market assign --from-csv named.csv", "rename it to slot_customer");
+    directory.assert_output("market end-grace", "The network was not in a grace");
     directory.write_file("twice.csv", "slot,customer\n1,0\n1,1\n");
     directory.assert_error(
         "market set-customer --from-csv twice.csv",

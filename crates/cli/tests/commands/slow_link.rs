@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use proofledger_expected_failure::allow_failure;
+use proofledger_expected_failure::expect_failure;
 use proofledger_types::{ProofScheme, ProviderId, Stake, files};
 use tokio::runtime::Runtime;
 
@@ -76,6 +76,13 @@ fn pages_of_slashes_are_fetched_one_at_a_time() {
     assert!(requests.contains(&(false, true)), "{requests:?}");
 }
 
+/// Runs a command that needs agreeing lists of the slots of provider 0, and returns its standard error.
+fn list_slots_for_index(network: &Network) -> String {
+    network.directory.write_file("new/file", "a file without a slot");
+    let command = "provider index new --provider 0 --proof-scheme token --genesis proxied.json";
+    String::from_utf8(network.directory.build_command(command).output().unwrap().stderr).unwrap()
+}
+
 #[test]
 fn slow_list_is_not_fetched_from_every_validator() {
     const VALIDATOR_COUNT: usize = 7;
@@ -86,20 +93,19 @@ fn slow_list_is_not_fetched_from_every_validator() {
     });
     let links = [(); VALIDATOR_COUNT].map(|()| Link::new(500_000));
     let _runtime = start_proxies(&network, &links);
-    let rows = format!("provider,commitment,size_bytes\n0,{},1000\n", "ab".repeat(32));
-    network.directory.write_file("slots.csv", rows);
-    network.directory.run_command("market assign --from-csv slots.csv --genesis proxied.json");
+    assert_eq!(list_slots_for_index(&network), "");
     // The list has 600 kB, and three copies are needed. A stall of one may add another.
     let byte_counts = links.map(|link| link.download.byte_count());
     let copy_count = byte_counts.iter().filter(|&&byte_count| byte_count > 100_000).count();
-    assert!(copy_count <= 4, "too many copies: {byte_counts:?}");
+    assert!((3..=4).contains(&copy_count), "expected 3 or 4 copies: {byte_counts:?}");
 }
 
 /// With heavy loss, TCP starves competing transfers for longer than their timeout. One alone completes.
 #[test]
-fn list_is_fetched_over_a_downlink_that_stalls_competing_transfers() {
-    const TRANSFER_TIME: Duration = Duration::from_secs(2);
-    const STALL_TIME: Duration = Duration::from_secs(12);
+fn known_issue_list_times_out_on_a_downlink_that_stalls_competing_transfers() {
+    // Nearly the timeout, so that no delay of the command keeps its first two transfers from overlapping.
+    const TRANSFER_TIME: Duration = Duration::from_secs(8);
+    const STALL_TIME: Duration = Duration::from_secs(14);
     let network =
         Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 72_000);
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
@@ -109,9 +115,11 @@ fn list_is_fetched_over_a_downlink_that_stalls_competing_transfers() {
         move |request| {
             if request.path.starts_with("/v1/providers/0/slots?") {
                 let transfer = open_transfers.clone();
-                std::thread::sleep(TRANSFER_TIME);
+                let started_at = Instant::now();
                 // The closure and this transfer hold one reference each.
-                if Arc::strong_count(&transfer) > 2 {
+                let is_shared = || Arc::strong_count(&transfer) > 2;
+                wait_until(|| is_shared() || started_at.elapsed() >= TRANSFER_TIME);
+                if is_shared() {
                     stall_count.fetch_add(1, Relaxed);
                     std::thread::sleep(STALL_TIME);
                 }
@@ -119,13 +127,9 @@ fn list_is_fetched_over_a_downlink_that_stalls_competing_transfers() {
             request.forward()
         }
     });
-    let rows = format!("provider,commitment,size_bytes\n0,{},1000\n", "ab".repeat(32));
-    network.directory.write_file("slots.csv", rows);
-    let command = "market assign --from-csv slots.csv --genesis proxied.json";
-    allow_failure("competing copies of the list time out", || {
-        if let Err(error) = network.directory.try_command(command) {
-            assert!(stall_count.load(Relaxed) > 0, "{error}");
-            panic!("competing copies of the list time out: {error}");
-        }
+    let warnings = list_slots_for_index(&network);
+    assert!(stall_count.load(Relaxed) > 0 || !warnings.contains("warning"), "{warnings}");
+    expect_failure("competing copies of the list time out", || {
+        assert!(warnings.is_empty(), "competing copies of the list time out: {warnings}");
     });
 }

@@ -3,13 +3,15 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use proofledger_types::{ProofScheme, ValidatorId};
+use proofledger_expected_failure::expect_failure;
+use proofledger_types::{ProofScheme, Round, ValidatorId};
 use serde_json::Value;
 
 use crate::harness::{poll_condition, wait_until};
 use crate::network::Network;
 
 const STALE_WARNING: &str = "the data directory is stale";
+const SIGNING_MESSAGE: &str = "signs on a backup";
 
 fn start_network(round_interval_ms: u64) -> Network {
     Network::start_with(ProofScheme::Token, |config| {
@@ -30,9 +32,13 @@ fn find_period_file(network: &mut Network, index: u16) -> PathBuf {
     find_file().unwrap()
 }
 
+fn read_recorded_position(period_file: &Path) -> Value {
+    let mut record: Value = serde_json::from_slice(&std::fs::read(period_file).unwrap()).unwrap();
+    record["statement"]["position"].take()
+}
+
 fn read_recorded_period(period_file: &Path) -> u64 {
-    let record: Value = serde_json::from_slice(&std::fs::read(period_file).unwrap()).unwrap();
-    record["statement"]["position"]["period"].as_u64().unwrap()
+    read_recorded_position(period_file)["period"].as_u64().unwrap()
 }
 
 fn query_consensus_status(network: &Network, index: u16) -> Value {
@@ -42,10 +48,15 @@ fn query_consensus_status(network: &Network, index: u16) -> Value {
     })
 }
 
-/// Backs up every stopped validator as `cold`, and runs them until each has voted in a later period.
+/// Backs up every stopped validator as `cold`, with its record as `cold-N.record`, and runs them until
+/// each has voted in a later period.
 fn start_network_with_cold_backups() -> Network {
     let mut network = start_network(50);
     let period_files = [0, 1, 2, 3].map(|index| find_period_file(&mut network, index));
+    kill_validators(&mut network);
+    for (index, path) in period_files.iter().enumerate() {
+        std::fs::copy(path, network.directory.get_path(&format!("cold-{index}.record"))).unwrap();
+    }
     network.restart_all(|validator| validator.back_up_data("cold"));
     // The log can be one period ahead of the record.
     let period = period_files.iter().map(|path| read_recorded_period(path)).max().unwrap() + 1;
@@ -53,26 +64,35 @@ fn start_network_with_cold_backups() -> Network {
     network
 }
 
+fn kill_validators(network: &mut Network) {
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+}
+
+fn start_quorum_on_backups(network: &mut Network) {
+    for validator in &mut network.devnet.validators_mut()[..3] {
+        validator.roll_back_data("cold").and_then(|()| validator.start()).unwrap();
+    }
+}
+
+fn wait_for_operator(network: &Network) {
+    for index in 0..3 {
+        wait_until(|| {
+            let status = query_consensus_status(network, index);
+            assert_ne!(status["phase"], "ready", "validator {index} {SIGNING_MESSAGE}");
+            status["phase"] == "recovering" && status["recovery_wait"]["reason"] == "operator"
+        });
+    }
+}
+
 #[test]
 fn quorum_on_simultaneous_backups_waits_for_recover() {
     let mut network = start_network_with_cold_backups();
-    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    kill_validators(&mut network);
     // A copy has another inode.
     let period_file = find_period_file(&mut network, 0);
     std::fs::copy(&period_file, period_file.with_extension("copy")).unwrap();
     std::fs::rename(period_file.with_extension("copy"), period_file).unwrap();
-    for validator in &mut network.devnet.validators_mut()[..3] {
-        validator.roll_back_data("cold").and_then(|()| validator.start()).unwrap();
-    }
-    let wait_for_operator = |network: &Network| {
-        for index in 0..3 {
-            wait_until(|| {
-                let status = query_consensus_status(network, index);
-                assert_ne!(status["phase"], "ready", "validator {index} signs on a backup");
-                status["phase"] == "recovering" && status["recovery_wait"]["reason"] == "operator"
-            });
-        }
-    };
+    start_quorum_on_backups(&mut network);
     wait_for_operator(&network);
 
     // The directory keeps the result, because a catch-up can pass the record before recovery ends.
@@ -83,6 +103,63 @@ fn quorum_on_simultaneous_backups_waits_for_recover() {
     network.devnet.validators_mut()[..3].iter_mut().for_each(|it| it.start().unwrap());
     wait_for_operator(&network);
     network.recover_with(|validator| validator.kill());
+}
+
+/// A validator that has joined a recovery without its bundle has no `.restart` record.
+#[test]
+fn period_record_alone_reveals_backups_of_an_earlier_generation() {
+    let mut network = start_network_with_cold_backups();
+    network.recover_with(|validator| validator.kill());
+    for index in 0..3 {
+        let period_file = find_period_file(&mut network, index);
+        wait_until(|| read_recorded_position(&period_file)["generation"] == 1);
+    }
+    kill_validators(&mut network);
+    (0..3).for_each(|index| network.remove_key_records(index, "restart"));
+    start_quorum_on_backups(&mut network);
+    wait_for_operator(&network);
+}
+
+#[test]
+fn known_issue_quorum_on_backups_of_the_recorded_period_signs_again() {
+    let mut network =
+        Network::start_with(ProofScheme::Token, |config| config.parameters.period_rounds = 36_000);
+    (0..4).for_each(|index| drop(find_period_file(&mut network, index)));
+    network.restart_all(|validator| validator.back_up_data("cold"));
+    let round = network.directory.query_json("certificate")["checkpoint"]["round"].as_u64();
+    network.wait_for_round(Round(round.unwrap() + 30));
+    kill_validators(&mut network);
+    start_quorum_on_backups(&mut network);
+    expect_failure(SIGNING_MESSAGE, || wait_for_operator(&network));
+}
+
+#[test]
+fn known_issue_quorum_that_is_restored_with_its_period_records_signs_again() {
+    let mut network = start_network_with_cold_backups();
+    kill_validators(&mut network);
+    for index in 0..3 {
+        let backup = network.directory.get_path(&format!("cold-{index}.record"));
+        std::fs::copy(backup, find_period_file(&mut network, index)).unwrap();
+    }
+    start_quorum_on_backups(&mut network);
+    expect_failure(SIGNING_MESSAGE, || wait_for_operator(&network));
+}
+
+/// A crash after the log's sync and before the record's leaves that state. A link keeps the inode.
+#[test]
+fn record_covers_the_votes_that_a_start_replays() {
+    let mut network = start_network(50);
+    let period_file = find_period_file(&mut network, 0);
+    let link = period_file.with_extension("link");
+    wait_until(|| std::fs::hard_link(&period_file, &link).is_ok());
+    let period = read_recorded_period(&link);
+    wait_until(|| read_recorded_period(&period_file) > period);
+    kill_validators(&mut network);
+    std::fs::rename(link, &period_file).unwrap();
+    // Alone, it decides no further commit.
+    network.devnet.get_validator(ValidatorId(0)).start().unwrap();
+    wait_until(|| !query_consensus_status(&network, 0).is_null());
+    assert!(read_recorded_period(&period_file) > period, "the record omits a replayed period");
 }
 
 #[test]

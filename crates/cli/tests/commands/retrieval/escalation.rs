@@ -1,6 +1,7 @@
 //! `retrieve --escalate`, against providers that withhold extents and against an honest one.
 
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use serde_json::json;
 
@@ -40,6 +41,26 @@ fn escalation_recovers_the_file_without_a_provider_url() {
         assert_eq!(row["escalated_bytes"], expected.len());
         assert_eq!(list_challenges(row).len(), expected.len().div_ceil(EXTENT));
     }
+}
+
+/// The provider delivers two extents a second, and validators carry 30. The quota is three extents.
+#[test]
+fn slow_provider_is_challenged_and_delivers_what_exceeds_the_quota() {
+    let market = Market::start(&[24 * EXTENT], 3, |config| {
+        (config.parameters.response_window_rounds, config.parameters.provider_extent_limit) =
+            (140, Some(210));
+    });
+    let (_daemon, address) = market.start_server(FAST_SERVER);
+    let deliver_slowly = |_: &str, response: &mut Vec<u8>| {
+        static LINK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        let _link = LINK.lock().unwrap();
+        std::thread::sleep(Duration::from_millis(500) * (response.len() / EXTENT) as u32);
+    };
+    let url = start_proxy(address, deliver_slowly);
+    let row = market.retrieve_slot(0, "file", &format!("--url {url} --escalate --timeout 5s"));
+    assert_eq!(row["result"], "retrieved", "{row}");
+    assert!(row["escalated_bytes"].as_u64() > Some(0), "the provider is not challenged: {row}");
+    assert!(list_challenges(&row).iter().all(|&(_, result)| result == "answered"), "{row}");
 }
 
 #[test]

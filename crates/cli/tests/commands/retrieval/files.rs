@@ -260,3 +260,20 @@ fn slot_of_another_scheme_is_refused_by_name() {
     let command = format!("{RETRIEVE} --slot 0 --mask-key {} --output file", "0".repeat(64));
     network.directory.assert_error(&command, "only compact slots can be retrieved");
 }
+
+#[test]
+fn report_finds_the_slots_of_the_output_of_commitment() {
+    let market = Market::start(&[10, 20, 10], 0, |config| config.parameters.period_rounds = 80);
+    let directory = market.get_directory();
+    market.wait_for_customer();
+    let command = "report --manifest commitments.csv --period 0";
+    directory.assert_error(command, "with --customer");
+    let table = directory.run_command(&format!("{command} --customer 0 --csv"));
+    let slots = Vec::from_iter(table.lines().map(|line| line.split(',').next().unwrap()));
+    assert_eq!(slots, ["slot", "0", "1", "2"]);
+
+    directory.write_file("unassigned", "no slot has this file");
+    directory
+        .write_file("commitments.csv", directory.run_command("commitment slots-0/0 unassigned"));
+    directory.assert_error(&format!("{command} --customer 0"), "row 3: no slot of customer 0");
+}

@@ -47,20 +47,13 @@ fn create_unused_listener() -> TcpListener {
 fn lying_provider_puts_no_wrong_byte_into_the_output() {
     let market = Market::start(&[40 * EXTENT + 1], 0, |_| {});
     let (_daemon, address) = market.start_server(FAST_SERVER);
-    let get_error = |url: &str| {
-        let row = market.retrieve_slot(0, "file", &format!("--url {url} --timeout 1s"));
+    // The error has the last failure. Only a process that stalls for 10 s makes that a timeout, and the
+    // command's requests to validators have the same limit.
+    let assert_error = |url: &str, output: &str, expected: &str| {
+        let row = market.retrieve_slot(0, output, &format!("--url {url} --timeout 10s"));
         assert_eq!(row["error"]["code"], "incomplete", "{row}");
-        row["error"]["message"].as_str().unwrap().to_owned()
-    };
-
-    // On a busy machine the timeout can end an attempt first, with its own message.
-    let wait_for_error = |url: String, expected: &str| {
-        let mut message = String::new();
-        wait_until(|| {
-            message = get_error(&url);
-            message.contains(expected)
-        });
-        message
+        let message = row["error"]["message"].as_str().unwrap();
+        assert!(message.contains(expected) && !message.contains(char::is_control), "{message:?}");
     };
 
     let target = create_unused_listener();
@@ -71,8 +64,7 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             "HTTP/1.1 302 Found\r\nlocation: http://{location}/\r\ncontent-length: 0\r\n\r\n"
         )
     };
-    wait_for_error(start_mock(redirect), "it answered 302");
-    assert!(target.accept().is_err(), "the redirect was followed");
+    let mut cases = vec![(start_mock(redirect), "it answered 302")];
     for (head, expected) in [
         ("200 OK\r\n\r\n", "its answer exceeds"),
         ("500 No\r\n\r\n", "it answered 500"),
@@ -82,7 +74,7 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             write!(it, "HTTP/1.1 {head}")?;
             std::io::copy(&mut std::io::repeat(b'a'), &mut it).map(drop)
         };
-        wait_for_error(start_mock(send_endlessly), expected);
+        cases.push((start_mock(send_endlessly), expected));
     }
     let drip = |_, mut it: TcpStream| {
         write!(it, "HTTP/1.1 200 OK\r\n\r\n")?;
@@ -90,16 +82,26 @@ fn lying_provider_puts_no_wrong_byte_into_the_output() {
             it.write_all(byte).map(|()| std::thread::sleep(Duration::from_millis(50)))
         })
     };
-    wait_for_error(start_mock(drip), "no answer within the timeout");
+    cases.push((start_mock(drip), "no answer within the timeout"));
     let escape = |_, mut it: TcpStream| {
         write!(it, "HTTP/1.1 403 No\r\n\r\n{{\"code\":\"a\",\"message\":\"\\u001b[2J\\nok\"}}")
     };
-    assert!(!wait_for_error(start_mock(escape), "[2J").contains(char::is_control));
+    cases.push((start_mock(escape), "[2J"));
+    std::thread::scope(|scope| {
+        for (index, (url, expected)) in cases.iter().enumerate() {
+            scope.spawn(move || assert_error(url, &format!("file-{index}"), expected));
+        }
+    });
+    assert!(target.accept().is_err(), "the redirect was followed");
     assert!(market.list_partial_files().is_empty());
 
     // The last extent of every answer is damaged, so each extent but those of the shortest runs arrives.
     let damage_end = |_: &str, response: &mut Vec<u8>| *response.last_mut().unwrap() ^= 1;
-    wait_for_error(start_proxy(address.clone(), damage_end), "does not match the commitment");
+    assert_error(
+        &start_proxy(address.clone(), damage_end),
+        "file",
+        "does not match the commitment",
+    );
     let damage_long_runs = |head: &str, response: &mut Vec<u8>| {
         *response.last_mut().unwrap() ^= u8::from(!head.contains("extent_count=1 "));
     };
