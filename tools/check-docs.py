@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Checks the links and anchors of every Markdown file, and that the indexes list every page.
+"""Checks the links and anchors of every Markdown file, that the indexes list every page, that the
+tests which the docs name exist, and that each known issue has an expected failure.
 
 `--write` regenerates journal/bugs/README.md from the titles of the bug entries.
 """
@@ -13,6 +14,9 @@ from pathlib import Path
 
 CODE = re.compile(r"^ *```.*?^ *```|`[^`\n]*`", re.MULTILINE | re.DOTALL)
 FENCED_CODE = re.compile(r"^ *```.*?^ *```", re.MULTILINE | re.DOTALL)
+TEST_LIST = re.compile(r"\bTests?: ((?:`[^`]+`,?\s*)+)")
+TEST_FUNCTION = re.compile(r"#\[(?:\w+::)?test\b.*\s+(?:#\[.*\s+)*(?:async )?fn (\w+)")
+FAILURE_WRAPPER = re.compile(r"\b(?:expect|allow)_failure\(")
 BUG_INDEX_HEADER = """# Bugs
 
 Each entry records one bug: who found it, how it showed, its cause, the fix, its test and its cost.
@@ -20,8 +24,8 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 """
 
 
-def list_pages(root: Path) -> list[Path]:
-    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard", "*.md"]
+def list_files(root: Path, pattern: str) -> list[Path]:
+    command = ["git", "ls-files", "--cached", "--others", "--exclude-standard", pattern]
     return [
         root / name
         for name in subprocess.check_output(command, cwd=root, text=True).splitlines()
@@ -62,8 +66,36 @@ def format_bug_index(directory: Path) -> str:
     return "\n".join(sections)
 
 
+def list_cited_tests(text: str) -> list[str]:
+    """Returns the function names that follow `Test:` or `Tests:` in `text`."""
+    return re.findall(r"`(\w+)`", "".join(TEST_LIST.findall(text)))
+
+
+def find_test_problems(root: Path) -> Iterator[str]:
+    test_names: set[str] = set()
+    wrapped_names: set[str] = set()
+    for path in list_files(root, "*.rs"):
+        source = path.read_text()
+        names = TEST_FUNCTION.findall(source)
+        test_names.update(names)
+        if FAILURE_WRAPPER.search(source):
+            wrapped_names.update(names)
+    for page in list_files(root, "docs/*.md"):
+        for name in list_cited_tests(page.read_text()):
+            if name not in test_names:
+                yield f"{page}: the test {name} does not exist"
+    page = root / "docs/known-issues.md"
+    for entry in page.read_text().split("\n### ")[1:]:
+        heading, names = entry.partition("\n")[0], list_cited_tests(entry)
+        if not names:
+            yield f"{page}: {heading} names no test: add a sentence Test: `name`."
+        elif wrapped_names.isdisjoint(names):
+            yield f"{page}: no test of {heading} is in a file with expect_failure or allow_failure"
+
+
 def find_problems(root: Path) -> Iterator[str]:
-    for page in list_pages(root):
+    yield from find_test_problems(root)
+    for page in list_files(root, "*.md"):
         for target, anchor in list_links(page):
             if not target.exists():
                 yield f"{page}: {target} does not exist"

@@ -5,9 +5,11 @@
 use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_consensus::{Block, Commit};
-use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader, read_consensus_state};
-use proofledger_migrate::{Base, Bundle, Export, Network};
+use proofledger_consensus::{Block, Commit, verify_evidence};
+use proofledger_ledger::{
+    Executor, OrderedCommit, PayloadHeader, SegmentRef, read_consensus_state, summarize_segments,
+};
+use proofledger_migrate::{Base, Bundle, Export, Network, VotedPeriod};
 use proofledger_types::api::*;
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
@@ -79,6 +81,47 @@ fn verify_compact_evidence(mut bytes: &[u8]) -> Option<bool> {
     Some(statement.verify_evidence(&parameters, &Evidence::Compact(LeafOpenings(bytes.to_vec()))))
 }
 
+/// Verifies an event of the opening stream as a session does, but also after a failed step.
+fn verify_opening(OpeningEvent { opening, path, endorsed }: OpeningEvent) -> Option<bool> {
+    let endorsed = endorsed?;
+    let is_endorsed = endorsed.verify(GENESIS.0.genesis_epoch()).is_ok();
+    Some(endorsed.batch.contains_opening(&opening, &path?) && is_endorsed)
+}
+
+/// Signs the addresses of `record` with the key of validator 0, and adds both records to a chain.
+fn add_address_records(record: AddressRecord) {
+    let chain = GENESIS.0.clone_with_addresses();
+    chain.add_address_record(&record);
+    let keys = ValidatorKeys::from_seed(&TestnetSeed(0).derive_validator_seed(ValidatorId(0)));
+    let AddressRecord { sequence, peer_address, api_url, .. } = record;
+    let key = &keys.transport_seed.to_signing_key();
+    chain.add_address_record(&AddressRecord::sign(
+        chain.identity(),
+        key,
+        sequence,
+        peer_address,
+        api_url,
+    ));
+    chain.get_addresses(ValidatorId(0));
+}
+
+/// Verifies each group against the checkpoint, as if that were authentic, and lists its verdicts.
+fn verify_groups(PeriodGroups { certified, groups }: PeriodGroups) {
+    for group in groups.iter().filter(|it| it.verify_contents(&certified.checkpoint).is_ok()) {
+        group.iter_missing_slots().chain(group.iter_unowed_slots()).for_each(drop);
+    }
+}
+
+/// Verifies the contents of `record`, as if its checkpoint were authentic. That takes memory in
+/// proportion to the closed challenges, so it skips a count that no ledger closes at once.
+fn verify_record(record: CheckpointRecord) {
+    let Checkpoint { closed_challenge_start: start, closed_challenge_end: end, .. } =
+        record.checkpoint;
+    if end.0.saturating_sub(start.0) < 1 << 24 && record.checkpoint.count_slot_chunks() < 1 << 14 {
+        _ = record.verify_contents();
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
     let ((format, bytes), chain) = (input, &GENESIS.0);
     match format {
@@ -94,8 +137,13 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
             _ = decode_body::<SubmitResponse>(bytes)
                 .and_then(|response| response.receipt?.verify(chain).ok())
         }
-        6 => _ = decode_body::<VerdictInfo>(bytes).map(|info| info.proof.verify(chain)),
-        7 => _ = decode_body::<CheckpointRecord>(bytes),
+        6 => {
+            _ = decode_body::<VerdictInfo>(bytes).map(|info| {
+                _ = info.proof.verify(chain);
+                info.proof.verify_path().map(|_| info.explain_verdict(chain))
+            })
+        }
+        7 => _ = decode_body::<CheckpointRecord>(bytes).map(verify_record),
         8 => _ = decode_body::<CertifiedStatus>(bytes).map(|status| status.certified.verify(chain)),
         9 => _ = decode_body::<Genesis>(bytes).map(Chain::new),
         10 => _ = decode_body::<Registry>(bytes),
@@ -127,6 +175,33 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
             })
         }
         26 => _ = decode_body::<DetailChunk>(bytes),
+        27 => _ = serde_json::from_slice(bytes).map(verify_opening),
+        28 => _ = decode_body::<AddressRecord>(bytes).map(add_address_records),
+        29 => {
+            _ = decode_body::<EquivocationEvidence>(bytes)
+                .map(|evidence| verify_evidence(chain.genesis_epoch(), &evidence))
+        }
+        30 => {
+            _ = decode_body::<CommitteeProposal>(bytes)
+                .map(|proposal| proposal.validate(chain.genesis_epoch(), &[]))
+        }
+        31 => {
+            _ = decode_body::<EpochDescriptor>(bytes)
+                .map(|descriptor| chain.genesis_epoch().build_successor(descriptor))
+        }
+        32 => _ = decode_body::<PeriodGroups>(bytes).map(verify_groups),
+        33 => _ = decode_body::<PeriodEvidence>(bytes).map(|evidence| evidence.verify_contents()),
+        34 => _ = decode_body::<LogProof<Event>>(bytes).map(|proof| proof.verify_segments()),
+        35 => _ = decode_body::<LogProof<Slash>>(bytes).map(|proof| proof.verify_segments()),
+        36 => _ = decode_body::<SlashProof>(bytes).map(|proof| proof.verify_path()),
+        37 => _ = decode_body::<VerdictProof>(bytes).map(|proof| proof.verify_path()),
+        38 => _ = decode_body::<StatusProof>(bytes).map(|it| it.verify(&Checkpoint::default())),
+        39 => _ = decode_prefix::<Vec<SegmentRef>>(bytes).map(|list| summarize_segments(&list)),
+        40 => _ = decode_prefix::<VotedPeriod>(bytes),
+        41 => _ = decode_prefix::<StreamHeader>(bytes),
+        42 => _ = decode_prefix::<Fragment>(bytes),
+        43 => _ = (Credential::from_header(bytes), Credential::from_protocol_name(bytes)),
+        44 => _ = decode_body::<Receipt>(bytes).map(|receipt| receipt.verify(chain)),
         _ => execute_payload(bytes),
     }
 });

@@ -1,5 +1,5 @@
 //! Lets the input sign any submissions and stream headers, which admission, the order of fragments
-//! and the ledger then process in consecutive commits.
+//! and the ledger then process in consecutive commits, before a restart closes the epoch.
 
 #![no_main]
 
@@ -7,8 +7,10 @@ use std::sync::{Arc, LazyLock};
 
 use borsh::BorshDeserialize;
 use proofledger_consensus::{Block, Commit};
-use proofledger_ledger::{Executor, OrderedCommit, PayloadHeader};
-use proofledger_types::api::{NodePhase, SubmitRequest};
+use proofledger_ledger::{
+    Executor, Ledger, OrderedCommit, PayloadHeader, RestartTerms, SnapshotBytes,
+};
+use proofledger_types::api::{NodePhase, SlotInfo, SubmitRequest};
 use proofledger_types::testnet::TestnetSeed;
 use proofledger_types::*;
 use proofledger_validator::{Admission, PayloadOrder};
@@ -30,6 +32,8 @@ static CHAINS: LazyLock<Vec<Chain>> = LazyLock::new(|| {
             signatures,
             proof_scheme,
             period_rounds: 40,
+            checkpoint_interval_rounds: 20,
+            snapshot_interval_checkpoints: 2,
             proof_sample_count: sample_count,
             response_sample_count: sample_count,
             ..Parameters::default()
@@ -41,18 +45,97 @@ static CHAINS: LazyLock<Vec<Chain>> = LazyLock::new(|| {
     versions.flat_map(|version| schemes.map(|scheme| build_chain(version, scheme))).collect()
 });
 
-fn sign_body(chain: &Chain, body: SubmissionBody) -> Submission {
-    let seed = match (body.get_customer(), &body) {
-        (Some(customer), _) => SEED.derive_customer_seed(customer),
-        (
-            None,
-            SubmissionBody::Proofs { provider, .. }
-            | SubmissionBody::Response { provider, .. }
-            | SubmissionBody::Acceptances { provider, .. },
-        ) => SEED.derive_provider_seed(*provider),
-        _ => SEED.derive_market_seed(),
+fn derive_key(owner: KeyOwner, key_index: KeyIndex) -> SigningKey {
+    SEED.derive_key_seed(owner, key_index).to_signing_key()
+}
+
+fn derive_validator_keys(id: ValidatorId) -> ValidatorKeys {
+    ValidatorKeys::from_seed(&SEED.derive_validator_seed(id))
+}
+
+/// Makes the keys and digests of `operation` valid, and adds the approvals that it needs.
+fn approve_operation(epoch: &Epoch, operation: &mut AuthorityOperation) {
+    let (market_key, next_key) = (derive_key(KeyOwner::Market, 0), derive_key(KeyOwner::Market, 1));
+    let committee_digest = epoch.epoch_identity().committee_digest;
+    match &mut operation.operation {
+        AuthorityAction::SetAuthority(Authority { public_keys, .. }) => {
+            public_keys.push(next_key.public_key());
+        }
+        AuthorityAction::RotateMarketKey { public_key } => *public_key = next_key.public_key(),
+        AuthorityAction::ProposeCommittee(proposal) => {
+            proposal.committee_digest = committee_digest;
+            for Member { id, entry } in &mut proposal.validators {
+                *entry = derive_validator_keys(*id).build_entry(entry.name.clone(), entry.stake);
+            }
+            let is_proposed = |id| proposal.validators.iter().any(|member| member.id == id);
+            let kept = epoch.members().iter().filter(|member| !is_proposed(member.id));
+            proposal.validators.extend(Vec::from_iter(kept.cloned()));
+            proposal.validators.sort_by_key(|member| member.id);
+        }
+        AuthorityAction::ProposeParameters(proposal) => {
+            proposal.committee_digest = committee_digest;
+        }
+        _ => {}
+    }
+    let members = epoch.members().iter().map(|member| derive_validator_keys(member.id).signing_key);
+    for key in members.chain([market_key, next_key]) {
+        operation.add_signature(epoch.identity(), &key);
+    }
+}
+
+/// Replaces `token` evidence and the approvals with valid ones, which the input could not guess.
+fn sign_body(chain: &Chain, ledger: &Ledger, mut body: SubmissionBody) -> Submission {
+    let epoch = chain.genesis_epoch();
+    let set_token = |evidence: &mut Evidence, statement: Option<Statement>| {
+        if let (Evidence::Token(token), Some(statement)) = (evidence, statement) {
+            *token = statement.compute_token();
+        }
     };
-    body.sign(chain, &seed.to_signing_key())
+    match &mut body {
+        SubmissionBody::Proofs { period, proofs, .. } => {
+            for SlotProof { slot, evidence } in proofs {
+                let obligation = Obligation::Proof { slot: *slot, period: *period };
+                let seed = ledger.get_status().period_seed;
+                let build_statement =
+                    |it: SlotInfo| Statement::new(obligation, seed, it.content, ProofScheme::Token);
+                set_token(evidence, ledger.get_slot(*slot).map(build_statement));
+            }
+        }
+        SubmissionBody::Response { challenge, evidence, .. } => {
+            let info = ledger.get_challenge(*challenge);
+            set_token(
+                evidence,
+                info.map(|it| it.terms.to_statement(it.content, ProofScheme::Token)),
+            );
+        }
+        SubmissionBody::Acceptances { period, acceptances, .. } => {
+            for SlotAcceptance { slot, evidence, .. } in acceptances {
+                let offer = ledger.get_slot(*slot).and_then(|info| info.offer);
+                set_token(evidence, offer.map(|offer| offer.to_statement(epoch, *period)));
+            }
+        }
+        SubmissionBody::Market { operation: MarketOperation::RotateKey(rotation), .. } => {
+            let KeyRotation { account, key_index, .. } = **rotation;
+            let [current_key, new_key] = [key_index.saturating_sub(1), key_index]
+                .map(|index| derive_key(KeyOwner::Account(account), index));
+            **rotation =
+                KeyRotation::sign(chain.identity(), account, key_index, &current_key, &new_key);
+        }
+        SubmissionBody::Authority(operation) => approve_operation(epoch, operation),
+        _ => {}
+    }
+    let key = derive_key(body.get_key_owner().unwrap_or(KeyOwner::Market), 0);
+    body.sign(chain, &key)
+}
+
+/// Asserts that a new validator accepts `record`, and installs the snapshot that it certifies.
+fn check_record(epoch: &Arc<Epoch>, record: &CheckpointRecord, snapshot: Option<&SnapshotBytes>) {
+    let record: CheckpointRecord = decode(&encode(record)).unwrap();
+    record.verify_contents().unwrap();
+    if let Some(bytes) = snapshot {
+        let mut executor = Executor::new(epoch.clone(), REGISTRY.clone());
+        executor.install_snapshot(epoch.clone(), &record.checkpoint, bytes).unwrap();
+    }
 }
 
 libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
@@ -67,7 +150,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let Ok((round_count, saturated_quarters, header, bodies, time_ms, own_header)) =
             CommitInput::deserialize(&mut bytes)
         else {
-            return;
+            break;
         };
         round += u64::from(round_count) + 1;
         let payload =
@@ -76,8 +159,8 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
         let blocks = vec![Arc::new(block)];
         order.apply_commit(epoch, &Commit { index, previous_digest: chain.id(), blocks });
 
-        let submissions =
-            Vec::from_iter(bodies.into_iter().flatten().map(|body| sign_body(chain, body)));
+        let sign = |body| sign_body(chain, &executor.ledger().read(), body);
+        let submissions = Vec::from_iter(bodies.into_iter().flatten().map(sign));
         let request = SubmitRequest { submissions: submissions.clone(), wait_for_commit: false };
         admission.admit_request(
             request,
@@ -110,8 +193,16 @@ libfuzzer_sys::fuzz_target!(|input: (u8, &[u8])| {
             fragments: &[Arc::new(fragment)],
             ..OrderedCommit::default()
         };
-        if executor.execute_commit(&commit, None, Vec::new).unwrap().next_epoch.is_some() {
+        let output = executor.execute_commit(&commit, None, Vec::new).unwrap();
+        let mut snapshot = output.snapshot.as_ref();
+        output.records.iter().rev().for_each(|record| check_record(epoch, record, snapshot.take()));
+        if output.next_epoch.is_some() {
             return;
         }
     }
+    let incarnation = Incarnation { generation: 1, incarnation_id: Digest::default() };
+    let terms = RestartTerms { grace_rounds: round.0, may_have_lost_period: round.0 % 2 == 1 };
+    let restart = Restart { kind: RestartKind::Recovery, incarnation };
+    let (record, snapshot) = executor.close_for_restart(restart, terms, &[]);
+    check_record(epoch, &record, Some(&snapshot));
 });

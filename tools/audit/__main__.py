@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+import secrets
 import sys
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from .client.chain import read_chain
 from .driver import record_shard
 from .local_run import run_scenario
 from .network import found_network
+from .overlap.sweep import SweepReport, run_sweep
 from .record import read_record, write_record
 from .report import FaultInterval, Report, Summary, check_record, merge_summaries
 from .scenario import read_scenario
@@ -36,6 +38,24 @@ def parse_arguments() -> argparse.Namespace:
     found.add_argument("--base-port", type=int, default=7100)
     found.add_argument("--listen-ip", default="127.0.0.1")
 
+    overlap = commands.add_parser(
+        "overlap", help="run random faults during committee changes and restarts"
+    )
+    overlap.add_argument("--binary", type=Path, default="target/release/proofledger")
+    overlap.add_argument(
+        "--old-binary",
+        type=Path,
+        nargs="+",
+        default=[],
+        help="earlier releases; one run starts with each",
+    )
+    overlap.add_argument("--directory", type=Path, required=True)
+    overlap.add_argument("--first-seed", type=int, default=secrets.randbelow(10**9))
+    overlap.add_argument("--run-count", type=int, default=7, help="each needs one core")
+    overlap.add_argument(
+        "--seconds", type=float, default=450, help="of faults; a change can add 120"
+    )
+
     drive = commands.add_parser(
         "drive", help="run one shard's load and write its record"
     )
@@ -55,7 +75,7 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def print_report(report: Report) -> int:
+def print_report(report: Report | SweepReport) -> int:
     """Returns the exit code."""
     print(json.format(json.encode(report)).decode())
     return 0 if report.passed else 1
@@ -94,6 +114,17 @@ def main() -> int:
                 summaries, json.decode(faults, type=list[FaultInterval])
             )
             return print_report(report)
+        case "overlap":
+            return print_report(
+                run_sweep(
+                    arguments.first_seed,
+                    arguments.run_count,
+                    arguments.seconds,
+                    arguments.directory,
+                    arguments.binary,
+                    arguments.old_binary,
+                )
+            )
         case "run":
             scenario = read_scenario(arguments.scenario)
             return print_report(

@@ -25,7 +25,7 @@ class History:
     statuses: list[formats.ProviderStatus]
     events: list[Event]
     slashes: list[Slash]
-    # Both by period.
+    # Both by period. One that closed before version 5 has no results.
     closing_checkpoints: list[Checkpoint]
     slot_results: list[list[SlotResult]]
 
@@ -58,6 +58,10 @@ def verify_whole_log(
     return [entries[sequence] for sequence in range(entry_count)]
 
 
+def has_slot_states(closing: Checkpoint) -> bool:
+    return closing.get_extension().protocol_version >= 5
+
+
 def verify_history(record: BillingRecord, chain: Chain) -> History:
     """Raises `VerificationError` unless `record` is authentic and complete."""
     verify_condition(
@@ -77,7 +81,8 @@ def verify_history(record: BillingRecord, chain: Chain) -> History:
     for answer in record.period_groups:
         closing = answer.certified.checkpoint
         closing_checkpoints[closing.period - 1] = closing
-        slot_results[closing.period - 1] += verify_groups(chain, answer)
+        if has_slot_states(chain.verify_checkpoint(answer.certified)):
+            slot_results[closing.period - 1] += verify_groups(chain, answer)
     periods = range(checkpoint.period)
     for period in periods:
         closed = (
@@ -87,7 +92,11 @@ def verify_history(record: BillingRecord, chain: Chain) -> History:
         )
         slots = [result.slot for result in slot_results[period]]
         verify_condition(
-            closed is not None and slots == list(range(closed.slot_count)),
+            closed is not None
+            and slots
+            == list(
+                range(closed.slot_count * has_slot_states(closing_checkpoints[period]))
+            ),
             f"the groups of period {period} do not list each slot once",
         )
     logs = checkpoint.get_extension().logs

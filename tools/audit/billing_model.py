@@ -1,6 +1,7 @@
 """Replays the event log by the rules of docs/reference/lifecycle.md, and reports where the ledger departs from them."""
 
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -42,6 +43,8 @@ class BillingModel:
     chain: Chain
     # Each has the name of its check, and a description.
     violations: list[tuple[str, str]] = field(default_factory=list)
+    # Whether a recovery can have waived a slot in a period.
+    is_waivable: Callable[[int, int], bool] = lambda slot, period: False
 
     def __post_init__(self) -> None:
         registry = self.history.registry
@@ -94,7 +97,8 @@ class BillingModel:
                 "slot_states",
                 f"whether {name} is owed",
                 verdict != "not_owed",
-                state.provider is not None,
+                state.provider is not None
+                and not (verdict == "not_owed" and self.is_waivable(slot, period)),
             )
 
     def apply_slashes(self, checkpoint: formats.Checkpoint) -> None:

@@ -5,7 +5,7 @@ import csv
 import os
 import subprocess
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import TypeVar
 
@@ -32,11 +32,11 @@ class CommandMarket:
         self.directory = directory
         self.network: LocalNetwork | None = None
         self.registry = Registry([], [], [])
-        self._binary = binary
+        self.binary = binary
         self._daemons: dict[int, subprocess.Popen[bytes]] = {}
 
     def run_command(self, *arguments: object) -> str:
-        command = [str(self._binary), *map(str, arguments)]
+        command = [str(self.binary), *map(str, arguments)]
         result = subprocess.run(
             command,
             cwd=self.directory,
@@ -55,7 +55,7 @@ class CommandMarket:
         return list(csv.DictReader(self.run_command(*arguments, "--csv").splitlines()))
 
     def write_table(
-        self, name: str, header: str, rows: list[tuple[object, ...]]
+        self, name: str, header: str, rows: Sequence[tuple[object, ...]]
     ) -> str:
         with (self.directory / name).open("w", newline="") as file:
             csv.writer(file).writerows([header.split(","), *rows])
@@ -73,11 +73,30 @@ class CommandMarket:
         [row] = csv.DictReader(self.run_command("commitment", path).splitlines())
         return row["commitment"]
 
-    def found_network(self, registry: Registry, parameters: dict[str, int]) -> None:
+    def write_genesis(
+        self,
+        registry: Registry,
+        parameters: dict[str, int],
+        stakes: list[int],
+        node_settings: dict[str, int],
+    ) -> None:
+        """Also writes each validator's key and settings, and runs `init`."""
         self.registry, host = registry, get_loopback_host()
         public_files = write_validator_files(
-            [25] * 4, {}, self._binary, self.directory, [host], BASE_PORT, host
+            dict(enumerate(stakes)),
+            node_settings,
+            self.binary,
+            self.directory,
+            [host],
+            BASE_PORT,
+            host,
         )
+        customers = [
+            (index, entry.public_key, entry.challenge_quota)
+            for index, entry in enumerate(registry.customers)
+        ]
+        header = "customer,public_key,challenge_quota"
+        customer_table = self.write_table("customers.csv", header, [*customers])
         providers = [
             (index, entry.public_key, entry.collateral)
             for index, entry in enumerate(registry.providers)
@@ -97,20 +116,26 @@ class CommandMarket:
             ),
             "--slots="
             + self.write_table("slots.csv", "provider,commitment,size_bytes", [*slots]),
+            *([f"--customers={customer_table}"] if customers else []),
             *(f"--set={name}={value}" for name, value in parameters.items()),
             "--validators",
             *public_files,
         )
-        self.network = LocalNetwork(self.directory, self._binary, None, {})
-        for index in self.network.indexes:
+        for index in range(len(stakes)):
             self.run_command("init", f"--config={index}.toml")
+
+    def found_network(self, registry: Registry, parameters: dict[str, int]) -> None:
+        self.write_genesis(registry, parameters, [25] * 4, {})
+        self.network = LocalNetwork(self.directory, self.binary, None, {})
         self.network.start_validators(*self.network.indexes)
 
-    def start_daemon(self, provider: int, *options: str) -> None:
+    def start_daemon(
+        self, provider: int, *options: str, is_spreading_proofs: bool = False
+    ) -> None:
         name = f"provider-{provider}"
         (self.directory / name).mkdir(exist_ok=True)
         command = [
-            str(self._binary),
+            str(self.binary),
             "provider",
             "run",
             f"--provider={provider}",
@@ -119,7 +144,7 @@ class CommandMarket:
         command += [
             f"--slot-directory={name}",
             f"--state-directory={name}.state",
-            "--prove-at-once",
+            *([] if is_spreading_proofs else ["--prove-at-once"]),
             *options,
         ]
         with (self.directory / f"{name}.log").open("a") as log:
@@ -127,10 +152,11 @@ class CommandMarket:
                 command, cwd=self.directory, stdout=log, stderr=log
             )
 
-    def kill_daemon(self, provider: int) -> None:
+    def kill_daemon(self, provider: int) -> int:
+        """Returns the exit code."""
         daemon = self._daemons.pop(provider)
         daemon.kill()
-        daemon.wait()
+        return daemon.wait()
 
     def close(self) -> None:
         for provider in list(self._daemons):

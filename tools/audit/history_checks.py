@@ -1,13 +1,14 @@
 """Promises about the validators' histories. Each check yields its violations."""
 
 from bisect import bisect_left
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import TypeVar
 
 from .client import formats
+from .client.api import CheckpointInfo
 from .client.chain import Chain, VerificationError
 from .client.merkle import compute_root
-from .record import History, Record
+from .record import History, HistoryRecord, Record
 
 T = TypeVar("T")
 MAX_CERTIFICATE_LAG_ROUNDS = 10
@@ -52,7 +53,7 @@ def compute_slashes_digest(
     )
 
 
-def check_certificates(record: Record, chain: Chain) -> Iterator[str]:
+def check_certificates(record: HistoryRecord, chain: Chain) -> Iterator[str]:
     """Checkpoints form a hash chain whose every certificate has a quorum's signature."""
     certificates = set()
     for history in record.histories:
@@ -73,15 +74,19 @@ def check_certificates(record: Record, chain: Chain) -> Iterator[str]:
                 certificate.digest
             ]:
                 yield f"validator {history.validator}: {certificate} is off the chain"
-        certificates |= served
-    for certificate in certificates:
+        identities = {
+            info.checkpoint.index: info.checkpoint.get_extension().identity
+            for info in history.checkpoints
+        }
+        certificates |= {(entry, identities.get(entry.index)) for entry in served}
+    for certificate, identity in certificates:
         try:
-            chain.verify_certificate(certificate)
+            chain.verify_certificate(certificate, identity)
         except VerificationError as error:
             yield str(error)
 
 
-def check_batching(record: Record, chain: Chain) -> Iterator[str]:
+def check_batching(record: HistoryRecord, chain: Chain) -> Iterator[str]:
     """One checkpoint commits to all the misses of its round, and to its slashes."""
     for history in record.histories:
         slash_count = 0
@@ -96,7 +101,7 @@ def check_batching(record: Record, chain: Chain) -> Iterator[str]:
             slash_count = checkpoint.slash_count
 
 
-def check_agreement(record: Record, chain: Chain) -> Iterator[str]:
+def check_agreement(record: HistoryRecord, chain: Chain) -> Iterator[str]:
     """Histories were fetched at different times, so their common prefix is compared."""
     for first, second in zip(record.histories, record.histories[1:]):
         name = f"validators {first.validator} and {second.validator}"
@@ -130,26 +135,34 @@ def check_finality(record: Record, chain: Chain) -> Iterator[str]:
                 yield f"checkpoint {index} has digests {digest} and {digests[index]}"
 
 
-def measure_certificate_lags(record: Record) -> dict[int, int]:
+def measure_lags(
+    infos: Iterable[CheckpointInfo],
+    rounds_without_quorum: set[int],
+    has_byzantine_leaders: bool,
+) -> dict[int, int]:
     """Maps checkpoints to their lag in rounds, unless no honest quorum was ready meanwhile.
 
     Byzantine leaders can delay the closing commit, so with them the lag counts from it.
     """
     lags: dict[int, int] = {}
-    served = (info for history in record.histories for info in history.checkpoints)
-    for info in *record.sampled_checkpoints, *served:
+    for info in infos:
         checkpoint, timing = info.checkpoint, info.timing
-        if timing and record.rounds_without_quorum.isdisjoint(
+        if timing and rounds_without_quorum.isdisjoint(
             range(checkpoint.round, timing.certified_round + 1)
         ):
-            start = (
-                timing.closed_round
-                if record.scenario.byzantine_validators
-                else checkpoint.round
-            )
+            start = timing.closed_round if has_byzantine_leaders else checkpoint.round
             lag = timing.certified_round - start
             lags[checkpoint.index] = min(lag, lags.get(checkpoint.index, lag))
     return lags
+
+
+def measure_certificate_lags(record: Record) -> dict[int, int]:
+    served = (info for history in record.histories for info in history.checkpoints)
+    return measure_lags(
+        [*record.sampled_checkpoints, *served],
+        record.rounds_without_quorum,
+        bool(record.scenario.byzantine_validators),
+    )
 
 
 def check_certificate_lag(record: Record, chain: Chain) -> Iterator[str]:

@@ -35,7 +35,7 @@ class LocalNetwork:
         behaviors: dict[int, list[str]],
     ) -> None:
         self.chain = read_chain(directory / "genesis.json")
-        self.indexes = range(len(self.chain.validators))
+        self.indexes = list(range(len(self.chain.validators)))
         self._binary = binary
         self._old_binary = old_binary
         self._directory = directory
@@ -51,6 +51,9 @@ class LocalNetwork:
             control["behaviors"] = self._behaviors[index]
         print(json.dumps(control), file=self._processes[index].stdin, flush=True)
 
+    def _get_environment(self, index: int) -> dict[str, str]:
+        return dict(os.environ)
+
     def start_validators(self, *indexes: int) -> None:
         for index in indexes:
             suffix = "-byzantine" if index in self._behaviors else ""
@@ -63,6 +66,7 @@ class LocalNetwork:
                         "--control-stdin",
                         f"--config={self._directory}/{index}.toml",
                     ],
+                    env=self._get_environment(index),
                     stdin=subprocess.PIPE,
                     stdout=log,
                     stderr=log,

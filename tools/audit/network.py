@@ -2,7 +2,7 @@
 
 import json
 import subprocess
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -53,8 +53,8 @@ def write_tables(scenario: Scenario, directory: Path) -> list[str]:
 
 
 def write_validator_files(
-    stakes: list[int],
-    node_settings: dict[str, int],
+    stakes: dict[int, int],
+    node_settings: Mapping[str, object],
     binary: Path,
     directory: Path,
     hosts: list[str],
@@ -64,7 +64,7 @@ def write_validator_files(
     """Writes `N.key` and `N.toml` for each validator N, and returns the public files."""
     directory.mkdir(parents=True, exist_ok=True)
     public_files = []
-    for index, stake in enumerate(stakes):
+    for index, stake in stakes.items():
         host, port = hosts[index % len(hosts)], base_port + 2 * index
         key_file = directory / f"{index}.key"
         public_files.append(key_file.with_suffix(".public.json"))
@@ -102,8 +102,9 @@ def found_network(
 
     Existing keys are kept, so machines that share the keys derive the same genesis.
     """
+    stakes = dict(enumerate(scenario.stakes))
     public_files = write_validator_files(
-        scenario.stakes, scenario.node, binary, directory, hosts, base_port, listen_ip
+        stakes, scenario.node, binary, directory, hosts, base_port, listen_ip
     )
     with TemporaryDirectory() as table_directory:
         run_command(

@@ -67,6 +67,9 @@ class Offers:
             signers.keys[offer.provider], offer, period, evidence
         )
         while acceptance.evidence != "none" and acceptance.result is None:
+            # Nobody proves after the load, so the uncovered slots would starve the final queries.
+            if 0 < monitor.record.final_index <= monitor.certified_index:
+                return
             client = monitor.choose_client()
             async with monitor.guard_request(client, QUERY_TIMEOUT_SECONDS):
                 sent_at, version = time.monotonic(), monitor.active_version

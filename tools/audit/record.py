@@ -3,7 +3,7 @@
 import gzip
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Protocol
 
 from msgspec import Struct, msgpack
 
@@ -144,6 +144,10 @@ class History(Struct):
         for period, slots in self.missing_slots.items():
             misses.update(ProofId(slot, period) for slot in slots)
         return misses
+
+
+class HistoryRecord(Protocol):
+    histories: list[History]
 
 
 class Record(Struct):

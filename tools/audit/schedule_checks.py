@@ -8,7 +8,7 @@ from .client.chain import Chain
 from .client.formats import (
     Checkpoint,
 )
-from .record import History, Record
+from .record import History, HistoryRecord, Record
 
 ANNOUNCEMENT_ALLOWANCE_ROUNDS = 32
 HOLD_ROUNDS = 96
@@ -25,7 +25,7 @@ def get_closed_deadline(closing: Checkpoint) -> int:
     return closing.get_timing().closed_period_deadline or 0
 
 
-def check_deadlines(record: Record, chain: Chain) -> Iterator[str]:
+def check_deadlines(record: HistoryRecord, chain: Chain) -> Iterator[str]:
     """Each checkpoint round has a checkpoint, and a period closes once its deadline passes."""
     period_rounds = chain.parameters.period_rounds
     steps = period_rounds, chain.parameters.checkpoint_interval_rounds

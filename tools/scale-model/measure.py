@@ -21,7 +21,13 @@ from queue import SimpleQueue
 
 from network import connect_host, create_hub
 from reports import format_report
-from scenarios import SCENARIOS, add_workload_arguments, build_workload, format_workload
+from scenarios import (
+    SCENARIOS,
+    add_workload_arguments,
+    build_workload,
+    count_hosts,
+    format_workload,
+)
 
 STARVATION_START_SECONDS = 6
 # Like a hypervisor that takes 55% of the CPU time.
@@ -67,7 +73,7 @@ def run_scenario(
         stack.callback(copy_logs, data_directory, output_directory)
         log = stack.enter_context((output_directory / "bench.log").open("w"))
         create_hub(stack, hub)
-        indexes = range(workload["committee"]["validators"])
+        indexes = range(count_hosts(workload))
         hosts = [connect_host(stack, hub, i, arguments.link_mbit) for i in indexes]
 
         def start_role(namespace: str, *role: object) -> subprocess.Popen[bytes]:

@@ -7,7 +7,8 @@ from pathlib import Path
 
 
 def format_report(path: Path) -> str:
-    if not path.exists():
+    # A run that has timed out leaves an empty file.
+    if not path.exists() or path.stat().st_size == 0:
         return "no report"
     report = json.loads(path.read_text())
     failures = [name for name, count in report["violations"].items() if count]

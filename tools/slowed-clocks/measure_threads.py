@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Runs the stampede of a workload on slowed clocks, and prints what one validator uses per second.
 
-With --factor 8, eight cores act as 64, so 100 real validators fit a workstation. The run is stopped
-after the measured window, so it checks no verdict, and its latencies are lower bounds. It needs gcc,
-and perf for --profile and --system-calls. journal/slowed-clocks.md lists what it cannot show.
+With --factor 8, eight cores act as 64, so 100 real validators fit a workstation. Without --report, the
+run is stopped after the measured window, so it checks no verdict. Its latencies are lower bounds. It
+needs gcc, and perf for --profile and --system-calls. journal/slowed-clocks.md lists what it cannot show.
 """
 
 import argparse
@@ -137,6 +137,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--data-dir", help="where to create the temporary directory")
     parser.add_argument("--profile", help="writes a perf profile to this file")
     parser.add_argument("--system-calls", action="store_true", help="counts them")
+    parser.add_argument("--report", help="runs to the last verdict, and writes this")
     return parser.parse_args()
 
 
@@ -159,6 +160,7 @@ def main() -> None:
             "REALTIME_ORIGIN_S": str(int(time.time())),
         }
         command = [arguments.binary, "bench", workload, "--data-dir", directory]
+        command += ["--report", arguments.report] if arguments.report else []
         threading.Thread(
             target=free_old_segments, args=(directory, is_done), daemon=True
         ).start()
@@ -171,7 +173,8 @@ def main() -> None:
                     print(line, end="", flush=True)
                     if "started the load" in line:
                         measure_validators(bench.pid, arguments)
-                        break
+                        if not arguments.report:
+                            break
             finally:
                 bench.terminate()
                 print(bench.communicate()[1][-1500:])

@@ -156,6 +156,15 @@ impl<'a> Checker<'a> {
         counters.add(Counter::OrderedFragments, payload.fragments.len() as u64);
         let is_saturated = epoch.roster().exceeds_one_third(payload.saturated_stake);
         counters.add(Counter::SaturatedCommits, is_saturated.into());
+        let is_backlog = |fragment: &Arc<Fragment>| {
+            let author = epoch.get_id(fragment.author);
+            fragment.is_delayed
+                && self.schedule.is_honest(author)
+                && payload.cleared_rounds[author.to_usize()] <= payload.settled_round
+        };
+        if payload.fragments.iter().any(is_backlog) {
+            self.lag.record_backlog(epoch.index(), self.leader_round);
+        }
         let authors = commit.blocks.iter().map(|block| block.author());
         let authors = authors.chain(payload.fragments.iter().map(|fragment| fragment.author));
         self.commit_authors

@@ -6,6 +6,7 @@
 #[macro_use]
 mod violation;
 
+mod allocator;
 mod byzantine;
 mod checker;
 mod clients;

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::Strategy;
 
+/// What each member of a committee adds to [`Schedule::max_heap_bytes`].
+pub(crate) const HEAP_BYTES_PER_VALIDATOR: u64 = 256 << 10;
+
 /// The inputs of a run. Equal schedules give equal traces.
 ///
 /// The JSON encoding stores regression cases, so a new field needs a default.
@@ -454,7 +457,7 @@ impl Schedule {
             has_long_batching: false,
             snapshot_threshold_commits: u64::MAX,
             retained_rounds: u64::MAX,
-            max_heap_bytes: (validator_count as u64 + 2) << 18,
+            max_heap_bytes: (validator_count as u64 + 2) * HEAP_BYTES_PER_VALIDATOR,
             delays: Delays {
                 latency: Duration::from_millis(40),
                 jitter: Duration::from_millis(10),

@@ -175,13 +175,13 @@ impl SdkClient {
         }
     }
 
-    /// Each event carries its batch, as on a new connection.
+    /// Each event carries its batch, as on a new connection. It has no size, because clients' links are unlimited.
     pub fn handle_opening_event(&mut self, validator: ValidatorId, event: OpeningEvent) {
         let provider = event.opening.provider;
         if !self.providers[provider.to_usize()].session.is_subscribed(validator) {
             return;
         }
-        match OpeningVerifier::default().verify_event(self.view.chain.latest_epoch(), event) {
+        match OpeningVerifier::default().verify_event(self.view.chain.latest_epoch(), event, 0) {
             Ok(streamed) => self.update_session(provider, |session, context| {
                 session.handle_streamed_opening(context, &streamed)
             }),

@@ -114,6 +114,12 @@ class SlotHistoryEntry(Struct):
     provider: int | None = None
 
 
+class ClosedChallenge(Struct, gc=False):
+    challenge: int
+    slot: int
+    verdict: str
+
+
 class ChallengeInfo(formats.OpenChallenge, kw_only=True):
     provider: int
 
@@ -125,12 +131,13 @@ class Page(Struct, Generic[T]):
 
 class ValidatorClient:
     def __init__(
-        self, session: aiohttp.ClientSession, chain: Chain, index: int
+        self, session: aiohttp.ClientSession, chain: Chain, index: int, url: str = ""
     ) -> None:
+        """A validator that is not in genesis needs its `url`."""
         self.index = index
         self._session = session
         self._chain = chain
-        self._url = chain.validators[index].api_url.rstrip("/") + "/v1/"
+        self._url = (url or chain.validators[index].api_url).rstrip("/") + "/v1/"
 
     async def get_json(self, path: str, body_type: type[T]) -> T:
         async with self._session.get(self._url + path) as response:
@@ -208,6 +215,13 @@ class ValidatorClient:
             body = await response.read()
         response.raise_for_status()
         return json.decode(body, type=HeartbeatResponse).unauthenticated_providers
+
+    async def follow_handovers(self) -> list[formats.Handover]:
+        """Call this after an `UnknownCommitteeError`."""
+        handovers = await self.list_items("handovers", Page[formats.Handover])
+        for handover in handovers:
+            self._chain.verify_handover(handover)
+        return handovers
 
     async def get_latest_checkpoint(self) -> Checkpoint:
         certified = await self.get_json(

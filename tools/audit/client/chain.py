@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Iterable
+from functools import lru_cache
 from pathlib import Path
 from struct import pack
 from typing import Literal
@@ -23,6 +24,10 @@ Verdict = Literal["missing", "not_missing", "proved", "answered", "not_owed"]
 
 class VerificationError(Exception):
     """An answer does not verify against genesis."""
+
+
+class UnknownCommitteeError(VerificationError):
+    """An answer names a committee that only further handovers can authenticate."""
 
 
 class Submission(msgspec.Struct):
@@ -121,8 +126,41 @@ def verify_bls(purpose: str, key: G2Point, message: Hex, signature: Hex) -> None
     )
 
 
+class Committee:
+    """A bitmap of signers names members by position, and everything else by identifier."""
+
+    def __init__(self, members: list[formats.Member]) -> None:
+        self.digest = formats.compute_committee_digest(members)
+        self.entries = {member.id: member.entry for member in members}
+        self.total_stake = self.sum_stakes(self.entries)
+        self.bls_keys = {}
+        for identifier, entry in self.entries.items():
+            key = G2Point.from_compressed_bytes(bytes.fromhex(entry.bls_public_key))
+            verify_bls("POP", key, entry.bls_public_key, entry.bls_proof_of_possession)
+            self.bls_keys[identifier] = key
+
+    def sum_stakes(self, validators: Iterable[int]) -> int:
+        return sum(self.entries[validator].stake for validator in validators)
+
+    def decode_signers(self, bitmap: Hex, third_count: int, name: str) -> list[int]:
+        """Verifies that the signers hold more than `third_count` thirds of stake."""
+        positions, identifiers = formats.decode_bitmap(bitmap), list(self.entries)
+        signers = [
+            identifier
+            for position, identifier in enumerate(identifiers)
+            if position in positions
+        ]
+        verify_condition(
+            len(bitmap) == (len(identifiers) + 7) // 8 * 2
+            and len(signers) == len(positions)
+            and 3 * self.sum_stakes(signers) > third_count * self.total_stake,
+            f"signers {positions} of {name} are not a quorum of over {third_count}/3 of stake",
+        )
+        return signers
+
+
 class Chain:
-    """A network with real signatures and the committee of genesis."""
+    """A network with real signatures. It knows the committees of the verified handovers."""
 
     def __init__(self, genesis: formats.Genesis) -> None:
         self.genesis_version = genesis.version
@@ -131,13 +169,19 @@ class Chain:
         self.market_public_key = genesis.market_public_key
         self.registry_digest = genesis.registry_digest
         self.chain_id = hash_tagged("genesis", genesis.encode())
-        members = (formats.Member(*member) for member in enumerate(self.validators))
-        self.committee_digest = formats.compute_committee_digest(members)
-        self._bls_keys = []
-        for entry in self.validators:
-            key = G2Point.from_compressed_bytes(bytes.fromhex(entry.bls_public_key))
-            verify_bls("POP", key, entry.bls_public_key, entry.bls_proof_of_possession)
-            self._bls_keys.append(key)
+        members = [formats.Member(*member) for member in enumerate(self.validators)]
+        committee = Committee(members)
+        self.committee_digest = committee.digest
+        self._committees = {committee.digest: committee}
+        # Many answers share a certificate, whose pairing dominates their cost.
+        self.verify_certificate = lru_cache(4096)(self._verify_certificate)
+
+    def get_committee(self, identity: formats.EpochIdentity | None) -> Committee:
+        """A format without an identity implies the committee of genesis."""
+        digest = identity.committee_digest if identity else self.committee_digest
+        if digest not in self._committees:
+            raise UnknownCommitteeError(f"no verified handover leads to {identity}")
+        return self._committees[digest]
 
     def is_quorum(self, validators: Iterable[int]) -> bool:
         stake = sum(self.validators[index].stake for index in validators)
@@ -278,13 +322,6 @@ class Chain:
             acceptances=[item],
         )
 
-    def _verify_signature(
-        self, validator: int, tag: str, message: bytes, signature: Hex
-    ) -> None:
-        self.verify_signature(
-            self.validators[validator].public_key, tag, message, signature
-        )
-
     def verify_signature(
         self, public_key: Hex, tag: str, message: bytes, signature: Hex
     ) -> None:
@@ -296,39 +333,21 @@ class Chain:
                 f"invalid {tag} signature {signature} of key {public_key}"
             ) from error
 
-    def _verify_committee(self, identity: formats.EpochIdentity | None) -> None:
-        verify_condition(
-            identity is None or identity.committee_digest == self.committee_digest,
-            f"{identity} does not name the committee of genesis",
-        )
-
-    def _verify_quorum(self, bitmap: Hex, name: str) -> list[int]:
-        """Returns the signers that `bitmap` names."""
-        signers = formats.decode_bitmap(bitmap)
-        verify_condition(
-            len(bitmap) == (len(self.validators) + 7) // 8 * 2
-            and all(signer < len(self.validators) for signer in signers)
-            and self.is_quorum(signers),
-            f"signers {signers} of {name} are not a quorum",
-        )
-        return signers
-
     def verify_certified_receipt(
         self, receipt: CertifiedReceipt, request: list[Submission]
     ) -> None:
         """Verifies that a quorum promised each submission of `request` that has a path."""
         header = receipt.header
         digest = header.compute_digest()
-        self._verify_committee(header.identity)
-        signers = self._verify_quorum(receipt.signers, f"fragment {digest}")
+        committee = self.get_committee(header.identity)
+        signers = committee.decode_signers(receipt.signers, 2, f"fragment {digest}")
         verify_condition(
             len(signers) == len(receipt.signatures),
             f"{len(receipt.signatures)} signatures for the signers {signers}",
         )
         for signer, signature in zip(signers, receipt.signatures):
-            self._verify_signature(
-                signer, "v3/promise", bytes.fromhex(digest), signature
-            )
+            key = committee.entries[signer].public_key
+            self.verify_signature(key, "v3/promise", bytes.fromhex(digest), signature)
         for path in receipt.submission_paths:
             verify_condition(
                 path.request_index in range(len(request))
@@ -344,18 +363,17 @@ class Chain:
 
     def verify_endorsements(self, endorsed: EndorsedBatch) -> OpeningBatch:
         """Verifies that more than 1/3 of stake has signed the batch, and returns it."""
-        batch, signers = endorsed.batch, formats.decode_bitmap(endorsed.signers)
-        self._verify_committee(batch.identity)
-        stakes = [entry.stake for entry in self.validators]
+        batch = endorsed.batch
+        committee = self.get_committee(batch.identity)
+        signers = committee.decode_signers(endorsed.signers, 1, str(batch))
         verify_condition(
-            len(signers) == len(endorsed.signatures)
-            and all(signer < len(stakes) for signer in signers)
-            and 3 * sum(stakes[signer] for signer in signers) > sum(stakes),
-            f"signers {signers} of {batch} hold at most 1/3 of stake",
+            len(signers) == len(endorsed.signatures),
+            f"{len(endorsed.signatures)} signatures for the signers {signers}",
         )
         digest = bytes.fromhex(batch.compute_digest())
         for signer, signature in zip(signers, endorsed.signatures):
-            self._verify_signature(signer, "v5/endorsement", digest, signature)
+            key = committee.entries[signer].public_key
+            self.verify_signature(key, "v5/endorsement", digest, signature)
         return batch
 
     def verify_receipt(self, receipt: formats.Receipt) -> set[Obligation]:
@@ -364,25 +382,34 @@ class Chain:
         message = pack("<H", receipt.validator) + formats.encode_list(
             obligation.encode() for obligation in obligations
         )
-        self._verify_committee(identity := receipt.identity)
+        entries = self.get_committee(identity := receipt.identity).entries
+        verify_condition(
+            receipt.validator in entries, f"{receipt.validator} is not in {identity}"
+        )
         tag, prefix = (
             ("v5/receipt", identity.encode()) if identity else ("v1/receipt", b"")
         )
-        self._verify_signature(
-            receipt.validator, tag, prefix + message, receipt.signature
-        )
+        key = entries[receipt.validator].public_key
+        self.verify_signature(key, tag, prefix + message, receipt.signature)
         return set(obligations)
 
-    def verify_certificate(self, certificate: formats.Certificate) -> None:
-        signers = self._verify_quorum(
-            certificate.signers, f"certificate {certificate.index}"
+    def _verify_certificate(
+        self,
+        certificate: formats.Certificate,
+        identity: formats.EpochIdentity | None = None,
+    ) -> None:
+        """`identity` is that of the certificate's checkpoint."""
+        committee = self.get_committee(identity)
+        signers = committee.decode_signers(
+            certificate.signers, 2, f"certificate {certificate.index}"
         )
         vote = (
             bytes.fromhex(self.chain_id)
             + pack("<Q", certificate.index)
             + bytes.fromhex(certificate.digest)
         )
-        key = sum((self._bls_keys[signer] for signer in signers), G2Point.identity())
+        keys = (committee.bls_keys[signer] for signer in signers)
+        key = sum(keys, G2Point.identity())
         verify_bls("SIG", key, hash_tagged("vote", vote), certificate.signature)
 
     def verify_checkpoint(self, certified: formats.CertifiedCheckpoint) -> Checkpoint:
@@ -393,7 +420,7 @@ class Chain:
         for checkpoint in last, *certified.successors:
             extension = checkpoint.get_extension()
             verify_condition(extension.is_well_formed(), f"{extension} mixes formats")
-            self._verify_committee(extension.identity)
+            self.get_committee(extension.identity)
         for successor in certified.successors:
             verify_condition(
                 successor.previous_digest == last.compute_digest()
@@ -407,7 +434,7 @@ class Chain:
             == (last.index, last.compute_digest()),
             f"certificate {certificate.index} is not for checkpoint {last.index}",
         )
-        self.verify_certificate(certificate)
+        self.verify_certificate(certificate, last.get_extension().identity)
         return certified.checkpoint
 
     def verify_statuses(self, answer: formats.CertifiedStatus) -> None:
@@ -435,6 +462,7 @@ class Chain:
         )
 
     def verify_handover(self, handover: formats.Handover) -> None:
+        """Also makes the next epoch's committee known."""
         closing = self.verify_checkpoint(handover.certified)
         verify_condition(
             not handover.certified.successors
@@ -451,6 +479,12 @@ class Chain:
             and (extension.restart is None or expected.generation > closed.generation),
             f"epoch {successor.index} cannot have {successor.incarnation} after {closed}",
         )
+        if (
+            formats.compute_committee_digest(successor.validators)
+            not in self._committees
+        ):
+            committee = Committee(successor.validators)
+            self._committees[committee.digest] = committee
 
     def verify_slash(self, slash: formats.Slash, proof: formats.SlashProof) -> None:
         checkpoint = self.verify_checkpoint(proof.certified)

@@ -2,7 +2,6 @@
 
 import os
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
@@ -31,8 +30,6 @@ def run_named_scenario(name, directory):
 
 def read_run(report, directory):
     chain = read_chain(directory / "genesis.json")
-    # The doctored records share most of their certificates.
-    chain.verify_certificate = cache(chain.verify_certificate)
     return Run(
         report, list(map(read_record, sorted(directory.glob("*.record")))), chain
     )

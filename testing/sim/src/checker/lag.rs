@@ -1,6 +1,6 @@
 //! Checks that certificates complete within ten rounds, and that deadlines do not wait without a cause.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use proofledger_types::{
     Checkpoint, CheckpointIndex, CommitIndex, EpochIndex, Roster, Round, StakeTally, ValidatorId,
@@ -33,6 +33,8 @@ pub struct LagChecker {
     /// The honest validators that have each commit, and the round when they became a quorum.
     closes: BTreeMap<CommitIndex, (StakeTally, Option<Round>)>,
     certified_rounds: BTreeMap<CheckpointIndex, (EpochIndex, Round)>,
+    /// The leader rounds that ordered delayed evidence of an honest author that held the close back.
+    backlog_rounds: BTreeSet<(EpochIndex, Round)>,
 }
 
 impl LagChecker {
@@ -56,6 +58,10 @@ impl LagChecker {
         }
     }
 
+    pub fn record_backlog(&mut self, epoch: EpochIndex, leader_round: Round) {
+        self.backlog_rounds.insert((epoch, leader_round));
+    }
+
     pub fn record_certificate(
         &mut self,
         index: CheckpointIndex,
@@ -69,12 +75,14 @@ impl LagChecker {
     pub fn restart_history(&mut self, manifest: &Checkpoint, last_round: Round) {
         let epoch = manifest.get_epoch();
         self.health.retain(|&(each, _), _| each <= epoch);
+        self.backlog_rounds.retain(|&(each, _)| each <= epoch);
         self.closes.split_off(&(manifest.commit_index + 1));
         let abandoned = self.certified_rounds.split_off(&manifest.index).into_values();
         self.record_certificate(manifest.index, abandoned.fold((epoch, last_round), Ord::min));
     }
 
     /// Checks that `checkpoint` closes recent deadlines if the cluster has been healthy for a while.
+    /// They wait for the backlog of a validator that the quorum needs, but only while that is ordered.
     fn check_closure(&self, checkpoint: &Checkpoint, saturated_round: Option<Round>) -> Checked {
         let (epoch, round) = (checkpoint.get_epoch(), checkpoint.round);
         let start_round = round.saturating_sub(DRAIN_ROUNDS);
@@ -82,9 +90,11 @@ impl LagChecker {
         let is_healthy = recent.all(|(_, &health)| health == Health::Synchronous)
             && saturated_round.is_none_or(|saturated_round| saturated_round < start_round);
         let closed_round = checkpoint.get_closed_round();
+        let min_round = round.saturating_sub(MAX_CLOSE_DELAY_ROUNDS);
+        let mut backlog_rounds = self.backlog_rounds.range((epoch, min_round)..=(epoch, round));
         ensure!(
             CertificateLag,
-            !is_healthy || round <= closed_round + MAX_CLOSE_DELAY_ROUNDS,
+            !is_healthy || closed_round >= min_round || backlog_rounds.next().is_some(),
             "the checkpoint of round {round} has closed_round {closed_round}, expected at most \
              {MAX_CLOSE_DELAY_ROUNDS} rounds less in a healthy cluster"
         );

@@ -49,8 +49,16 @@ impl<'a> Checker<'a> {
             index == 0 || expected == Some(actual),
             "a manifest continues commit {index} with digest {actual}, expected {expected:?}"
         );
-        for command in &manifest.archive_commands {
-            if let ArchiveCommand::AddRecord(_) | ArchiveCommand::AddCertificate { .. } = command {
+        let is_record = |command: &_| matches!(command, ArchiveCommand::AddRecord(_));
+        let last_record_index = manifest.archive_commands.iter().rposition(is_record);
+        for (index, command) in manifest.archive_commands.iter().enumerate() {
+            let is_of_this_history = match command {
+                ArchiveCommand::AddRecord(_) | ArchiveCommand::AddCertificate { .. } => true,
+                // A later one can be of an unordered submission, which counts only in the manifest.
+                ArchiveCommand::AddExtent(_) => Some(index) < last_record_index,
+                _ => false,
+            };
+            if is_of_this_history {
                 self.check_archive_command(command.clone())?;
             }
         }

@@ -6,6 +6,7 @@ use rand::seq::SliceRandom;
 
 use super::Generator;
 use crate::Schedule;
+use crate::schedule::HEAP_BYTES_PER_VALIDATOR;
 
 impl Generator {
     /// Adds one to four committees, each with other members, stakes or indexes than the one before, and
@@ -34,6 +35,13 @@ impl Generator {
                 members.shuffle(&mut self.0);
             }
             schedule.later_committees.push(members.clone());
+        }
+        // The heap limit and the link rate were set for a committee of the founders' size.
+        let max_size =
+            schedule.later_committees.iter().map(Vec::len).fold(founder_count, usize::max);
+        schedule.max_heap_bytes += (max_size - founder_count) as u64 * HEAP_BYTES_PER_VALIDATOR;
+        if let Some(rate) = &mut schedule.capacity.link_bytes_per_second {
+            *rate = *rate * max_size as u64 / founder_count as u64;
         }
         // One submission holds a proposal, with every member's entry and signature.
         let submit_bytes = schedule.limits.submit_bytes.max(512 * (schedule.stakes.len() + 1));

@@ -16,6 +16,7 @@ use super::faults::Impairments;
 use super::process::{Input, Process};
 use super::requests::Call;
 use super::{Event, Simulation};
+use crate::allocator::measure_drop;
 use crate::byzantine::Attacker;
 use crate::disk::Disk;
 use crate::network::HostId;
@@ -155,12 +156,7 @@ impl Simulation<'_> {
             }
             _ => 0,
         };
-        let allocations = allocation_counter::measure(|| drop(process));
-        self.checker.check_heap(
-            id.validator,
-            allocations.bytes_current.unsigned_abs(),
-            fetched_bytes,
-        )
+        self.checker.check_heap(id.validator, measure_drop(process), fetched_bytes)
     }
 
     pub(super) fn submit_request(&mut self, validator: ValidatorId, request: SubmitRequest) {

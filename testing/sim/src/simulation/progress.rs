@@ -203,16 +203,37 @@ impl Simulation<'_> {
         let attempt_rounds = SCHEDULING_ROUNDS
             + epoch.config().upgrade_notice_rounds
             + 2 * epoch.parameters().period_rounds;
+        let start_round = self.progress.upgrade_start.1.max(self.checker.ledger.grace_end_round);
+        if self.checker.ledger.count_changes() == self.schedule.count_changes()
+            || leader_round <= start_round + attempt_count * attempt_rounds
+        {
+            return Ok(());
+        }
+        let attack_indexes = self.list_candidate_attacks();
         ensure!(
             Liveness,
-            self.checker.ledger.count_changes() == self.schedule.count_changes()
-                || leader_round
-                    <= self.progress.upgrade_start.1.max(self.checker.ledger.grace_end_round)
-                        + attempt_count * attempt_rounds,
+            !attack_indexes.is_empty(),
             "epoch {} has not ended by leader round {leader_round}",
             epoch.index()
         );
-        Ok(())
+        // A Byzantine candidate can delay its own proposal for ever. The market would replace it, and
+        // the clients here do not, so it starts to behave and must then join in time.
+        self.progress.upgrade_start.1 = leader_round;
+        attack_indexes.into_iter().try_for_each(|index| self.end_fault(index))
+    }
+
+    /// Lists the active attacks by candidates, unless the proposal also waits for an honest one.
+    fn list_candidate_attacks(&self) -> Vec<usize> {
+        let ledger = &self.checker.ledger;
+        if ledger.iter_candidates().any(|id| self.schedule.is_honest(id) && !ledger.is_ready(id)) {
+            return Vec::new();
+        }
+        let faults = self.schedule.faults.iter().enumerate().filter(|&(index, fault)| {
+            self.fault_states[index] == FaultState::Active
+                && matches!(fault.kind, FaultKind::Byzantine(_))
+                && ledger.iter_candidates().any(|id| fault.validators.contains(&id))
+        });
+        faults.map(|(index, _)| index).collect()
     }
 
     /// Adds the requests that a lowered limit causes.

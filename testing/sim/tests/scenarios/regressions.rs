@@ -1,6 +1,7 @@
 //! Random schedules that once failed. They are stored as data, so that a change of the generator
 //! cannot replace them. `proofledger-sim export SEED` writes such a file.
 
+use proofledger_expected_failure::{allow_failure, expect_failure};
 use proofledger_sim::*;
 use proofledger_types::Limits;
 
@@ -119,4 +120,105 @@ fn candidate_keeps_up_although_its_missing_fragments_exceed_the_backlog() {
         // The proposal is due with period 3, and a power cut can cost one more.
         assert!(period <= 4, "seed {seed}: the candidates joined in period {period}");
     }
+}
+
+/// `backlog_bytes` is 1, and the candidates' evaluators are busy for 40% of the time.
+#[test]
+fn candidate_keeps_up_although_each_commit_exceeds_the_backlog() {
+    for seed in [1_000_001_464, 1, 2] {
+        run_checked(&Schedule { seed, ..load_schedule(1_000_001_464) });
+    }
+}
+
+/// An acceptance is ordered without effect, gets `unauthorized_key` after a rotation, and then
+/// takes effect under the new key.
+#[test]
+fn acceptance_that_is_rejected_under_a_replaced_key_counts_under_the_new_one() {
+    run_checked(&load_schedule(1_400_000_126));
+}
+
+/// Blocks hold one item each, and the quorum needs a validator whose backlog takes 60 rounds.
+#[test]
+fn close_waits_for_the_backlog_of_a_needed_validator() {
+    let mut schedule = load_schedule(400_000_216);
+    run_checked(&schedule);
+    // With all evidence at one validator, most timings have such a backlog.
+    schedule.load.target_count = Some(1);
+    let records =
+        (0..8).flat_map(|seed| run_checked(&Schedule { seed, ..schedule.clone() }).records);
+    let records = Vec::from_iter(records);
+    let mut checkpoints = records.iter().map(|record| &record.checkpoint);
+    assert!(checkpoints.any(|it| it.round > it.get_closed_round() + 40));
+}
+
+/// After a recovery, the collateral covers one slot, and a lower one is waived but not proved.
+#[test]
+fn waived_slot_has_no_priority_for_the_collateral() {
+    run_checked(&load_schedule(400_001_474));
+}
+
+/// A snapshot has about 200 segments of a few hundred bytes, and three peers serve them.
+#[test]
+fn snapshot_of_many_small_segments_downloads_faster_than_the_chain_advances() {
+    run_checked(&load_schedule(402_002_556));
+}
+
+/// Two Byzantine candidates run two instances each on one slow link, which keep falling behind.
+#[test]
+fn committee_changes_once_its_byzantine_candidates_behave() {
+    run_checked(&load_schedule(1_402_000_083));
+}
+
+/// The links carry 180 kB/s, of which the steady traffic takes about 60%. Ten timings of 12 fail.
+#[test]
+fn known_issue_catch_up_on_a_nearly_full_link_is_late() {
+    let mut schedule = load_schedule(1_403_000_447);
+    allow_failure("did not catch up", || drop(run_checked(&schedule)));
+    schedule.capacity.link_bytes_per_second = Some(585_000);
+    run_checked(&schedule);
+}
+
+/// An extent counts and its challenge closes in commits that no validator has evaluated before a recovery.
+#[test]
+fn extent_that_only_a_restart_evaluates_is_stored() {
+    let report = run_checked(&load_schedule(500_004_682));
+    assert!(report.counters.get(Counter::OfflineCommits) > 0);
+}
+
+/// The first `prepare` of the second recovery reads a backup that the first recovery has abandoned.
+#[test]
+fn recovery_continues_the_later_history_instead_of_an_abandoned_backup() {
+    let report = run_checked(&load_schedule(500_016_341));
+    assert_eq!(report.counters.get(Counter::Recoveries), 2);
+}
+
+/// The committees grow from 1 to 5 or 7 members, and from 4 to 14, of which four send far-future blocks.
+#[test]
+fn grown_committee_keeps_the_heap_limit_of_its_largest_size() {
+    for (seed, max_size) in [(1_500_002_557, 5), (1_500_004_655, 7), (1_500_003_766, 14)] {
+        let schedule = load_schedule(seed);
+        assert_eq!(schedule.max_heap_bytes, Schedule::new(seed, max_size).max_heap_bytes);
+        run_checked(&schedule);
+    }
+}
+
+/// The committee has one other member, with a latency of up to 150 or 300 ms, and a segment has 16 items.
+#[test]
+fn known_issue_snapshot_of_small_segments_from_one_peer_is_slower_than_the_chain() {
+    let cases = [(1_500_001_076, "epoch 4 has not ended"), (1_500_005_189, "did not catch up")];
+    for (seed, expected_message) in cases {
+        let mut schedule = load_schedule(seed);
+        expect_failure(expected_message, || drop(run_checked(&schedule)));
+        schedule.limits.segment_items = Limits::default().segment_items;
+        run_checked(&schedule);
+    }
+}
+
+/// The quorum needs all three honest validators. They process 200 kB/s, and a fetch returns 4 KiB.
+#[test]
+fn known_issue_revealed_history_pauses_the_commits_of_a_slow_bare_quorum() {
+    let mut schedule = load_schedule(500_017_812);
+    expect_failure("no commit followed", || drop(run_checked(&schedule)));
+    schedule.capacity.cpu_bytes_per_second = None;
+    run_checked(&schedule);
 }

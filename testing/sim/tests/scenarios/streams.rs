@@ -205,28 +205,22 @@ fn measure_relay_pause(seed: u64, validator_count: u16, link_bytes_per_second: u
     run_checked(&schedule).max_commit_gap
 }
 
-/// One copy for each honest peer would take 2 s. About one schedule in ten takes 1 to 1.7 s.
+/// One copy for each honest peer would take 2 s. Seed 51 took 1.6 s while answers repeated earlier ones.
 #[test]
 fn revealed_history_pauses_commits_for_less_than_a_second() {
-    let mut pauses = [0, 1, 2].map(|seed| measure_relay_pause(seed, 31, 12_000_000));
-    pauses.sort();
-    assert!(
-        pauses[1].as_secs() < 1 && pauses[2].as_millis() < 1700,
-        "commits paused for {pauses:?}"
-    );
-    // The known issue `revealed-history`. Which seeds have it depends on every block's size.
-    proofledger_expected_failure::allow_failure("a second or more", || {
-        assert!(pauses[2].as_secs() < 1, "one run paused commits for a second or more: {pauses:?}");
-    });
+    for seed in (0..read_seed_count(3)).chain([51]) {
+        let pause = measure_relay_pause(seed, 31, 12_000_000);
+        assert!(pause.as_secs() < 1, "seed {seed}: commits paused for {pause:?}");
+    }
 }
 
 /// One copy for each honest peer would take 3 s.
 #[test]
 #[ignore = "takes a minute"]
-fn revealed_history_pauses_a_hundred_validators_for_less_than_two_seconds() {
+fn revealed_history_pauses_a_hundred_validators_for_less_than_a_second() {
     let pause = measure_relay_pause(0, 100, 125_000_000);
     println!("commits paused for {pause:?}");
-    assert!(pause.as_secs() < 2);
+    assert!(pause.as_secs() < 1);
 }
 
 /// Every sync takes 350 ms however little it writes, so smaller windows would shorten no delay.

@@ -24,25 +24,34 @@ impl ReferenceLedger {
         self.committees.reports.clear();
     }
 
+    /// Iterates over the validators that the pending proposal adds.
+    pub fn iter_candidates(&self) -> impl Iterator<Item = ValidatorId> {
+        let members = self.committees.proposal.iter().flat_map(|(members, _)| members);
+        members.map(|member| member.id).filter(|&id| !self.epoch.roster().contains(id))
+    }
+
+    pub fn is_ready(&self, candidate: ValidatorId) -> bool {
+        let current = self.epoch.roster();
+        let reporters = current
+            .iter_validators()
+            .filter(|&it| self.get_report(it).is_some_and(|ready| ready.contains(&candidate)));
+        current.exceeds_one_third(reporters.map(|it| current.get_stake(it)).sum())
+    }
+
+    fn get_report(&self, member: ValidatorId) -> Option<&Vec<ValidatorId>> {
+        let (round, ready) = self.committees.reports.get(&member)?;
+        (self.last_commit.2 < *round + RUNNING_ROUNDS).then_some(ready)
+    }
+
     /// Returns the members with which `period` would open now, if they differ from the current ones.
     pub(super) fn find_due_committee(&self, period: Period) -> Option<&Vec<Member>> {
         let (members, first_period) = self.committees.proposal.as_ref()?;
         let current = self.epoch.roster();
-        let get_report = |id: ValidatorId| {
-            let (round, ready) = self.committees.reports.get(&id)?;
-            (self.last_commit.2 < *round + RUNNING_ROUNDS).then_some(ready)
-        };
-        let is_ready = |id| {
-            let reporters = current
-                .iter_validators()
-                .filter(|&it| get_report(it).is_some_and(|ready| ready.contains(&id)));
-            current.exceeds_one_third(reporters.map(|it| current.get_stake(it)).sum())
-        };
         let is_running =
-            |member: &&Member| !current.contains(member.id) || get_report(member.id).is_some();
+            |member: &&Member| !current.contains(member.id) || self.get_report(member.id).is_some();
         let running_stake: Stake = members.iter().filter(is_running).map(|it| it.entry.stake).sum();
         let total_stake: Stake = members.iter().map(|it| it.entry.stake).sum();
-        let are_ready = members.iter().all(|it| current.contains(it.id) || is_ready(it.id));
+        let are_ready = self.iter_candidates().all(|id| self.is_ready(id));
         (*first_period <= period && are_ready && running_stake * 3 > total_stake * 2)
             .then_some(members)
     }

@@ -61,11 +61,12 @@ impl ReferenceLedger {
             return Ok(Vec::new());
         }
 
+        let owed = self.iter_owed_slots().map(|(slot, _)| slot);
+        let proved = owed.filter(|slot| self.slots[slot.to_usize()].is_proved).collect();
+        // A waiver prevents a miss, but gives no priority for the collateral.
         for slot in self.waived_slots.take().unwrap_or_default() {
             self.slots[slot.to_usize()].is_proved = true;
         }
-        let owed = self.iter_owed_slots().map(|(slot, _)| slot);
-        let proved = owed.filter(|slot| self.slots[slot.to_usize()].is_proved).collect();
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();

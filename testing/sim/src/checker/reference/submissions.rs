@@ -85,7 +85,7 @@ impl ReferenceLedger {
         let mut keys = Vec::from_iter(keys.filter(|&key| !self.has_effect(key)));
         self.apply_body(body.clone(), is_delayed);
         // An acceptance takes effect only when its period closes.
-        keys.retain(|&key| matches!(key, ItemKey::Acceptance { .. }) || self.has_effect(key));
+        keys.retain(|&key| self.has_effect(key) || self.is_accepted(key));
         let copies =
             keys.into_iter().map(|key| (key, hash_signed_copy(body, submission.signature)));
         self.effective_copies.extend(copies);
@@ -98,6 +98,15 @@ impl ReferenceLedger {
             }
             _ => self.effective_items.contains(&key),
         }
+    }
+
+    /// Returns whether `key` is the acceptance of an offer that is accepted in the open period.
+    fn is_accepted(&self, key: ItemKey) -> bool {
+        let mut accepted = self.iter_offers().filter(|offer| offer.is_accepted);
+        matches!(key, ItemKey::Acceptance { .. })
+            && accepted.any(|offer| {
+                key == ItemKey::from_acceptance(self.period, &self.build_acceptance(offer))
+            })
     }
 
     fn apply_body(&mut self, body: SubmissionBody, is_delayed: bool) {

@@ -201,6 +201,24 @@ impl Simulation<'_> {
                     }
                     request.selected_operations.clear();
                 }
+                Err(RestartError::Verification(VerificationError::AbandonedCheckpoint {
+                    index,
+                    generation,
+                })) => {
+                    // The directory of `source` is a backup from before that restart.
+                    let get_generation = |validator| {
+                        self.get_disk(validator).get_state_incarnation(&self.chain).generation
+                    };
+                    let mut exporters = exports.iter().map(|&(validator, _)| validator);
+                    let later = exporters.find(|&each| get_generation(each) >= generation);
+                    ensure!(
+                        OneHistoryPerIncarnation,
+                        get_generation(source) < generation && later.is_some(),
+                        "generation {generation} cannot have abandoned checkpoint {index} of validator {source}"
+                    );
+                    source = later.expect("the check requires it");
+                    request.selected_operations.clear();
+                }
                 Err(RestartError::ConflictingOperations { sequence, descriptions }) => {
                     request
                         .selected_operations
