@@ -66,3 +66,13 @@ Each is one run. The last is of commit ef60cc2, and the others are older. The se
 [Attestations](../docs/design/streams.md#attestations) and smaller snapshots are not in those commits. Five local validators carry 167,000 a second
 with exact verdicts when their clocks are slowed to give them enough CPU time. None of their threads needs more than 0.7 core, apart from the API
 ([profile and roofline](submission-cost.md)). With 20 million slots, a validator has 1.6 GiB before any load.
+
+## Before the release of 0.5.0
+
+These left the manual because they were not repeated on the release. Each is one run on 100 machines.
+
+| Change to `possession` | Build | Receipt p50 / p99, ms | Note |
+| --- | --- | --- | --- |
+| Proofs start as late as 20 rounds before the deadline (`deadline_margin_rounds = 20`) | Shortly before bd82b5a | 160 / 604 | No certified receipt is given in the last 48 rounds, so the p99 until a provider is safe is 1,347 |
+| 0.5% packet loss, for a 25 s stampede | The same | 161 / 299 | Packets of 1,500 bytes suffer more: 415 with ten validators |
+| `possession-partition`: 10 s without a quorum, later 32% cut off for 20 s | f55d9b1b | 328 / 10,846 | 17% of the challenges were refused, and the slowest validator caught up in 39 s |

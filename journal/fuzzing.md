@@ -61,6 +61,39 @@ chain first. The target now only decodes records, and the `validator` target cov
 No reachable overflow was found, by reading or by the tests. The generated messages catch a
 planted one, `history_request_overflows_a_round`.
 
+## Version 5
+
+Reading the four targets against the formats of version 5 showed these gaps:
+
+| Gap | Change |
+| --- | --- |
+| `ledger` signed a provider's operation with the market's key, and could guess no approval and no token. So it reached no exit, rotation or proposal, and no counted proof | It signs each body with its owner's keys, and fills in tokens, approvals and the keys of proposed validators |
+| No target decoded a snapshot or a record that the input had shaped | `ledger` verifies every record, installs every snapshot, and ends with the close of a restart |
+| Tuple and extent evidence has an exact length and must match a root, which random bytes never do | The new `evidence` edits valid ones |
+| A random bundle fails at its first certificate | The new `operator_files` edits a real export, bundle and archive |
+| `decoders` lacked opening events, address records, equivocation evidence, proposals, descriptors, groups, reports, log proofs, segment lists, stream headers and credentials | It has 46 formats, and `seed-corpus` starts it from the test vectors |
+
+Endorsements and attestations are fields of blocks, so `validator` edits them in live traffic, and `ledger` generates the stream headers that hold attestations.
+
+The runs had the settings above, but inputs of up to 8,192 bytes for `decoders`. Each shared its core with other tests.
+
+| Target | Time | Executions | Covered edges | Result |
+| --- | --- | --- | --- | --- |
+| `decoders` | 246 s | 2,917,112 | 16,416 | no failure |
+| `evidence` | 246 s | 871,353 | 2,280 | no failure |
+| `ledger` | 246 s | 152,714 | 9,483 | no failure |
+| `operator_files` | 246 s | 20,821 | 24,060 | no failure |
+| `retrieval` | 246 s | 3,669,499 | 906 | no failure |
+| `validator` | 246 s and 301 s | 791 and 1,454 | 25,913 | no failure |
+
+`validator` is the weak one: it made 4 executions a second, where the first table has 85. The cause was not measured.
+
+**A forged bundle aborted `recover apply`.** The failed allocation under "Findings" had become reachable: the import of a bundle's history verified each record's contents before it linked the
+checkpoint to an authentic one. Reading the callers of `verify_contents` found it, and no target covers that import. It now authenticates first. The four other callers that take foreign records, or damaged ones, authenticate them or check their pages' checksums first.
+The test is `bundle_with_a_record_that_closes_endless_challenges_is_refused`.
+
+Not fuzzed: an archive whose checksums were recomputed after an edit, which reaches the database library, and the bytes of a snapshot, which are decoded only after their certified digest matches.
+
 ## Open
 
 The tests do not measure CPU time. A peer can send a 9 MiB `FetchResponse` of small blocks without a

@@ -150,3 +150,90 @@ Commit 8158ef57 on new machines, one run each, for 106 core-hours. The hosts too
 4. **The peak is 1.25 times its limit of 271 ms.** Part of the 0.06 core that it saved is the timeline's logging.
 
 No run repeated an earlier commit on the same machines, so only the third point is certainly due to the code.
+
+## Fifth question
+
+Two causes of the tenfold's delay were found and reproduced in the simulator. A saturated mempool held back new submissions as copies if their last 16 bytes matched, which they do for all tuple evidence of one file. And receive windows did not grow when rounds slowed.
+The scale model passes with and without the fixes, because its validators never saturate.
+
+1. With both fixes, what is the p99 of tenfold with tuple proofs, and what limits it next?
+2. Do they also carry three times the peak?
+
+## Fifth answer
+
+Commit 415cfe7e of the branch that became the fixes, on new machines with quiet hosts, one run each, for 88 core-hours. The hosts took a median of 0.09 core, 0.25 at 90% and 1.7 at worst. The timeline's logging was on.
+The first run showed a new limit, so the second removed the cap on the links instead of trying three times the peak.
+
+| Tenfold with tuple proofs, 4 million slots | 1 Gbit/s | No cap |
+| --- | --- | --- |
+| Receipt p50 / p99, ms | 383 / **2,335** | 201 / **337** |
+| Worst 5 s, p99, ms | 3,265 | 541 |
+| Receipted / offered, per second | 155,730 / 161,894 | 162,964 / 165,520 |
+| Challenges refused; paused rounds | 143,165; 42 | 74,151; 0 |
+| Sends per submission | 1.26 | 1.09 |
+| Ticks per validator that waited for the receive window / the congestion window | 0.5 / 243 | 0 / 0.9 |
+| Time until half of the validators have evaluated a fragment, ms | 1,390 | 617 |
+| Generator lag p99, ms | 6 | 3 |
+| Verdicts | exact | exact |
+
+1. **The CPU carries tenfold at 1.25 times the bare streams' limit, and the uplinks do not.** The receive windows no longer bind. **Wrong guess:** the fourth answer blamed bursts of evaluation. Evaluation was late only because rounds were, behind full uplinks.
+2. **The overload sustains itself.** The offered bytes were a constant 73 MB/s. For 15 s the capped run had a p99 of about 400. Then, per 5 s:
+
+   | Seconds of load | 10 | 15 | 20 | 25 | 40 | 55 |
+   | --- | --- | --- | --- | --- | --- | --- |
+   | Mean upload, MB/s | 76 | 75 | 80 | 98 | 112 | 119 |
+   | Highest upload | 94 | 119 | 135 | 156 | 165 | 164 |
+   | Median download | 73 | 72 | 75 | 84 | 91 | 94 |
+
+   The region of the largest provider has 1.2 times its share, and its busiest validators filled their links first. Uploads above the cap of 125 are packets that the link dropped. The downloads grew by copies and fetches.
+   Clients had meanwhile come to avoid 18 validators as slow, which filled the links of their neighbors.
+
+## Sixth question
+
+A validator now reports a queue before its uplink is full, so that clients move earlier and only as far as needed. No model on one machine has shown the collapse. Does that keep tenfold stable on 1 Gbit/s, and does it carry three times the peak?
+
+## Sixth answer
+
+The product of 1791f865, without the limit on avoided validators, on new machines, in one run for 52 core-hours. The hosts took a median of 0.21 core, 0.64 at 90% and 1.9 at worst. Three times the peak was left for the final commit.
+
+Tenfold had a receipt p50 / p99 of 334 / **1,012** ms, a worst 5 s of 1,507, no paused round and exact verdicts. The downloads stayed at 72 to 77 MB/s, so the overload no longer sustains itself. [What remains](tenfold-tail.md) is that a fifth of the validators
+evaluate too late and shed their clients, so that the median upload is 90 MB/s, and the slowest 1% spend 540 ms in links and sockets.
+
+## Seventh question
+
+The release's figures must be those of its last product commit. Rows 1, 2, 5, 7, 8 and 12 of the targets need separate machines, and so do 250 validators, whose scale model passes.
+
+1. What are they, beside 0.4.0 on the same machines?
+2. Do 40,000 separate clients with TLS change the peak or the pause? On one machine 4,000 of them collapsed after a pause, but there the generator lacked CPU time.
+
+## Seventh answer
+
+Commit 625ca75e, one run each and in this order on one set of machines, for 300 core-hours. The 250 validators took another set, and 124. The [manual](../docs/reference/performance.md) has the other columns.
+
+| Run | Steal: median / 90% / worst, cores | Receipt p50 / p99, ms | Rounds a second | Counts |
+| --- | --- | --- | --- | --- |
+| The peak | 0.19 / 0.63 / 2.1 | 220 / 326 | 9.8 | Yes |
+| 32% paused, with 40,000 separate TLS clients | | None | 10 | No: the load never started |
+| 32% paused | 0.26 / 1.08 / 2.3 | 341 / 3,131 | 6.1 | No: 3.3 sends each, and late starts |
+| 32% paused, again | 0.34 / 1.25 / 2.2 | 281 / 657 | 7.9 | Yes |
+| The peak on ad9a83b | 0.44 / 1.42 / 2.3 | 197 / 465 | 9.3 | No: a lag of 48 ms |
+| Tenfold with tuple proofs | 0.35 / 1.16 / 2.5 | 414 / 1,385 | 6.0 | No: 97% of the rate, and a lag of 112 ms |
+| Three times the peak | 0.38 / 1.26 / 2.6 | 425 / 1,780 | 6.4 | No: 98% of the rate |
+| The Byzantine mix | 0.56 / 1.44 / 2.6 | 244 / 378 | 8.7 | Yes |
+| The peak, again | 0.49 / 1.61 / 2.7 | 252 / 381 | 9.6 | No: a lag of 28 ms |
+| 250 validators | 0.52 / 1.25 / 2.2 | 298 / 864 | 8.5 | No: a lag of 164 ms |
+
+1. **The hosts matter as much as the release.** The same commit had 326 and 381 ms as the steal rose. At a similar steal, ad9a83b had 465 and 0.2 core more, but a median that is 55 ms lower, because it does not wait for blocks.
+2. **Three times the peak is carried for the first time** (24,707 ms before). Like tenfold, it slows the rounds to 6 a second. These runs had no timeline, so that full uplinks are again the limit is inferred from the sixth answer.
+3. **The question of separate clients is still open.** Each generator had 2,667 clients behind one tunnel process, which took a whole core and delivered no handshake. The clients then held 80,000 connection attempts per machine, which was its limit on open files, for the five minutes that we waited.
+   Two things are the product's own. A client whose packets all vanish keeps about 30 attempts open, which sustains such a jam when thousands share a path. And the validators took it for an outage and moved the deadline, so nobody was slashed.
+   **A mistake:** we started the generators 10 s before the validators, as for shared clients, and did not try fewer clients first. That cost 55 core-hours, and probably the next run too.
+4. **In the next run, only a sixth of the load arrived for 40 s**, even before the fault. We infer that the tunnels were still draining the closed connections, and did not prove it. It then slowed to three rounds a second at the deadline, and proofs that had started in the last 20 rounds caused 4,731 slashes, which the benchmark allows.
+5. **250 validators work**, with exact verdicts at 0.78 core. **A mistake:** we used one generator per region to save machines, and it lagged. Three regions had a p99 of 390 to 407, and Frankfurt, which has the largest provider, 1,228.
+
+Not run on the release: a kill, a partition, a flapping region and the slow faults, tenfold with one sample or with 20 million slots, and the bare streams.
+
+## One machine
+
+`possession-local.toml` with `receipt_target_ms = 350` on a tmpfs had a p99 of 521 and 643 ms on 452f329c, on 32 idle cores with IFMA, at 0.27 core per validator. On another such machine, 625ca75e made 3.1 rounds a second, refused 242,596 challenges and had a p99 of 9,601 ms when we stopped it after 215 s.
+The product of 452f329c made 3.0 rounds a second there in a run of 60 s, so the machine differs, and not the code. Its 32 processors may be the two threads of 16 cores, or its host may be busy; we checked neither. Without IFMA the p99 is [27 to 30 s](fewer-messages.md).

@@ -72,3 +72,45 @@ Validators on the same side of a partition still promise each other's fragments,
 
 The rule predates the pause of deadlines, and looked outdated. Without it, six of 300 tests failed, among them the catch-up behind a delay of 12 to 24 s and two bounds on revealed histories; five were run again with it, and passed.
 The causes were not analysed, and it may only shift their timing. It delays no receipt, costs 1.2 s once per stall of the whole network, and stays. The other rules that slow rounds were not tried.
+
+## Ready while suspended
+
+`return_after_a_short_pause_disturbs_no_client` passed only by its seed: with a pause of 2.5 s, 5 of 24 seeds had 5 to 68 answers without a certified receipt. It had been taken for a race of 4 ms, which was only its mildest form.
+A fragment from before the pause reaches the second stage of forwarding after 26 rounds, just as its author is back. Eight of ten witnesses forward it and suspend the author for 5 to 9 rounds. The evidence counts one round later, the author's mempool is drained, and it reports `ready`.
+Its first fragment can also reach witnesses that have not evaluated that commit yet, so that the old promise is still overdue there.
+
+| Option | Result |
+| --- | --- |
+| Witnesses tolerate a small suspension | It raises a Byzantine author's burst, and leaves the overdue promise |
+| The author follows its own witness | That witness draws its stage like any other, so it misses one case in five |
+| The author assumes that the first stage has forwarded everything | With 100 validators that is 2% of the witnesses, so nearly every return would wait for nothing |
+| The author repeats the witnesses' rule for each stage that a quarter of them reach, and adds 4 rounds | It passed 36 seeds of that pause. But after a partition each witness forwards a fifth of 20 fragments in the first stage, which suspends the author for up to 28 rounds |
+| **The author charges itself twice the mean share of every stage, and adds 4 rounds** | Chosen. It changes no witness, and the wait keeps its limit of 64 rounds |
+
+Other lengths showed a second cause. The author waited for its old submissions only after missing 16 rounds, and noticed only pauses of 2 s. But a fragment that is 12 rounds old at the return becomes overdue before it is ordered. Those limits are now 8 rounds and 1 s.
+The shorter pause makes a validator unready only if the network has continued, so a stop of all processes refuses no challenge.
+
+| Absence | Seeds with uncertified answers, with the fourth option | With the chosen one and those limits | Second of readiness |
+| --- | --- | --- | --- |
+| Pause of 1.8 s | 4 of 6 | 0 of 6 | 1 or 2 |
+| Pause of 2.1 s | 3 of 6 | 0 of 6 | 2 or 3 |
+| Pause of 2.5 s | 0 of 36 | 0 of 36 | 2 or 3 |
+| Partition of 2 s | 6 of 6 | 0 of 6 | 4 or 5 |
+| Partition of 2.5 s | 4 of 6 | 0 of 6 | 4 or 5 |
+| Partition of 3 s | 0 of 6 | 0 of 6 | 5 to 9 |
+
+**The cost** is that last column: the estimate is high after a partition, so the others keep the clients for a few seconds more.
+A partition of 1.4 s is too short to be noticed. It gives certified receipts, but a p99 of 1.6 to 1.8 s for one second, probably from the copies that a saturated author holds back.
+
+## What the simulator shows of the open issues
+
+| Case, after a pause of 4 s | Worst p99 of one second, ms |
+| --- | --- |
+| Three needed validators lose 55% of their time; after a pause of 8 s | 557; 612 |
+| They lose 70%, with four seeds | 842 to 1,090 |
+| 2.3 times the peak, with four seeds | 380 to 432, and once 1,614 |
+| 2.6 times the peak, with two seeds | 434 and 439 |
+| Three times the peak, which is 74% of a link, with two seeds | 2,290 |
+
+The second and the last row are the expected failures of `slow-quorum` and `return-at-tenfold`. In the last, seven survivors have all clients and send to nine peers again, which is 95% of their uplinks (computed) before any catch-up.
+Sending to the quorum first, while a peer catches up, was not tried. We did not check that the scale model's delay has the same cause.

@@ -37,4 +37,4 @@ My wrong guess was that the fourth case showed the records at work. Those nodes 
 - Without the root certificate, commands said only `UnknownIssuer`. With a private key in its place, the error named `root_certificate_pem`, which is neither the option nor the file. The Python package ignores the environment variable.
 - `collateral fell` also appears when a recovery has lost a deposit, which the symptom table called a slash.
 
-The guides now cover these cases. Production under systemd, containers, Grafana, and a provider's TLS were not tried.
+The guides now cover these cases. `assign` now refuses a number in `Customer`, the TLS error names the variable, and the Python package reads it. Production under systemd, containers, Grafana, and a provider's TLS were not tried.

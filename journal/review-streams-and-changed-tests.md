@@ -68,3 +68,17 @@ The second is still untraced: with another timing, a returning validator reporte
 | A second recovery shortens the unlimited grace | `extend_grace` keeps the later end |
 | An `end_grace` of the lost history ends the new grace | The manifest extends the grace after its operations, and raises the market's sequence number |
 | A provider withdraws during the unlimited grace | Notice and unbonding count periods, and none closes |
+
+## The tests of release 0.4.0, compared again
+
+Another model compared the tests of the simulator, consensus and the validator, and the fault tests of the commands, with those of ad9a83b. It read the changed assertions, and matched the names of deleted tests with the code that they covered.
+
+| Test | Result |
+| --- | --- |
+| `revealed_history_pauses…` | Restored, after [a fix](bugs/consensus/answers-repeat-withheld-ancestors.md) |
+| `return_after_a_short_pause…` | Unchanged. [Its cause](returning-validators.md#ready-while-suspended) is fixed |
+| `known_issue_stall_raises_the_equivocation_budget…` | Its replacement had dropped an assertion that passed: with four validators, the stall ends within 30 s. That is a test again. Its limit of 64 MiB never held, and cannot together with that one |
+| `catch_up_with_a_slow_evaluator…` | It needed the blocks of version 2, and the test with large fragments remains. The guarantees still cited it, so the check of the docs now finds such names |
+| `validator_that_is_absent_for_two_epochs…` | Changed in 76a4c079 without mention: after a partition it now returns by a snapshot. A longer snapshot interval does not restore the case, because each close has a snapshot. The return by commits is still covered after a power cut |
+| `customer_that_fills_the_limit…`; the suspension for small amounts; the backup that lacks a promise | Still looser, for the reasons in [the earlier review](review-flow-control.md) and [the challenge budget](challenge-budget.md). Restoring them would undo their rules |
+| The tests of cutoffs, recovery plans, prefixes, probes and versions 1 to 4 | Deleted with their code |

@@ -143,7 +143,7 @@ A second model attacked the format with its own implementation, and changed no b
 ## Why it is not the default
 
 It meets the conditions on trust, and those on detection against the best known attack. It is not safely practical: the commit takes 14 times the CPU time, its rate from a hard disk is only modeled, and a provider with 75 GB that loses its trees and summaries
-is slashed for up to 7.4 hours instead of 17 minutes. Today's market needs only 27 MB/s. A market should ask for it once its proofs approach the validators' links.
+is slashed for up to 7.4 hours instead of 17 minutes. ([No single loss](bugs/provider/one-loss-destroys-tuple-summaries.md) causes that any more.) Today's market needs only 27 MB/s. A market should ask for it once its proofs approach the validators' links.
 
 ## Building it
 

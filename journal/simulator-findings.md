@@ -150,3 +150,61 @@ So nothing leaks, and the first guess, the evaluator's backlog, explains only a 
 Raising it by their limits of 64 MiB would hide real leaks, and smaller buffers in the product would slow every catch-up.
 The check was wrong, because it forbade what the product's limits allow. The allowance of a validator that is catching up now grows by 1.5 times the encoded size of the commits that it has not evaluated, up to those limits. The factor is for decoding, which the table puts at 1.38. For all others it is unchanged.
 `long_catch_up_holds_no_more_than_the_commits_that_it_lacks` also shows that the same schedule keeps the old allowance with smaller buffers.
+
+## Fresh seeds of version 5, from d998935a
+
+Six of about 11,800 schedules failed, on d998935a and several later commits. About 3,050 had committee changes, 2,650 were selected for a restart and 1,900 for extents. The seeds are parts of 400,000,000 to 403,000,300 and of 1,400,000,000 to 1,402,000,200.
+None was a safety failure of the product. Seed 1000001464 was known before.
+
+| Seed | Failure | Cause | Change |
+| --- | --- | --- | --- |
+| 1000001464 | `liveness` | The product's: [candidates dropped blocks](bugs/consensus/candidate-drops-blocks.md) while they evaluated a commit | Fixed |
+| 402002527, 402002556 | `liveness` | The product's: [a round trip for each small segment](bugs/consensus/small-segments-slow-a-snapshot.md) | Fixed |
+| 1400000126 | `finality` | The check's. An acceptance was ordered without effect, got `unauthorized_key` after a rotation, and counted under the new key. The reference took both copies for effective | A copy is effective only if its offer is then accepted |
+| 400001474 | `verdict` | The reference's. When collateral covered one slot, it kept a waived slot before a proved one. The protocol keeps those with a counted proof first | The reference follows the protocol |
+| 400000216 | `certificate-lag` | The check's. With one item a block and one validator down, a needed validator's backlog held the close for 45 rounds, as guarantee 4 allows. The check knew only the saturation of more than 1/3 of stake | **Looser:** the 40 rounds count from the last delayed evidence of an honest author that holds the close back |
+| 1402000083 | `liveness` | The check's. Two Byzantine candidates ran two instances each on one slow link, and were never ready. Without their attack, 8 of 8 timings pass instead of 2 | **Looser:** if only Byzantine candidates can be the cause, their attack ends and the timeout starts again |
+
+The first correction for 400000216 required the author's cleared round to equal the settled round. A variant with all evidence at one validator still failed in 2 of 8 timings, because a stopped validator's higher round was the settled one.
+That backlog never saturated its validator, because it is smaller than the 8 KiB on which the delay meter's first rate rests. Only the tests' `block_items` make so few bytes take seconds.
+
+Three planted bugs show that the first three corrected checks still fail. They were not kept as mutants, and the fourth check has none.
+
+| Planted bug | Caught by |
+| --- | --- |
+| An accepted acceptance gets `unauthorized_key` after a rotation | `finality`, in the 79th timing of a schedule with rotations and offers |
+| Proved slots have no priority for the collateral | `verdict`, with seed 3 |
+| Every validator clears 42 rounds late | `certificate-lag`, with seed 3 |
+
+**Seed 1403000447 is open**, as the known issue `nearly-full-link`. A wiped validator kept installing snapshots, and its backfill made no progress, in 10 of 12 timings. It fetched the same 512 checkpoints at least three times, and each install restarts that batch.
+The generator means to give a link at least three times the steady traffic, but drew it for the 4 founders of a committee that grew to 13 and ended with 7. At 315 kB/s instead of 180, 8 timings pass with at most 53% of the timeout, and at 585 kB/s with 1%.
+The generator now scales the rate to the largest committee, which **eases** the committee schedules with finite links. The product's behavior on such a link was not fixed, and the schedule is kept.
+
+That seed was the one failure of 4,451 further schedules shortly before 2c32c44a, from 404,000,000 and 1,403,000,000. With all these changes, shortly before ab8749d4, none of 4,513 failed: 3,812 from 405,000,001, 406,000,001 and 407,000,001, and 701 from 1,404,000,001 and 1,405,000,001.
+That bounds the rate only to about 1 in 1,500.
+
+The simulator still has no slot with a tuple commitment, no coalition and no restart beside a committee change, no `.period` record that reveals a backup, and no unlimited grace.
+
+## The final run of version 5
+
+We stopped this run after 47,218 of the intended 100,000 schedules, for lack of CPU time: 39,004 without and 8,214 with committee changes. Eleven failed. Of the three that the table lacks, 1500006965 and 1500007235 failed `memory`, and pass with the
+corrected limit. **500036203 still fails `memory`**, by 0.9%, and has not been diagnosed or stored.
+
+These seeds failed in the runs from 500,000,000 and, with committee changes, from 1,500,000,000. None was a safety failure of the product, which was not changed. Each schedule is stored.
+
+| Seed | Failure | Cause | Outcome |
+| --- | --- | --- | --- |
+| 500004682 | `verdict` | The check's. An extent counted and closed in commits that only a recovery's replay evaluated. The product archives it, but the check read only the replay's records and certificates | The check also verifies the replay's extents. 100 timings pass |
+| 500016341 | `crash` | The model's. `prepare` rightly refused a backup that an earlier recovery had abandoned, with an error that the simulated operator did not know | The operator prepares from the later history, and the check requires that the refused one is earlier. The recovery guide lists the error. 200 timings pass |
+| 1500002557 | `memory` | The generator's. The limit was that of the one founder, in a committee that grew to 5. A fixed committee of 5 holds 1.01 MB after both 6 and 12 periods, against 0.83 MB here | **Looser** with committee changes: the limit is that of the largest committee. 16 timings pass |
+| 1500003766 | `memory` | The same, with 4 founders and 14 members. Far-future blocks of four Byzantine validators also took 1.1 MB of the 2.5 MB | The same |
+| 1500004655 | `memory` | The limit of one founder, with 7 members | The same |
+| 1500001076 | `liveness` | The product's. A candidate needs 10 s for each snapshot of 30 kB from the committee's only member, with 16 items a segment and latencies of up to 150 ms. 6 of 8 timings fail, and none with the default `segment_items` | Open: `snapshot-from-one-peer` |
+| 1500005189 | `liveness` | The same, for a rolled-back member of a committee of two: 20 to 30 s a snapshot, with latencies of up to 300 ms. All 8 timings fail, and none with the default `segment_items` | The same |
+| 500017812 | `liveness` | The product's. After a recovery, 13 Byzantine validators reveal histories to three honest ones that the quorum all needs. Commits resume after about 18 s, where 14.4 s are allowed. 1 of 8 timings fails. Without the CPU limit of 200 kB/s, or with the default fetch limits, all 8 take under 30% of the timeout | Open: `revealed-history` |
+
+The liveness causes come from changing one group of settings at a time, not from a trace of the messages.
+
+The first explanation of 1500003766, the committee's size alone, was incomplete. With a fixed committee of 7 and two permanent `Flood` attackers, the heap grew like a leak: 1.0, 2.2 and 3.7 MB after 2, 8 and 16 periods.
+It then levels off, at 4.1, 4.1 and 4.4 MB after 32, 64 and 128 periods. Each attacker adds one far-future block a round, until 2,048 fill its `waiting_bytes`. With 64 KiB for that limit, 16 periods end at 0.7 MB, as without an attack.
+The heap limit has no allowance for these blocks, because megabytes per attacker would hide leaks. So a long schedule with a permanent flood can still fail `memory` within the product's limits.

@@ -57,6 +57,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 ## consensus
 
+- [Fetch answers repeated the withheld history](consensus/answers-repeat-withheld-ancestors.md)
 - [A candidate dropped blocks while it fetched fragments, and was never ready](consensus/candidate-drops-blocks.md)
 - [The verdicts that closed an epoch could not be verified](consensus/closing-checkpoint-without-certificate.md)
 - [Empty blocks were not counted against the retained bytes](consensus/empty-blocks-fill-memory.md)
@@ -70,6 +71,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A revealed history paused commits](consensus/revealed-history-pauses-commits.md)
 - [Distant validators fell behind again after each late close](consensus/slow-rounds-relapse.md)
 - [Each small key had a whole equivocation budget](consensus/small-keys-multiply-equivocation-budget.md)
+- [A snapshot of many small segments took a round trip for each](consensus/small-segments-slow-a-snapshot.md)
 - [The latency of a disk closed the congestion windows](consensus/sync-latency-closes-windows.md)
 - [Oversized vote bitmaps cost CPU time that no budget covered](consensus/vote-bitmaps-cost-cpu.md)
 - [A coalition that withheld fragments delayed a certificate](consensus/withheld-fragments-delay-certificate.md)
@@ -109,6 +111,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Files with an equal fingerprint displaced the path of an intact file](provider/equal-fingerprints-displace-path.md)
 - [A restart forgot where the daemon had found its files](provider/found-copy-forgotten-at-restart.md)
 - [Files that were restored at the paths of a hung mount were never used](provider/hang-belongs-to-a-path.md)
+- [A hung copy of a summary blocked the proof of an intact file](provider/hung-copy-blocks-a-proof.md)
 - [Hung files cost the intact slots of another directory when the CPU was short](provider/hung-files-drain-the-workers.md)
 - [Four hung files cost the challenges of their whole subdirectory](provider/hung-files-starve-their-directory.md)
 - [A hung state disk blocked `index` and `scrub` without a timeout](provider/hung-state-disk-blocks-commands.md)
@@ -120,6 +123,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Lookups of host names took a daemon's whole task limit](provider/name-lookups-take-task-limit.md)
 - [A moved file whose name was another slot's number was never searched](provider/numbered-file-never-searched.md)
 - [A pending offer with a wrong size hid the file of an owed slot](provider/offer-with-wrong-size-hides-owed-file.md)
+- [One loss destroyed all summaries of a tuple tree, and left the file](provider/one-loss-destroys-tuple-summaries.md)
 - [A power loss soon after the start on a copied directory corrupted it](provider/power-loss-after-copy.md)
 - [`provider status` lagged without saying so, and the check before a deletion omitted offers](provider/provider-status-lags.md)
 - [One validator aborted `provider status`, or made it print false slashes and old offers](provider/provider-status-trusts-one-validator.md)
@@ -163,6 +167,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A Byzantine participant raised the cutoff and forked a survivor](recovery/inflated-cutoff-forks.md)
 - [A fork that an earlier release had stored was still served](recovery/inherited-fork-is-served.md)
 - [An interrupted `recover` lost the own directory](recovery/interrupted-import.md)
+- [A joined validator never started again after a backup from before a recovery](recovery/joined-validator-on-an-abandoned-backup.md)
 - [A late `recover` advised stopping a chain that had resumed](recovery/late-import-advises-a-halt.md)
 - [One restored backup replaced the recovered chain](recovery/longer-abandoned-history-replaces-chain.md)
 - [A client's market operations failed for good after a recovery](recovery/market-sequence-kept-after-recovery.md)
@@ -180,6 +185,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [No round started after `recover` from a replaying survivor](recovery/recover-without-head-blocks.md)
 - [A recovery from before a committee change got honest providers slashed](recovery/recovery-before-a-handover.md)
 - [Operators who ran `recover` in turn got no cutoff](recovery/recovery-skips-cutoff.md)
+- [A recovery slashed a provider for a challenge that it had answered](recovery/reopened-challenge-of-a-deleted-file.md)
 - [A survivor kept a replaced cutoff, and the chain halted for good](recovery/replaced-cutoff-kept.md)
 - [A replaced disk blocked the rollback in version 2](recovery/replaced-disk-blocks-rollback.md)
 - [A recovery that relies on restored backups got no cutoff (partly open)](recovery/restored-backups-skip-cutoff.md)
@@ -209,6 +215,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Copies of the list of owed slots kept it from arriving on a slow link](sdk/hedged-list-on-slow-downlink.md)
 - [Copies of a large certified status filled a sufficient downlink](sdk/hedged-status-on-slow-downlink.md)
 - [Invented challenges in one stream starved the true responses](sdk/invented-challenges.md)
+- [One silent validator disabled the check of a key](sdk/key-check-skipped.md)
 - [The SDK missed a challenge in a window of 2 s](sdk/late-fallback-in-a-short-window.md)
 - [A crash suspended an author for hours, and a short timeout delayed its retries](sdk/long-suspension-and-retry-lead.md)
 - [A session with only the new key accepts a receipt under index 0](sdk/new-key-under-index-0.md)
@@ -219,6 +226,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A faulty sample could confirm a late certificate](sdk/sample-confirms-late-certificate.md)
 - [A panicking evidence source, a stream of junk, and proofs ahead of responses](sdk/sdk-leads.md)
 - [`submit_proofs` had no limit, and the SDK refused a status that the API serves](sdk/sdk-limits-mismatch.md)
+- [A provider that dripped a file was never challenged](sdk/slow-provider-escapes-escalation.md)
 - [A stream of unendorsed openings was never blamed, and filled a slow link](sdk/unendorsed-openings-flood.md)
 - [An acceptance took effect after `unknown_signer`](sdk/unknown-signer-of-acceptance.md)
 - [A validator whose blocks were never ordered answered only with timeouts](sdk/unordered-validator-times-out.md)
@@ -258,9 +266,11 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A test of refusals lost its connection on a busy machine](testing/burst-of-refusals-on-a-busy-machine.md)
 - [Simulator checks that had been eased after a failure](testing/eased-simulator-checks.md)
 - [Checks of the workloads had been eased, or had gaps](testing/eased-workload-checks.md)
+- [Five tests failed once under load](testing/five-tests-that-failed-under-load.md)
 - [Late certificates and postponed deadlines in random workloads](testing/late-certificates-of-random-workloads.md)
 - [](testing/late-schedules-with-small-limits.md)
 - [The wait for a late signer outlasts its fault](testing/late-signer-wait-outlasts-its-fault.md)
+- [The test of overload failed once on a full machine](testing/overload-workload-beside-a-full-machine.md)
 - [Three provider tests fail when the CPU is short (open)](testing/provider-tests-need-cpu.md)
 - [The test of incomplete bodies failed now and then](testing/racy-test-of-incomplete-bodies.md)
 - [The test of lying validators failed when period 1 ended](testing/racy-test-of-lying-validators.md)

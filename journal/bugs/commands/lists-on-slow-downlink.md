@@ -27,7 +27,10 @@ validators that are sending, because an agreement among 100 validators needs 34 
 | 256 kbit/s, 3,000 slots | Fails | Fails |
 
 **Still open.** At 256 kbit/s that queue holds four packets and drops about 80% of all, and single transfers stall for more than their timeout of 10 s. The command then applies nothing.
-Its expected failure is `list_is_fetched_over_a_downlink_that_stalls_competing_transfers`, whose proxy stalls lists only while they overlap.
+Its expected failure is `known_issue_list_times_out_on_a_downlink_that_stalls_competing_transfers`, whose proxy stalls lists only while they overlap.
+
+**Both tests had stopped testing.** `market assign` later asked only for the slots of its rows, so neither proxy saw a list. One test had only an upper bound, and the other allowed its failure without requiring it.
+They now run `provider index`. The first counts at least three copies, and the second must fail.
 
 **Untried.** Ask all but one validator for a digest of the list, which would remove the copies that agreement needs.
 
