@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Checks the links and anchors of every Markdown file, that the indexes list every page, that the
-tests which the docs name exist, and that each known issue has an expected failure.
+tests which the docs name exist, and that each known issue has an expected failure and a line in the README.
 
 `--write` regenerates journal/bugs/README.md from the titles of the bug entries.
 """
@@ -85,8 +85,11 @@ def find_test_problems(root: Path) -> Iterator[str]:
             if name not in test_names:
                 yield f"{page}: the test {name} does not exist"
     page = root / "docs/known-issues.md"
+    readme_links = set(list_links(root / "README.md"))
     for entry in page.read_text().split("\n### ")[1:]:
         heading, names = entry.partition("\n")[0], list_cited_tests(entry)
+        if (page, heading) not in readme_links:
+            yield f"README.md has no line for the known issue {heading}"
         if not names:
             yield f"{page}: {heading} names no test: add a sentence Test: `name`."
         elif wrapped_names.isdisjoint(names):

@@ -27,6 +27,7 @@ async fn wrapped() {
         ("Test: `plain`.", "no test of second is in a file with expect_failure"),
         ("Test: `helper`.", "the test helper does not exist"),
         ("Tests: `wrapped`, `deleted`.", "the test deleted does not exist"),
+        ("Test: `wrapped`.\n\n### third\n", "no line for the known issue third"),
     ],
 )
 def test_known_issue_needs_an_expected_failure(tmp_path, entry, expected_problem):
@@ -36,6 +37,9 @@ def test_known_issue_needs_an_expected_failure(tmp_path, entry, expected_problem
     (tmp_path / "docs").mkdir()
     (tmp_path / "docs/known-issues.md").write_text(
         f"# Known issues\n\n### first\n\nTest: `wrapped`.\n\n### second\n\n{entry}\n"
+    )
+    (tmp_path / "README.md").write_text(
+        "[1](docs/known-issues.md#first) [2](docs/known-issues.md#second)\n"
     )
     problems = list(CHECK_DOCS["find_test_problems"](tmp_path))
     if expected_problem is None:
