@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use proofledger_devnet::{HostLayout, Placement};
-use proofledger_types::files::write_json;
+use proofledger_types::files::{check_output, write_json};
 
 use crate::daemons::write_daemon_files;
 use crate::file_limit::{check_validator_capacity, count_generator_processes, raise_file_limit};
@@ -169,6 +169,7 @@ impl BenchArguments {
         }
         // An unwritable report should fail now, and an old one must not outlive a failed run.
         if let Some(path) = &self.report {
+            check_output::<ReportFields>(path, "a report")?;
             std::fs::File::create(path).with_context(|| format!("--report {}", path.display()))?;
         }
         Ok(scenario)
@@ -254,4 +255,11 @@ fn read_histories(scenario: &Scenario, paths: &[PathBuf]) -> Result<History> {
 /// A closed standard error must not end the run, so a write error is ignored.
 fn print_diagnostic(message: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{message}");
+}
+
+/// What tells a [`Report`] of any release from other files.
+#[derive(serde::Deserialize)]
+struct ReportFields {
+    #[serde(rename = "passed")]
+    _passed: bool,
 }

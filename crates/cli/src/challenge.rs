@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
 use proofledger_client::{Client, ClientError};
+use proofledger_evidence::EvidenceFile;
 use proofledger_types::api::Rejection;
 use proofledger_types::{CustomerId, Obligation, Round, SlotId, files};
 
@@ -60,6 +61,7 @@ impl ChallengeArguments {
     pub async fn run(self) -> Result<()> {
         let (customer, slots) =
             (self.customer, self.from_csv.as_deref().map(read_slots).transpose()?);
+        self.output.as_deref().map(EvidenceFile::check_output).transpose()?;
         let (client, status) = self.options.network.create_client_with_status().await?;
         if status.is_some_and(|status| status.ledger.grace_end_round.is_some()) {
             check_grace(&self.options.network).await?;

@@ -12,7 +12,7 @@ use proofledger_query::wait_for_verdict;
 use proofledger_types::api::{Refund, VerdictInfo};
 use proofledger_types::{
     Chain, ChallengeId, EpochIdentity, Obligation, Period, Receipt, Slash, SlotId, Verdict,
-    VerdictProof, files,
+    VerdictProof,
 };
 use serde_json::json;
 
@@ -212,7 +212,7 @@ pub async fn report_verdict(
     sentences.extend(broken_receipts.iter().map(|finding| finding.describe(chain)));
     broken_receipts.retain(|finding| matches!(finding, Finding::BrokenReceipt { .. }));
     if let Some(path) = &evidence_path {
-        files::write_json(path, &evidence)?;
+        evidence.write_file(path)?;
     }
     if is_json {
         return print_json(&json!({

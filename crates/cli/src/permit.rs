@@ -95,7 +95,7 @@ impl PermitArguments {
             // Only its owner can read a temporary file.
             let mut file = NamedTempFile::new_in(output.parent().unwrap_or(Path::new("")))?;
             writeln!(file, "{}", serde_json::to_string_pretty(&PermissionFile { slots })?)?;
-            Ok(file.persist_noclobber(output).map(drop).map_err(|failure| failure.error)?)
+            Ok(proofledger_directory::persist_file(file.as_file(), file.path(), output, false)?)
         };
         write_file().with_context(|| format!("cannot create {}", output.display()))?;
         Ok(print_line!(

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::Client;
 use proofledger_evidence::{ReportHeader, SlotSummary, list_needed_handovers};
 use proofledger_types::api::{MAX_SLOTS_PER_REQUEST, PeriodEvidence};
-use proofledger_types::{CustomerId, Digest, Period, SlotId};
+use proofledger_types::{CustomerId, Digest, Period, SlotId, files};
 use tempfile::NamedTempFile;
 
 use crate::connection::Connection;
@@ -120,7 +120,10 @@ impl ReportArguments {
             write_line(&mut output, &evidence).with_context(describe_path)?;
         }
         let file = output.into_inner().map_err(std::io::IntoInnerError::into_error);
-        file.and_then(|file| file.persist(&path)?.sync_all()).with_context(describe_path)?;
+        file.and_then(|file| {
+            proofledger_directory::persist_file(file.as_file(), file.path(), &path, true)
+        })
+        .with_context(describe_path)?;
         self.format.start_list().write_items(&summaries)?;
         print_diagnostic!("Check the report offline: proofledger verify {}", path.display());
         Ok(())
@@ -200,6 +203,7 @@ fn create_partial_file(path: &Path) -> Result<NamedTempFile> {
         path.symlink_metadata().map_or(true, |metadata| metadata.is_file()),
         "it is not a regular file"
     );
+    files::check_output::<ReportHeader>(path, "a report")?;
     let directory = path.parent().unwrap_or(Path::new("."));
     Ok(tempfile::Builder::new()
         .permissions(Permissions::from_mode(0o666))

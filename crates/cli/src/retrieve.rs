@@ -119,7 +119,7 @@ impl RetrieveArguments {
         let client = self.options.network.create_checked_client().await?;
         let (key, files) = self.selection.resolve_files(&client).await?;
         if let Some(directory) = &self.output_directory {
-            std::fs::create_dir_all(directory)
+            proofledger_directory::create_directory(directory)
                 .with_context(|| format!("cannot create {}", directory.display()))?;
         }
         let (requester, mut names) =

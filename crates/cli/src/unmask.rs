@@ -48,17 +48,13 @@ impl UnmaskArguments {
             apply_mask(*mask_key, offset, &mut bytes);
             restored.write_all(&bytes).with_context(write_error)?;
         }
-        restored.as_file().sync_all().with_context(write_error)?;
         let (keys, _) = restored.reopen().and_then(FileKeys::derive).with_context(write_error)?;
         ensure!(
             keys.mask_key() == *mask_key,
             "{} does not hold the masked leaves of a file with this mask_key and size_bytes",
             masked_file.display()
         );
-        restored
-            .persist_noclobber(output)
-            .map_err(|error| error.error)
-            .with_context(write_error)?;
-        Ok(())
+        proofledger_directory::persist_file(restored.as_file(), restored.path(), output, false)
+            .with_context(write_error)
     }
 }

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
+use crate::persist_file;
+
 /// Makes the entry of the file or directory at `path` durable.
 ///
 /// A mount point has its entry on another file system, and a parent without read permission cannot
@@ -28,14 +30,13 @@ pub fn create_directory(path: &Path) -> io::Result<()> {
     path.ancestors().take(missing_count.max(1)).try_for_each(sync_parent_directory)
 }
 
-/// Replaces the file at `path` atomically and durably. Only one process may write `path` at a time.
+/// Replaces the file at `path` atomically and durably, and keeps its owner and mode. Only one process
+/// may write `path` at a time.
 pub fn replace_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     let partial_path = path.with_added_extension("partial");
     let mut file = File::create(&partial_path)?;
     file.write_all(contents)?;
-    file.sync_all()?;
-    fs::rename(partial_path, path)?;
-    sync_parent_directory(path)
+    persist_file(&file, &partial_path, path, true)
 }
 
 #[cfg(test)]

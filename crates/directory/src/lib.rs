@@ -6,6 +6,8 @@
 
 mod durable;
 mod locked;
+mod output;
 
 pub use durable::{create_directory, replace_file, sync_parent_directory};
 pub use locked::{LockedDirectory, resolve_display_path};
+pub use output::{persist_file, sync_and_drop_cache};

@@ -52,6 +52,16 @@ pub struct EvidenceFile {
 }
 
 impl EvidenceFile {
+    /// Fails if `path` has a file that is no evidence file, such as a key.
+    pub fn check_output(path: &Path) -> Result<(), files::FileError> {
+        files::check_output::<Self>(path, "an evidence file")
+    }
+
+    pub fn write_file(&self, path: &Path) -> Result<(), files::FileError> {
+        Self::check_output(path)?;
+        files::write_json(path, self)
+    }
+
     pub fn new(
         chain: &Chain,
         (proof, content_proof): (VerdictProof, Option<VerdictProof>),

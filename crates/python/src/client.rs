@@ -95,7 +95,7 @@ impl Client {
             let content_proof = open_connection().await?.fetch_content_proof(&info.proof).await;
             let evidence =
                 EvidenceFile::new(self.client.chain(), (info.proof, content_proof), Vec::new());
-            files::write_json(&path, &evidence)?;
+            evidence.write_file(&path)?;
         }
         Ok(info.verdict)
     }

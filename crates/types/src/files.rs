@@ -47,6 +47,20 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     })
 }
 
+/// Fails if writing to `path` would destroy a file that does not start with a `T`, which `kind` names.
+pub fn check_output<T: DeserializeOwned>(path: &Path, kind: &str) -> Result<(), FileError> {
+    access_file(path, || {
+        if !fs::metadata(path).is_ok_and(|metadata| metadata.is_file() && metadata.len() > 0) {
+            return Ok(());
+        }
+        let mut reader = serde_json::Deserializer::from_reader(BufReader::new(File::open(path)?));
+        T::deserialize(&mut reader).map(drop).map_err(|_| {
+            let message = format!("the file exists and is not {kind}; choose another output");
+            io::Error::new(io::ErrorKind::AlreadyExists, message)
+        })
+    })
+}
+
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     access_file(path, || {
         let text = serde_json::to_string_pretty(value)? + "\n";

@@ -51,6 +51,12 @@ impl ScrubCommand {
 }
 
 fn write_metrics(path: &Path, provider: ProviderId, fault_count: usize) -> Result<()> {
+    let is_metrics_file =
+        |text: Vec<u8>| text.is_empty() || text.starts_with(b"# HELP proofledger_");
+    ensure!(
+        std::fs::read(path).map_or(true, is_metrics_file),
+        "the file exists and has no metrics of a scrub"
+    );
     let labels = [("provider".into(), provider.to_string().into())].into_iter();
     let mut registry = Registry::with_prefix_and_labels("proofledger_provider_scrub", labels);
     for (name, help, value) in [

@@ -1,11 +1,12 @@
 //! Reads a customer's list of files, and keeps their names inside the output directory.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use proofledger_directory::sync_parent_directory;
 use proofledger_types::{Digest, SlotId};
 
 use crate::error::ErrorCode;
@@ -98,9 +99,12 @@ fn is_unsafe_character(character: char) -> bool {
     character.is_control() || [char::REPLACEMENT_CHARACTER, BYTE_ORDER_MARK].contains(&character)
 }
 
-/// The outputs of the earlier rows, each with the mask key of its content.
+/// The outputs of the earlier rows.
 #[derive(Default)]
-pub struct OutputNames(HashMap<PathBuf, Digest>);
+pub struct OutputNames {
+    mask_keys: HashMap<PathBuf, Digest>,
+    synced_directories: HashSet<PathBuf>,
+}
 
 impl OutputNames {
     /// Returns the path of `name` below `directory`, and creates its parents. As in `tar`, a leading
@@ -126,7 +130,7 @@ impl OutputNames {
             "file is {name:?}, which is not inside the output directory; correct it in the manifest"
         );
         ensure_coded!(
-            *self.0.entry(relative.clone()).or_insert(mask_key) == mask_key,
+            *self.mask_keys.entry(relative.clone()).or_insert(mask_key) == mask_key,
             InvalidInput,
             "file is {name:?}, which an earlier row uses for other content"
         );
@@ -141,6 +145,10 @@ impl OutputNames {
                     parent.display()
                 ),
                 result => result.with_context(|| format!("cannot create {}", parent.display()))?,
+            }
+            if self.synced_directories.insert(parent.clone()) {
+                sync_parent_directory(&parent)
+                    .with_context(|| format!("cannot sync {}", parent.display()))?;
             }
         }
         Ok(directory.join(relative))

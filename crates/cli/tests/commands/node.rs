@@ -30,7 +30,7 @@ impl Network {
     }
 
     /// Compiles the C file `name` of this directory for `LD_PRELOAD`.
-    fn compile_library(&self, name: &str) -> PathBuf {
+    pub fn compile_library(&self, name: &str) -> PathBuf {
         let library = self.directory.get_path(&format!("{name}.so"));
         let source = format!("{}/tests/commands/{name}.c", env!("CARGO_MANIFEST_DIR"));
         let mut compiler = Command::new("cc");

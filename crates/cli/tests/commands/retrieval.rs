@@ -4,6 +4,7 @@ mod escalation;
 mod files;
 mod foreign_servers;
 mod forged_slots;
+mod outputs;
 mod server;
 mod tuples;
 

@@ -1,8 +1,8 @@
 //! The hidden file in which a download collects its bytes. Every function here blocks.
 //!
 //! It has the output's bytes, and after them one record per stored run, with a hash of that run's
-//! bytes. A resumed download believes only the records whose hash matches. So nothing is synced
-//! before the end, and no crash or damage can put a wrong byte into the output.
+//! bytes. A resumed download believes only the records whose hash matches what the disk has. So nothing
+//! is synced before the end, and no crash or damage can put a wrong byte into the output.
 
 use std::fs::{self, File};
 use std::io::{self, BufReader, ErrorKind, Seek, SeekFrom};
@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use borsh::BorshDeserialize;
+use proofledger_directory::{persist_file, sync_and_drop_cache, sync_parent_directory};
 use proofledger_types::compact::{
     CommitmentKind, EXTENT_BYTES, ExtentRun, FileKeys, FileRoots, TUPLE_FILE_BYTES, apply_mask,
     verify_mask_key,
 };
 use proofledger_types::{Digest, ProofScheme, SlotContent, encode};
-use tempfile::TempPath;
 
 use super::extent_set::ExtentSet;
 use super::{FileRequest, RetrievalError};
@@ -62,15 +62,18 @@ impl PartialFile {
         let FileRequest { output, mask_key, .. } = request;
         let to_error = |cause| RetrievalError::Io { path: output.clone(), cause };
         let is_whole = byte_range == (0..content.size_bytes);
-        let has_content = |path: &Path| {
+        let has_content = |file: &File| {
             is_whole
-                && fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == content.size_bytes)
-                && File::open(path)
-                    .and_then(|it| has_keys(&it, content, *mask_key))
-                    .unwrap_or(false)
+                && file.metadata().is_ok_and(|it| it.len() == content.size_bytes)
+                && has_keys(file, content, *mask_key).unwrap_or(false)
+        };
+        let is_stored = || {
+            File::open(output).is_ok_and(|it| sync_and_drop_cache(&it).is_ok() && has_content(&it))
         };
         match fs::symlink_metadata(output) {
-            Ok(_) if has_content(output) => {
+            // A link may lead to the original that the customer is about to delete.
+            Ok(it) if it.is_file() && is_stored() => {
+                sync_parent_directory(output).map_err(to_error)?;
                 return check_stored_file(request, content).map(|()| OutputState::Complete);
             }
             Ok(it) if request.overwrite && (it.is_file() || it.is_symlink()) => {}
@@ -86,7 +89,7 @@ impl PartialFile {
         let identity = Digest::hash_value("proofledger/partial-file", &terms);
         let path = output.with_file_name(format!(".proofledger-{identity:.16}.partial"));
         let partial = Self {
-            file: open_and_lock(&path).map_err(to_error)?,
+            file: open_and_lock(&path, output).map_err(to_error)?,
             path,
             request: request.clone(),
             content,
@@ -97,8 +100,12 @@ impl PartialFile {
             lacks_tuple_root: false.into(),
             is_disposable: false.into(),
         };
+        let file = &partial.file;
+        if file.metadata().map_err(to_error)?.len() > 0 && sync_and_drop_cache(file).is_err() {
+            file.set_len(0).map_err(to_error)?;
+        }
         // `finish` may have been interrupted after it had removed the records.
-        let pending = match has_content(&partial.path) {
+        let pending = match has_content(file) {
             true => ExtentSet::default(),
             false => partial.read_records().map_err(to_error)?,
         };
@@ -221,21 +228,17 @@ impl PartialFile {
             self.is_disposable.store(true, Relaxed);
             return Err(RetrievalError::WrongMaskKey { slot: *slot });
         }
-        self.file.sync_all().map_err(to_error)?;
-        let mut path = TempPath::try_from_path(&self.path).map_err(to_error)?;
-        path.disable_cleanup(true);
-        let directory = path.with_file_name("");
-        let result = if self.request.overwrite {
-            path.persist(output)
-        } else {
-            path.persist_noclobber(output)
-        };
-        result.map_err(|failure| match failure.error.kind() {
-            ErrorKind::AlreadyExists => RetrievalError::OutputExists { path: output.clone() },
-            _ => to_error(failure.error),
-        })?;
+        // No record is left to tell which bytes a failed sync has lost.
+        if let Err(error) = self.file.sync_all() {
+            self.is_disposable.store(true, Relaxed);
+            return Err(to_error(error));
+        }
         self.is_disposable.store(false, Relaxed);
-        File::open(directory).and_then(|directory| directory.sync_all()).map_err(to_error)?;
+        let result = persist_file(&self.file, &self.path, output, self.request.overwrite);
+        result.map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => RetrievalError::OutputExists { path: output.clone() },
+            _ => to_error(error),
+        })?;
         match self.is_whole() && !self.lacks_tuple_root.load(Relaxed) {
             true => check_stored_file(&self.request, self.content),
             false => Ok(()),
@@ -260,18 +263,18 @@ impl Drop for PartialFile {
     }
 }
 
-/// Fails if the slot's commitment may be a tuple commitment that is not that of the whole file at the
-/// request's `output`. An extent fits any tuple root, and with a made-up one the provider passes every proof
-/// without the file. A commitment that the request names is the customer's own, and needs no check.
+/// Fails if the slot's commitment is not one of the whole file at the request's `output`. The salt fits any
+/// root, and an extent any tuple root. With a made-up one the provider passes every proof without the
+/// file. A commitment that the request names is the customer's own, and needs no check.
 fn check_stored_file(request: &FileRequest, content: SlotContent) -> Result<(), RetrievalError> {
     let FileRequest { slot, output, commitment, keyed_commitment, .. } = request;
-    if [*commitment, *keyed_commitment].contains(&Some(content.commitment))
-        || !TUPLE_FILE_BYTES.contains(&content.size_bytes)
-    {
+    if [*commitment, *keyed_commitment].contains(&Some(content.commitment)) {
         return Ok(());
     }
     // The tuple tree takes ten times as long as the other.
-    for kind in [CommitmentKind::Keyed, CommitmentKind::Tuple] {
+    let tuple_kind =
+        TUPLE_FILE_BYTES.contains(&content.size_bytes).then_some(CommitmentKind::Tuple);
+    for kind in [CommitmentKind::Keyed].into_iter().chain(tuple_kind) {
         let (_, header) = File::open(output)
             .and_then(|file| ProofScheme::Compact.compute_content_and_header(kind, file))
             .map_err(|cause| RetrievalError::Io { path: output.clone(), cause })?;
@@ -288,10 +291,11 @@ fn has_keys(mut file: &File, content: SlotContent, mask_key: Digest) -> io::Resu
     Ok(FileKeys::derive(file)?.0 == FileKeys::from_parts(content, mask_key))
 }
 
-fn open_and_lock(path: &Path) -> io::Result<File> {
+/// The file is no more accessible than the `output` that it replaces, except to its owner.
+fn open_and_lock(path: &Path, output: &Path) -> io::Result<File> {
     let mut options = File::options();
-    let file =
-        options.read(true).write(true).create(true).custom_flags(libc::O_NOFOLLOW).open(path)?;
+    options.mode(if output.is_file() { 0o600 } else { 0o666 }).custom_flags(libc::O_NOFOLLOW);
+    let file = options.read(true).write(true).create(true).open(path)?;
     let is_locked = match file.try_lock() {
         Err(fs::TryLockError::Error(error)) => return Err(error),
         result => result.is_ok(),

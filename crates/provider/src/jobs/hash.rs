@@ -11,7 +11,7 @@ use proofledger_types::compact::{
     CommitmentKind, IndexHeader, TUPLE_FILE_BYTES, add_tuple_tree, index_file,
 };
 use proofledger_types::{Digest, ProofScheme, SlotContent};
-use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
 use super::open_file;
@@ -284,10 +284,8 @@ impl Job for IndexFile {
         }
         let mut reader = VersionReader::open(&self.file)?;
         if self.bypasses_cache {
-            // The advice drops no dirty page. If the sync fails, the read shows what the disk has.
-            let _ = reader.file.0.sync_all();
-            // Not every file system takes the advice.
-            let _ = fadvise(&reader.file.0, 0, None, Advice::DontNeed);
+            // If the sync fails, the read shows what the disk has.
+            let _ = proofledger_directory::sync_and_drop_cache(&reader.file.0);
         }
         if let Some(store) = &self.store {
             return self.store_file(store, reader, None);
