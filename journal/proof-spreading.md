@@ -37,3 +37,7 @@ A large provider's proofs all start at one moment. That is no stampede, because 
 1,600 separate clients with 50 `compact` slots each, 4 validators with 40 Mbit/s each, 200 challenges a second, and a period of only 200 s, on 3 cores of a busy machine.
 The second period's proofs arrived evenly at 800 a second for 100 s. 103 of 24,999 challenges were refused, and nobody was slashed. Deadlines paused for 226 rounds, probably because a period
 that short still fills about three quarters of the links; the default period is 18 times as long. Each validator had 550 open files while idle, where one connection per client would be 1,600.
+
+## Replaced
+
+Release 0.6.0 [builds the proofs at the opening](bugs/deadlines/proofs-deferred-for-half-a-period.md), and spreads only their sending.

@@ -132,8 +132,8 @@ pub struct SessionConfig {
     pub proofs_per_submission: usize,
     /// Prove every owed slot in every period.
     pub prove_automatically: bool,
-    /// Start the automatic proofs at the provider's own offset in the first half of a period, if the
-    /// previous period has shown that this leaves ample time. Otherwise they start when it opens.
+    /// Send the automatic proofs at the provider's own offset, at most a twelfth into a period. They are
+    /// built when it opens in any case.
     pub spread_proofs: bool,
 }
 

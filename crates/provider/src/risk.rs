@@ -241,9 +241,7 @@ fn describe_risk(parameters: &Parameters, progress: Option<&SessionProgress>) ->
     }
     let due_count = owed_count.saturating_sub(progress.proved_count);
     let time_left = compute_time_left(parameters, progress);
-    // Deferred proofs start in the first half, and a status shows them within an eighth of a period.
-    let eighth_count = if progress.proof_start_round.is_some() { 3 } else { 4 };
-    let late_rounds = parameters.period_rounds.saturating_mul(eighth_count) / 8;
+    let late_rounds = parameters.period_rounds / 2;
     let is_late = time_left < parameters.compute_min_duration(late_rounds);
     (due_count > 0 && is_late).then(|| {
         format!(

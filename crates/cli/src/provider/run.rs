@@ -60,7 +60,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "MIB", default_value_t = 1024)]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     max_certified_receipt_mib: u32,
-    /// Prove as soon as a period opens, instead of at this provider's offset in its first half
+    /// Send the proofs as soon as a period opens, instead of at this provider's offset in its first twelfth
     #[arg(long)]
     prove_at_once: bool,
     /// Serve Prometheus metrics at http://IP:PORT/metrics

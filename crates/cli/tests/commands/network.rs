@@ -55,8 +55,19 @@ impl Network {
         compute_content: impl Fn(usize, &[u8]) -> SlotContent,
         configure: impl FnOnce(&mut DevnetConfig),
     ) -> Self {
+        Self::start_with_providers(2, proof_scheme, slot_files, compute_content, configure)
+    }
+
+    /// Only providers 0 and 1 have key files.
+    pub fn start_with_providers(
+        provider_count: u32,
+        proof_scheme: ProofScheme,
+        slot_files: impl Iterator<Item = (ProviderId, String, Vec<u8>)>,
+        compute_content: impl Fn(usize, &[u8]) -> SlotContent,
+        configure: impl FnOnce(&mut DevnetConfig),
+    ) -> Self {
         let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
-        let mut registry = seed.build_registry(2, 1, []);
+        let mut registry = seed.build_registry(provider_count, 1, []);
         for (provider, name, contents) in slot_files {
             let content = compute_content(registry.slots.len(), &contents);
             registry.slots.push(SlotRecord { provider, content });

@@ -94,6 +94,7 @@ struct CertifiedState {
     /// Statuses have shown the period's deadline moving.
     is_postponed: bool,
     provider: ProviderId,
+    provider_count: u32,
     is_heartbeat_required: bool,
 }
 
@@ -206,14 +207,9 @@ impl Session {
         self.admits_all_proofs = true;
     }
 
-    /// Sets whether automatic proofs wait for the provider's offset. `false` starts those that wait.
+    /// Sets whether automatic proofs wait for the provider's offset. `false` sends those that wait.
     pub fn set_spreading(&mut self, is_enabled: bool) {
         self.proof_schedule.is_enabled = is_enabled;
-    }
-
-    /// Returns whether proofs that have waited for the provider's offset are unconfirmed.
-    pub fn has_deferred_proofs(&self) -> bool {
-        self.is_period_open && self.proof_schedule.has_deferred_proofs()
     }
 
     /// Returns whether the session can keep another proof until it is confirmed.
@@ -516,20 +512,10 @@ impl Session {
         }
     }
 
-    fn report_confirmed(
-        &mut self,
-        now: Duration,
-        obligation: Obligation,
-        pending: &mut Pending,
-        stage: Stage,
-    ) {
+    fn report_confirmed(&mut self, obligation: Obligation, pending: &mut Pending, stage: Stage) {
         let was_confirmed = std::mem::replace(&mut pending.is_confirmed, true);
         self.set_stage(pending, stage);
         if !was_confirmed {
-            if matches!(obligation, Obligation::Proof { period, .. } if Some(period) == self.get_open_period())
-            {
-                self.proof_schedule.record_confirmation(now);
-            }
             self.report_event(SessionEvent::Confirmed { obligation });
         }
     }

@@ -19,6 +19,15 @@ impl Session {
 
     pub fn handle_built(&mut self, context: Context, batch: Arc<Batch>) {
         batch.jobs.iter().for_each(|job| self.finish_build(job));
+        let batch = match batch.jobs[0].statement.obligation {
+            Obligation::Proof { .. } => self.proof_schedule.hold_batch(batch),
+            Obligation::Response { .. } => Some(batch),
+        };
+        batch.into_iter().for_each(|batch| self.send_batch(context, batch));
+    }
+
+    /// Sends the items of `batch` that are still needed.
+    pub(super) fn send_batch(&mut self, context: Context, batch: Arc<Batch>) {
         let needed: SmallVec<[_; 1]> = (batch.jobs.iter().enumerate())
             .filter(|(_, job)| self.get_deadline_round(context, job).is_some())
             .map(|(item_index, job)| (item_index, job.statement.obligation))
@@ -35,16 +44,13 @@ impl Session {
 
     pub fn handle_not_built(&mut self, context: Context, job: &Job, outcome: BuildOutcome) {
         self.finish_build(job);
-        if outcome == BuildOutcome::Failed {
-            self.proof_schedule.record_failure();
-        }
         if self.get_deadline_round(context, job).is_none() {
             return;
         }
         let obligation = job.statement.obligation;
         self.update_pending(obligation, |session, pending| match outcome {
             _ if pending.is_counted => {
-                session.report_confirmed(context.now, obligation, pending, Stage::Finished)
+                session.report_confirmed(obligation, pending, Stage::Finished)
             }
             BuildOutcome::Declined => session.set_stage(pending, Stage::Finished),
             BuildOutcome::Failed => session.schedule_rebuild(context, pending),
@@ -143,7 +149,7 @@ impl Session {
                     session.sender.actions.extend(unreported.take().map(Action::ReportCertified));
                     let stage = Stage::Confirmed(Some(promise), context.now);
                     pending.lacks_receipt = false;
-                    session.report_confirmed(context.now, obligation, pending, stage);
+                    session.report_confirmed(obligation, pending, stage);
                 }
             });
         }
@@ -174,14 +180,9 @@ impl Session {
                 self.report_event(event);
             }
             None if pending.is_counted => {
-                self.report_confirmed(context.now, obligation, pending, Stage::Finished)
+                self.report_confirmed(obligation, pending, Stage::Finished)
             }
-            None => self.report_confirmed(
-                context.now,
-                obligation,
-                pending,
-                Stage::Confirmed(None, context.now),
-            ),
+            None => self.report_confirmed(obligation, pending, Stage::Confirmed(None, context.now)),
         }
     }
 }

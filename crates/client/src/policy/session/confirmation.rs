@@ -114,6 +114,7 @@ impl Session {
             proved: status.proved.clone(),
             is_postponed,
             provider: status.provider,
+            provider_count: checkpoint.provider_count,
             is_heartbeat_required: status.is_heartbeat_required,
         });
     }
@@ -242,7 +243,7 @@ impl Session {
     ) -> bool {
         pending.is_counted = true;
         if !pending.lacks_receipt || pending.failure_count > 0 {
-            self.report_confirmed(context.now, obligation, pending, Stage::Finished);
+            self.report_confirmed(obligation, pending, Stage::Finished);
             return false;
         }
         if !pending.is_active() {

@@ -37,43 +37,16 @@ impl Session {
         if !std::mem::replace(&mut self.is_period_open, true) {
             let owed_slots = self.owed_slots.clone();
             if self.prove_automatically {
-                let rounds = (certified.period_opened_round, deadline_round);
-                let (view, provider) = (context.view, certified.provider);
-                self.proof_schedule.open_period(view, provider, rounds, owed_slots.len());
-                self.proof_schedule.start_trial(context, period, deadline_round, owed_slots.len());
-                self.queue_automatic_proofs(period, true);
+                // No status has the market's number of slots, but identifiers are consecutive.
+                let min_slot_count = owed_slots.last().map_or(0, |owed| owed.slot.0);
+                self.proof_schedule.open_period(context.view, certified, min_slot_count);
+                if !owed_slots.is_empty() {
+                    self.backlog.entry(period).or_default().extend(&self.owed_slot_ids);
+                }
             }
             self.report_event(SessionEvent::PeriodOpened { period, deadline_round, owed_slots });
         }
-        self.request_automatic_proofs(context)
-    }
-
-    /// Requests all proofs of the open period once the chain may have reached their round. Returns when
-    /// to call again.
-    fn request_automatic_proofs(&mut self, Context { now, view }: Context) -> Duration {
-        let (Some(certified), Some(round)) =
-            (&self.certified, self.proof_schedule.get_awaited_round())
-        else {
-            return Duration::MAX;
-        };
-        let start_at = self.sender.rounds.get_time_before(&view.timing, round, 0);
-        let start_at = start_at.min(self.proof_schedule.get_trial_timeout());
-        if now < start_at && round > certified.progress.certified_round {
-            return start_at;
-        }
-        let SessionProgress { period, owed_count, proved_count, .. } = certified.progress;
-        self.proof_schedule.record_start(now, owed_count as usize, proved_count as usize);
-        self.queue_automatic_proofs(period, false);
-        Duration::MAX
-    }
-
-    /// Queues the owed slots of the trial, or else all others.
-    fn queue_automatic_proofs(&mut self, period: Period, is_trial: bool) {
-        for (index, &slot) in self.owed_slot_ids.iter().enumerate() {
-            if self.proof_schedule.is_in_trial(index) == is_trial {
-                self.backlog.entry(period).or_default().push_back(slot);
-            }
-        }
+        self.release_held_proofs(context)
     }
 
     /// Handles the verified answer to `Action::FetchOwedSlots`, or `None` if there is none.
@@ -103,7 +76,7 @@ impl Session {
     pub(super) fn notice_new_period(&mut self, period: Period) {
         let Some(previous) = self.certified.as_ref().map(|it| it.progress.period) else { return };
         self.is_period_open &= period == previous;
-        if period > previous + 1 {
+        if period != previous {
             self.proof_schedule.clear_period();
         }
     }

@@ -1,4 +1,4 @@
-//! When automatic proofs start. A period has 1,000 rounds of 100 ms, and period 1 opens at round 1,010.
+//! When automatic proofs are sent. A period has 1,000 rounds of 100 ms, and period 1 opens at round 1,010.
 
 use std::time::Duration;
 
@@ -10,122 +10,85 @@ use crate::policy::*;
 /// Its offset is 98% of the window.
 const LATE_PROVIDER: ProviderId = ProviderId(21);
 const OPENED_ROUND: Round = Round(PERIOD_ROUNDS + 10);
+const LARGE_MARKET: u32 = 40_000;
 
-/// Returns a session with three proofs of period 0 in flight.
-fn start_session(provider: ProviderId) -> (Script, Vec<Attempt>) {
+/// Returns a session that has seen period 1 at `round`, in a market of `provider_count` providers.
+fn open_period(provider: ProviderId, provider_count: u32, slot_count: u32, round: Round) -> Script {
     let mut session = Session::new(Route::new(None, 0), true);
     session.set_spreading(true);
-    let mut script = Script::with_session(session, 3);
+    let mut script = Script::with_session(session, slot_count);
     script.status.provider = provider;
-    let attempts = script.take_attempts();
-    assert_eq!(attempts.len(), 3, "the first period starts at once");
-    (script, attempts)
-}
-
-fn prove_first_period(provider: ProviderId, duration: Duration) -> Script {
-    let (mut script, attempts) = start_session(provider);
-    script.now += duration;
-    attempts.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
-    assert_eq!(script.count_confirmations(), 3);
+    while let attempts @ [_, ..] = &script.take_attempts()[..] {
+        attempts.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
+    }
+    script.now = START_TIME + ROUND_INTERVAL * (round - FIRST_ROUND) as u32;
+    script.build_count = 0;
+    script.serve_status(&Checkpoint { provider_count, ..build_checkpoint(round) });
     script
 }
 
-fn open_next_period(script: &mut Script) {
-    script.now = START_TIME + ROUND_INTERVAL * (OPENED_ROUND - FIRST_ROUND) as u32;
-    script.build_count = 0;
-    script.serve_status(&build_checkpoint(OPENED_ROUND));
-}
-
-/// No further status arrives, so the session has to start by its own clock.
-fn find_start_round(script: &mut Script) -> Round {
-    open_next_period(script);
-    while script.build_count == 0 {
+/// No further status arrives, so the session has to send by its own clock.
+fn find_sending_round(mut script: Script) -> Round {
+    while script.take_attempts().is_empty() {
         assert!(script.get_round() < 2 * PERIOD_ROUNDS);
         script.advance_time(ROUND_INTERVAL);
     }
-    assert_eq!(script.build_count, 3);
     script.get_round()
 }
 
+/// So a disk that slows or fails during the wait costs no proof.
 #[test]
-fn providers_start_evenly_over_the_first_half() {
-    let mut counts = [0; 5];
+fn every_proof_is_built_at_the_opening_and_only_its_sending_waits() {
+    let mut script = open_period(LATE_PROVIDER, LARGE_MARKET, 64, OPENED_ROUND);
+    assert_eq!((script.build_count, script.take_attempts().len()), (64, 0));
+    script.advance_time(Duration::from_secs(9));
+    assert_eq!((script.build_count, script.take_attempts().len()), (64, 64));
+}
+
+#[test]
+fn providers_send_evenly_over_the_first_twelfth() {
+    let mut counts = [0; 4];
     for provider in (0..100).map(ProviderId) {
-        let round = find_start_round(&mut prove_first_period(provider, ROUND_INTERVAL));
-        counts[(round.0 - PERIOD_ROUNDS) as usize / 100] += 1;
+        let round = find_sending_round(open_period(provider, LARGE_MARKET, 3, OPENED_ROUND));
+        // The bound on the round is 4 ahead.
+        counts[(round - OPENED_ROUND + 4) as usize / 21] += 1;
     }
-    assert!(counts.iter().all(|count| (17..=23).contains(count)), "{counts:?}");
+    assert!(counts.iter().all(|count| (20..=30).contains(count)), "{counts:?}");
 }
 
+/// The peak rate is 133 providers a second.
 #[test]
-fn slow_provider_keeps_four_times_its_duration_in_reserve() {
-    for (seconds, expected) in [(1, 1480..1500), (20, 1180..1200), (25, 1010..1011)] {
-        let mut script = prove_first_period(LATE_PROVIDER, Duration::from_secs(seconds));
-        let round = find_start_round(&mut script);
-        assert!(expected.contains(&round.0), "{seconds} s: round {round}");
-    }
-}
-
-#[test]
-fn period_starts_at_once_after_one_with_an_unconfirmed_proof() {
-    let (mut script, attempts) = start_session(LATE_PROVIDER);
-    attempts[..2].iter().for_each(|attempt| script.certify_attempt(attempt, 0));
-    assert_eq!(find_start_round(&mut script), OPENED_ROUND);
-}
-
-#[test]
-fn failure_of_the_evidence_source_and_a_planned_stop_end_the_wait() {
-    let job = start_session(LATE_PROVIDER).1[0].batch.jobs[0];
-    for is_failure in [false, true] {
-        let mut script = prove_first_period(LATE_PROVIDER, ROUND_INTERVAL);
-        open_next_period(&mut script);
-        script.advance_time(Duration::from_secs(1));
-        assert!(script.build_count == 0 && script.session.has_deferred_proofs());
-        script.update_session(|session, context| match is_failure {
-            true => session.handle_not_built(context, &job, BuildOutcome::Failed),
-            false => session.set_spreading(false),
-        });
-        script.advance_time(ROUND_INTERVAL);
-        assert!(script.build_count == 3 && script.session.has_deferred_proofs());
-        script.take_attempts().iter().for_each(|attempt| script.certify_attempt(attempt, 0));
-        assert!(!script.session.has_deferred_proofs());
+fn small_market_waits_only_as_long_as_it_needs() {
+    for (provider_count, expected) in [(10, 0..1), (400, 25..30)] {
+        let round = find_sending_round(open_period(LATE_PROVIDER, provider_count, 3, OPENED_ROUND));
+        assert!(expected.contains(&(round - OPENED_ROUND)), "{provider_count}: round {round}");
     }
 }
 
-/// Returns a session with 64 slots, which has just started its trial of period 1, and that trial.
-fn start_trial() -> (Script, Vec<Attempt>) {
-    let mut session = Session::new(Route::new(None, 0), true);
-    session.set_spreading(true);
-    let mut script = Script::with_session(session, 64);
-    script.status.provider = LATE_PROVIDER;
-    script.take_attempts().iter().for_each(|attempt| script.certify_attempt(attempt, 0));
-    assert_eq!(script.count_confirmations(), 64);
-    open_next_period(&mut script);
+#[test]
+fn session_that_sees_the_period_after_its_offset_does_not_wait() {
+    let mut script = open_period(LATE_PROVIDER, LARGE_MARKET, 3, OPENED_ROUND + 90);
+    assert!(!script.session.has_deferred_proofs());
+    assert_eq!(script.take_attempts().len(), 3);
+}
+
+/// Each proof has 4,000 bytes.
+#[test]
+fn proofs_that_exceed_their_memory_end_the_wait() {
+    for (slot_count, is_sent) in [(2000, false), (2200, true)] {
+        let mut script = open_period(LATE_PROVIDER, LARGE_MARKET, slot_count, OPENED_ROUND);
+        assert_eq!(!script.take_attempts().is_empty(), is_sent, "{slot_count} slots");
+    }
+}
+
+#[test]
+fn planned_stop_ends_the_wait() {
+    let mut script = open_period(LATE_PROVIDER, LARGE_MARKET, 3, OPENED_ROUND);
+    script.advance_time(Duration::from_secs(1));
+    assert!(script.take_attempts().is_empty() && script.session.has_deferred_proofs());
+    script.update_session(|session, _| session.set_spreading(false));
     let attempts = script.take_attempts();
-    (script, attempts)
-}
-
-/// The wait leaves 50 s, so a sixteenth of the proofs may take 1.6 s.
-#[test]
-fn slow_trial_ends_the_wait() {
-    let (mut script, _) = start_trial();
-    script.advance_time(Duration::from_millis(1400));
-    assert_eq!(script.build_count, 4);
-    script.advance_time(Duration::from_millis(300));
-    assert_eq!(script.build_count, 64);
-}
-
-#[test]
-fn other_proofs_wait_after_a_quick_trial() {
-    let (mut script, attempts) = start_trial();
-    // A receipt covers a proof only if its round follows the opening.
-    script.advance_time(ROUND_INTERVAL);
+    assert!(attempts.len() == 3 && script.session.has_deferred_proofs());
     attempts.iter().for_each(|attempt| script.certify_attempt(attempt, 0));
-    while script.build_count == 4 {
-        script.advance_time(ROUND_INTERVAL);
-    }
-    assert!((1480..1500).contains(&script.get_round().0), "{}", script.get_round());
-    assert_eq!(script.build_count, 64);
-    script.take_attempts().iter().for_each(|attempt| script.certify_attempt(attempt, 0));
     assert!(!script.session.has_deferred_proofs());
 }
