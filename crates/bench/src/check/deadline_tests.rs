@@ -236,7 +236,16 @@ fn pause_postpones_by_its_rounds_its_hold_and_the_drain_within_its_limit() {
 #[test]
 fn stall_postpones_only_a_period_whose_announcement_it_delays() {
     for (stall, max_rounds) in [(build_span(20, 200), 210), (build_span(30, 200), 0)] {
-        let faults = FaultRecord { disruption_spans: vec![stall], ..Default::default() };
+        let faults = FaultRecord { no_quorum_spans: vec![stall], ..Default::default() };
+        Run { faults, ..Run::default() }.assert_max_postponement(max_rounds);
+    }
+}
+
+#[test]
+fn byzantine_fault_excuses_a_limited_postponement_even_if_it_is_never_undone() {
+    for (first, last, max_rounds) in [(20, 100, 110), (20, u64::MAX, 150), (30, u64::MAX, 0)] {
+        let disruption_spans = vec![build_span(first, last)];
+        let faults = FaultRecord { disruption_spans, ..Default::default() };
         Run { faults, ..Run::default() }.assert_max_postponement(max_rounds);
     }
 }

@@ -252,17 +252,23 @@ fn check_postponements(
     }
 }
 
-/// Returns the latest deadline that the announcement can give a period that opens in `opening_round`.
+/// Returns the latest deadline that the announcement can give a period that was open in these rounds.
 fn compute_announced_deadline(
     config: &ProtocolConfig,
     faults: &FaultRecord,
-    opening_round: Round,
+    RoundSpan { first: opening_round, last: closing_round }: RoundSpan,
 ) -> Round {
     let (parameters, window_rounds) = (&config.parameters, config.min_proof_window_rounds);
     // Period 0 cannot be announced before the first checkpoint.
     let start_round = opening_round.max(parameters.round_up_to_checkpoint(Round(1)));
     let undelayed = start_round + parameters.period_rounds.min(ANNOUNCEMENT_ROUNDS + window_rounds);
-    let mut stalls = [&faults.no_quorum_spans[..], &faults.disruption_spans].concat();
+    // A fault may never be undone. Beside an honest quorum, a Byzantine one causes only a limited delay.
+    let clip_span =
+        |span: &RoundSpan, last: Round| RoundSpan { last: span.last.min(last), ..*span };
+    let disruption_end = start_round + ANNOUNCEMENT_ROUNDS + DRAIN_ROUNDS;
+    let disruptions = faults.disruption_spans.iter().map(|span| clip_span(span, disruption_end));
+    let halts = faults.no_quorum_spans.iter().map(|span| clip_span(span, closing_round));
+    let mut stalls = Vec::from_iter(halts.chain(disruptions));
     stalls.sort_by_key(|span| span.first);
     let recovery_rounds = parameters.checkpoint_interval_rounds + RESTART_ROUNDS;
     // A stall that has just ended delays the announcement too.
@@ -286,7 +292,7 @@ fn compute_latest_deadline(
     open: RoundSpan,
     (period, closing): (Period, &Checkpoint),
 ) -> Round {
-    let announced = compute_announced_deadline(config, causes.faults, open.first);
+    let announced = compute_announced_deadline(config, causes.faults, open);
     if !config.uses_streams {
         return announced;
     }
