@@ -27,6 +27,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The list of challenges silently omitted those of version 1](commands/challenge-list-omits-version-1.md)
 - [One lying validator could grow a daemon by 500 MiB through its cleanup](commands/cleanup-collects-endless-list.md)
 - [A concatenation of two CSV exports lost the first](commands/concatenation-drops-rows.md)
+- [After a failed sync, a repeated download left a corrupt file](commands/corrupt-file-after-failed-sync.md)
 - [Amounts with a decimal comma were misread](commands/decimal-comma.md)
 - [A deposit exited with 1 if only its output failed](commands/deposit-fails-on-its-output.md)
 - [A deposit file that was repeated without the journal paid twice](commands/deposit-repeated-without-journal.md)
@@ -39,6 +40,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A market file never completed on a slow uplink](commands/market-file-on-slow-uplink.md)
 - [A named `schedule-upgrade` or `adopt-compact` failed when it was repeated later](commands/named-command-fails-after-it-took-effect.md)
 - [One validator emptied the verified billing export](commands/one-validator-truncates-the-export.md)
+- [Commands replaced a key, dropped modes, and took a link for a stored file](commands/outputs-replace-other-files.md)
 - [`slashes --period` was empty just after the period's certificate](commands/period-export-before-its-slashes.md)
 - [`market` applied a row that it reported as rejected](commands/rejected-row-applied.md)
 - [The replacement of unkeyed slots fails for files that are named by slot](commands/replacement-rows-of-numbered-files.md)
@@ -89,6 +91,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Uplinks that delivered nothing through a period's end cost its proofs](deadlines/outage-through-end-of-period.md)
 - [Outages that gave a validator no late sample slashed honest providers](deadlines/outage-without-late-samples.md)
 - [After a short outage the daemons' own polling kept the uplinks full](deadlines/polling-sustains-halt.md)
+- [The daemon deferred its proofs for up to half a period](deadlines/proofs-deferred-for-half-a-period.md)
 - [A daemon with many slots and little CPU missed its responses](deadlines/proofs-starve-responses.md)
 - [Validators judged their uplink by the providers alone](deadlines/provider-outage-counts-as-saturation.md)
 - [A provider that reached only a minority of stake was slashed for its backlog of responses](deadlines/response-backlog-at-a-minority.md)
@@ -99,6 +102,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 - [The queue of a healthy hard disk was taken for a hang](provider/busy-disk-taken-for-hung.md)
 - [`commitment` printed the commitment of no file](provider/commitment-of-a-changing-file.md)
+- [The daemon never repeated a failed write of its committee file](provider/committee-file-not-repeated.md)
 - [Every user could read the masking keys of `compact` files](provider/compact-trees-world-readable.md)
 - [The daemon could not exit while a mount hung, and its successor was refused](provider/daemon-cannot-exit-on-hung-mount.md)
 - [The daemon's slash metrics stayed wrong](provider/daemon-slash-metrics-stay-wrong.md)
@@ -107,7 +111,9 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A request waited for a worker of a dead mount, beside a healthy copy](provider/dead-mount-hides-a-copy.md)
 - [A dead state disk cost proofs under a limit of 30 tasks](provider/dead-state-disk-under-task-limit.md)
 - [After its workers died, the daemon lost its lock and some receipts](provider/dead-workers-drop-the-lock.md)
+- [Intact files were slashed when their directory returned to a former name](provider/directory-returns-to-former-name.md)
 - [A link to a subdirectory made its challenges wait for all proofs](provider/directory-task-hides-challenges.md)
+- [One download of four hung files got all intact slots slashed](provider/downloads-of-hung-files.md)
 - [Files with an equal fingerprint displaced the path of an intact file](provider/equal-fingerprints-displace-path.md)
 - [A restart forgot where the daemon had found its files](provider/found-copy-forgotten-at-restart.md)
 - [Files that were restored at the paths of a hung mount were never used](provider/hang-belongs-to-a-path.md)
@@ -129,6 +135,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [One validator aborted `provider status`, or made it print false slashes and old offers](provider/provider-status-trusts-one-validator.md)
 - [The daemon accepted an offer whose file was outside the slot directories](provider/refused-offer-accepted.md)
 - [After a directory was renamed, challenges waited for a read of every file](provider/renamed-directory-is-read-first.md)
+- [The download server sent one customer another's bytes](provider/renamed-file-leaks.md)
 - [A moved file got the commitment of the file whose inode it reused](provider/reused-inode-names-another-file.md)
 - [The pause between scans outlasted the response window](provider/scan-pause-spans-a-deadline.md)
 - [`scrub` accepted a digest as the commitment of a `compact` slot](provider/scrub-ignores-the-scheme.md)
@@ -267,6 +274,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Simulator checks that had been eased after a failure](testing/eased-simulator-checks.md)
 - [Checks of the workloads had been eased, or had gaps](testing/eased-workload-checks.md)
 - [Five tests failed once under load](testing/five-tests-that-failed-under-load.md)
+- [A Byzantine fault that was never undone aborted the checker of `bench`](testing/lasting-byzantine-fault-aborts-the-checker.md)
 - [Late certificates and postponed deadlines in random workloads](testing/late-certificates-of-random-workloads.md)
 - [](testing/late-schedules-with-small-limits.md)
 - [The wait for a late signer outlasts its fault](testing/late-signer-wait-outlasts-its-fault.md)

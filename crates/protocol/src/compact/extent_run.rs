@@ -2,7 +2,7 @@
 //!
 //! A run is an aligned subtree, so the proof of its first extent already has the top nodes of its
 //! second extent, of the next two, of the next four, and so on. The body is that proof, followed by the
-//! masked leaves of the other extents. The provider hashes none of those.
+//! masked leaves of the other extents.
 
 use std::ops::Range;
 
@@ -31,6 +31,25 @@ pub struct VerifiedRun {
     pub roots: FileRoots,
     /// Each with the offset of its masked leaves in the body.
     pub parts: Vec<(ExtentRun, usize)>,
+}
+
+/// The extents of a run below one sibling in the proof of its first extent.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RunPart {
+    pub run: ExtentRun,
+    height: u32,
+    top_node: Node,
+}
+
+impl RunPart {
+    /// Returns whether `leaves` are this part's masked leaves in `content`.
+    #[must_use]
+    pub fn verify_leaves(&self, content: SlotContent, leaves: &[u8]) -> bool {
+        // Hashing needs only the salt.
+        let keys = FileKeys::from_parts(content, Digest::default());
+        leaves.len() == self.run.count_masked_bytes(content.size_bytes)
+            && hash_extents(&keys, self.run.first_extent, leaves, self.height) == self.top_node
+    }
 }
 
 impl ExtentRun {
@@ -75,29 +94,35 @@ impl ExtentRun {
         PREFIX_BYTES + self.count_masked_bytes(size_bytes) + path_bytes + RootLink::MAX_BYTES
     }
 
+    /// Returns the parts that follow the first extent of a valid run, given that extent's valid `proof`.
+    pub fn list_later_parts(&self, proof: &ExtentProof) -> Vec<RunPart> {
+        let &Self { first_extent, extent_count } = self;
+        let siblings = proof.0.get(EXTENT_BYTES as usize..).unwrap_or_default().as_chunks().0;
+        let create_part = |(height, &top_node): (u32, _)| {
+            let distance = 1_u64 << height;
+            let run = Self {
+                first_extent: first_extent + distance,
+                extent_count: distance.min(extent_count - distance),
+            };
+            RunPart { run, height, top_node }
+        };
+        (0..extent_count.next_power_of_two().ilog2()).zip(siblings).map(create_part).collect()
+    }
+
     /// Returns the valid parts of `body`, which may be truncated, or `None` if its proof is invalid.
     pub fn verify_body(&self, content: SlotContent, body: &[u8]) -> Option<VerifiedRun> {
-        let &Self { first_extent, extent_count } = self;
+        let first_extent = self.first_extent;
         let (length, rest) =
             body.split_first_chunk().filter(|_| self.is_valid(content.size_bytes))?;
         let proof = ExtentProof(rest.get(..u32::from_le_bytes(*length) as usize)?.to_vec());
         let roots = proof.verify(content, first_extent)?.get_roots();
         let mut parts = vec![(Self { first_extent, extent_count: 1 }, PREFIX_BYTES)];
-
-        // Hashing needs only the salt.
-        let keys = FileKeys::from_parts(content, Digest::default());
-        let siblings = proof.0.get(EXTENT_BYTES as usize..).unwrap_or_default().as_chunks().0;
         let mut offset = PREFIX_BYTES + proof.0.len();
-        for (height, sibling) in (0..extent_count.next_power_of_two().ilog2()).zip(siblings) {
-            let distance = 1 << height;
-            let part = Self {
-                first_extent: first_extent + distance,
-                extent_count: distance.min(extent_count - distance),
-            };
-            let end = offset + part.count_masked_bytes(content.size_bytes);
+        for part in self.list_later_parts(&proof) {
+            let end = offset + part.run.count_masked_bytes(content.size_bytes);
             let Some(leaves) = body.get(offset..end) else { break };
-            if hash_extents(&keys, part.first_extent, leaves, height) == *sibling {
-                parts.push((part, offset));
+            if part.verify_leaves(content, leaves) {
+                parts.push((part.run, offset));
             }
             offset = end;
         }

@@ -5,13 +5,13 @@ use std::io::{Error, ErrorKind, Result};
 use std::mem::take;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use proofledger_types::Round;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep};
 
 use super::latency::MIN_TIMEOUT;
@@ -79,6 +79,8 @@ struct State {
     mounts: MountTable,
     volumes: Volumes,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
+    /// One permit for each path with a download job. See [`Scheduler::acquire_download_permit`].
+    download_permits: HashMap<(VolumeId, Arc<Path>), Weak<Semaphore>>,
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
@@ -244,9 +246,10 @@ impl Scheduler {
     /// The timeouts of the lease's calls count for `path`. While that holds a worker that cannot exit,
     /// it gets a further one only as a probe.
     pub async fn acquire_worker(self: &Arc<Self>, path: &Arc<Path>, demand: Demand) -> Lease {
+        let download_permit = self.acquire_download_permit(path, demand).await;
         loop {
             let killed_worker = self.state.lock().watch_killed_worker(path);
-            let lease = match killed_worker {
+            let mut lease = match killed_worker {
                 None => self.wait_in_queue(path, demand, false).await,
                 Some(mut killed_worker) => tokio::select! {
                     biased;
@@ -259,9 +262,31 @@ impl Scheduler {
             };
             let is_free = || self.state.lock().watch_killed_worker(path).is_none();
             if lease.worker.is_some() && (lease.lane == Lane::Probe || is_free()) {
+                lease.download_permit = download_permit;
                 return lease;
             }
         }
+    }
+
+    /// A download job holds the only permit of its slot file until its worker is idle or has exited. So
+    /// however many requests customers send, a hung file costs one worker, as its proof would.
+    async fn acquire_download_permit(
+        &self,
+        path: &Arc<Path>,
+        demand: Demand,
+    ) -> Option<OwnedSemaphorePermit> {
+        if demand.class != Class::Download || demand.is_state {
+            return None;
+        }
+        let semaphore = {
+            let mut state = self.state.lock();
+            let key = (state.find_volume(path, false), path.clone());
+            let entry = state.download_permits.entry(key).or_default();
+            let semaphore = entry.upgrade().unwrap_or_else(|| Semaphore::new(1).into());
+            *entry = Arc::downgrade(&semaphore);
+            semaphore
+        };
+        semaphore.acquire_owned().await.ok()
     }
 
     /// The result has no worker if the mounts have changed.
@@ -289,8 +314,17 @@ impl Scheduler {
             (volume_id, lane, rank)
         });
         let (scheduler, path) = (self.clone(), path.clone());
-        let mut lease =
-            Lease { scheduler, path, demand, volume_id, lane, rank, receiver, worker: None };
+        let mut lease = Lease {
+            scheduler,
+            path,
+            demand,
+            volume_id,
+            lane,
+            rank,
+            receiver,
+            worker: None,
+            download_permit: None,
+        };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
     }
@@ -400,6 +434,7 @@ impl Scheduler {
         self.refresh_mounts();
         let mut state = self.state.lock();
         state.slow_paths.retain(|_, slow| take(&mut slow.is_used) || slow.killed_worker.is_some());
+        state.download_permits.retain(|_, semaphore| semaphore.strong_count() > 0);
         state.volumes.remove_unused();
     }
 
@@ -440,6 +475,7 @@ pub struct Lease {
     rank: Rank,
     receiver: oneshot::Receiver<Worker>,
     worker: Option<Worker>,
+    download_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Lease {
@@ -527,6 +563,7 @@ impl Drop for Lease {
         });
         let Some((worker, latency, exit)) = killed else { return };
         let (scheduler, path) = (self.scheduler.clone(), self.path.clone());
+        let download_permit = self.download_permit.take();
         scheduler.worker_killed.notify_one();
         tokio::spawn(async move {
             let killed_at = Instant::now();
@@ -544,6 +581,7 @@ impl Drop for Lease {
                     state.slow_paths.entry(path).and_modify(|slow| slow.killed_worker = None);
                 }
             });
+            drop(download_permit);
         });
     }
 }

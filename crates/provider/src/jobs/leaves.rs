@@ -6,18 +6,21 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::compact::{FileKeys, LEAF_BYTES};
+use proofledger_types::SlotContent;
+use proofledger_types::compact::{FileKeys, LEAF_BYTES, RunPart};
 
 use super::open_file;
 use crate::disk::{Job, ProgressReader};
 use crate::trees::MAX_SMALL_FILE_BYTES;
 
+/// The path may name another customer's file by now, so only leaves that match the slot's commitment
+/// leave the worker. Zeros replace the others, and the customer then requests their extents again.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct ReadLeaves {
     /// Only a small file needs none.
     pub keys: Option<FileKeys>,
-    pub offset: u64,
-    pub byte_count: u32,
+    pub content: SlotContent,
+    pub part: RunPart,
 }
 
 impl Job for ReadLeaves {
@@ -32,10 +35,15 @@ impl Job for ReadLeaves {
                 FileKeys::derive(ProgressReader(&file))?.0
             }
         };
-        ensure!(self.offset < keys.size_bytes(), "the file has been truncated");
-        let (first_leaf, leaf_count) =
-            (self.offset / LEAF_BYTES as u64, self.byte_count as usize / LEAF_BYTES);
+        let (Self { content, part, .. }, size_bytes) = (self, keys.size_bytes());
+        ensure!(size_bytes == content.size_bytes, "the file has {size_bytes} bytes now");
+        let first_leaf = part.run.get_byte_range(size_bytes).start / LEAF_BYTES as u64;
+        let leaf_count = part.run.count_masked_bytes(size_bytes) / LEAF_BYTES;
         let read_file = |offset, buffer: &mut _| file.read_exact_at(buffer, offset);
-        Ok(keys.read_leaves(first_leaf, leaf_count, read_file)?.into_flattened())
+        let mut leaves = keys.read_leaves(first_leaf, leaf_count, read_file)?.into_flattened();
+        if !part.verify_leaves(content, &leaves) {
+            leaves.fill(0);
+        }
+        Ok(leaves)
     }
 }

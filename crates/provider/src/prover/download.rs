@@ -1,14 +1,14 @@
 //! Reads files for the retrieval server, after all evidence.
 //!
 //! The first extent of a run is built as the answer to a challenge is, which finds an intact copy and
-//! its tree. The other extents come from the same copy, and the customer verifies them.
+//! its tree. The other extents come from the same path, and are verified against that extent's proof.
 
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::compact::{ExtentProof, FileKeys};
+use proofledger_types::compact::{ExtentProof, FileKeys, RunPart};
 use proofledger_types::{
     ChallengeId, Digest, Evidence, Obligation, OwedSlot, ProofScheme, Round, Statement,
 };
@@ -101,18 +101,17 @@ impl DownloadReader {
         }
     }
 
-    /// Returns `byte_count` bytes of masked leaves, from `offset` on. Both are multiples of a leaf.
+    /// Returns the masked leaves of `part`, or zeros if the file has other bytes there.
     pub async fn read_leaves(
         &self,
         file: &Arc<DownloadFile>,
-        offset: u64,
-        byte_count: usize,
+        part: RunPart,
     ) -> io::Result<Vec<u8>> {
         let (prover, file) = (self.prover.clone(), file.clone());
         let result = self.run_detached(async move {
             let DownloadFile { request, path, keys } = &*file;
             let keys = *keys.get_or_init(|| prover.find_file_keys(request)).await;
-            let job = ReadLeaves { keys, offset, byte_count: byte_count as u32 };
+            let job = ReadLeaves { keys, content: request.statement.content, part };
             prover.scheduler.run_job(path, request.build_demand(), &job).await
         });
         result.await.ok_or(io::ErrorKind::TimedOut)?

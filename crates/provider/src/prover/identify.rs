@@ -193,8 +193,8 @@ impl SearchState {
         !keys.is_empty()
     }
 
-    /// Makes the file a candidate of the missing content that its hints suggest, once per version.
-    /// Returns whether there is such content.
+    /// Makes the file a candidate of the missing content that its hints suggest, also if other paths have
+    /// displaced it since. Returns whether such content is new for this version of the file.
     fn match_hints(&mut self, index: &mut FileIndex, path: &Arc<Path>) -> bool {
         let Some(file) = self.examined_files.get_mut(path) else { return false };
         let record = index.get_record(path).filter(|record| record.version == file.version);
@@ -208,18 +208,21 @@ impl SearchState {
             keys.extend(renamed_keys.filter(|&key| self.missing.has_fingerprint(key, fingerprint)));
             keys.extend(listed_keys.into_iter().flatten().take(MAX_MATCHES_PER_FILE));
         }
-        let mut new_keys = Vec::new();
-        for key in keys {
-            if self.missing.contains_key(key) && !file.matched_keys.contains(&key) {
-                file.matched_keys.push(key);
-                new_keys.push(key);
+        let matched_count = file.matched_keys.len();
+        keys.retain(|&key| {
+            if !self.missing.contains_key(key) {
+                return false;
             }
-        }
-        for &key in &new_keys {
+            let is_new = !file.matched_keys.contains(&key);
+            file.matched_keys.extend(is_new.then_some(key));
+            is_new || !index.get_paths(key).contains(path)
+        });
+        let has_new_key = file.matched_keys.len() > matched_count;
+        for key in keys {
             index.insert_path(key, path);
             self.announce_content(key, None);
         }
-        !new_keys.is_empty()
+        has_new_key
     }
 }
 

@@ -430,9 +430,10 @@ impl Prover {
                 summary = self.load_nearby_summary(request, path).await;
             }
             if summary.is_none() {
-                // The few workers for hashes bound the memory of such samples.
+                // The few workers for hashes or downloads bound the memory of such samples.
+                let class = if request.is_download { Class::Download } else { Class::Hash };
                 (summary, is_coarse, demand.class) =
-                    (self.get_coarse_summary(request), true, Class::Hash);
+                    (self.get_coarse_summary(request), true, class);
                 summary.as_ref().ok_or(Failure::NeedsHash(version))?;
             }
             lease = self.scheduler.acquire_worker(path, demand).await;

@@ -1,3 +1,4 @@
+mod downloads;
 mod protection;
 mod tuples;
 
@@ -468,6 +469,22 @@ async fn copy_with_a_new_name_costs_one_fingerprint_of_each_file_of_its_size_and
 
 /// The test stores the tree and the summary of another file under this file's salt, as a customer's
 /// collision would.
+/// Renaming a directory changes no file's version, and the index keeps four paths of one content.
+#[tokio::test]
+async fn file_is_found_without_a_hash_whenever_its_directory_returns_to_a_former_name() {
+    let mut fixture = Fixture::new(ProofScheme::Compact, LARGE_BYTES);
+    fs::create_dir(fixture.get_path("slots/name-0")).unwrap();
+    fs::rename(fixture.get_path("slots/7"), fixture.get_path("slots/name-0/file")).unwrap();
+    fixture = fixture.prove_and_restart().await;
+    for period in 1..=16 {
+        let get_directory = |period| fixture.get_path(&format!("slots/name-{}", period % 5));
+        fs::rename(get_directory(period - 1), get_directory(period)).unwrap();
+        let prove = async { while fixture.prove_period(period).await.is_err() {} };
+        tokio::time::timeout(std::time::Duration::from_secs(120), prove).await.unwrap();
+        assert_eq!(fixture.prover.metrics.hashed_bytes.get(), 0, "period {period}");
+    }
+}
+
 #[tokio::test]
 async fn files_with_one_salt_keep_their_own_trees() {
     let other = Fixture::restart_after_proof(ProofScheme::Compact, LARGE_BYTES + 1).await;

@@ -11,7 +11,6 @@ use hyper::body::{Body as _, Frame, Incoming};
 use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONNECTION, CONTENT_LENGTH, CONTENT_TYPE};
 use hyper::{Method, Request, Response, StatusCode};
 use proofledger_types::api::ErrorBody;
-use proofledger_types::compact::ExtentRun;
 use proofledger_types::{SignedRetrievalRequest, encode, retrieval_codes};
 
 use super::Server;
@@ -20,9 +19,6 @@ use crate::prover::DownloadFailure;
 
 /// What the requests of one lookup to several validators count toward the server's rate.
 const LOOKUP_BYTES: usize = 2048;
-/// A body is read in such pieces. The next one is read while one is sent.
-const PIECE_BYTES: usize = 256 << 10;
-const CONCURRENT_PIECES: usize = 2;
 
 type Body = UnsyncBoxBody<Bytes, std::io::Error>;
 
@@ -116,25 +112,20 @@ async fn open_body(
     if !connection.authorize_connection(signed.request.requester.get_signer()) {
         return Err(Refusal::Busy("the provider has reached its limit on connections"));
     }
-    let run @ ExtentRun { first_extent, extent_count } = signed.request.run;
+    let (run, first_extent) = (signed.request.run, signed.request.run.first_extent);
     let (proof, file) = match server.reader.open_extent(owed, first_extent).await {
         Ok(opened) => opened,
         Err(DownloadFailure::Unreadable) => return Err(Refusal::Unreadable(first_extent)),
         Err(DownloadFailure::TimedOut) => return Err(Refusal::Busy("the provider's disk is busy")),
     };
-    let rest = ExtentRun { first_extent: first_extent + 1, extent_count: extent_count - 1 };
-    let size_bytes = owed.content.size_bytes;
-    let rest_bytes = if extent_count > 1 { rest.count_masked_bytes(size_bytes) } else { 0 };
+    let parts = run.list_later_parts(&proof);
+    let part_bytes = parts.iter().map(|part| part.run.count_masked_bytes(owed.content.size_bytes));
     let (proof, server) = (Bytes::from(encode(&proof)), server.clone());
-    let length = proof.len() + rest_bytes;
-    let start = run.get_byte_range(size_bytes).start + proofledger_types::compact::EXTENT_BYTES;
-    let pieces = stream::iter((0..rest_bytes).step_by(PIECE_BYTES)).map(move |offset| {
+    let length = proof.len() + part_bytes.sum::<usize>();
+    let leaves = stream::iter(parts).then(move |part| {
         let (server, file) = (server.clone(), file.clone());
-        let byte_count = PIECE_BYTES.min(rest_bytes - offset);
-        async move { server.reader.read_leaves(&file, start + offset as u64, byte_count).await }
+        async move { server.reader.read_leaves(&file, part).await }
     });
-    let frames = stream::iter([Ok(proof)])
-        .chain(pieces.buffered(CONCURRENT_PIECES).map_ok(Bytes::from))
-        .map_ok(Frame::data);
+    let frames = stream::iter([Ok(proof)]).chain(leaves.map_ok(Bytes::from)).map_ok(Frame::data);
     Ok((length, StreamBody::new(frames).boxed_unsync()))
 }

@@ -307,3 +307,36 @@ async fn every_path_is_probed_at_once_after_a_probe_has_returned() {
     tokio::time::timeout(MIN_PROBE_INTERVAL + 150 * CALL_DURATION, jobs).await.unwrap();
     assert_eq!(simulation.disks.count_calls("/srv/file"), 100);
 }
+
+/// A customer sends 8 requests for each file. 11 dead files are the most that the volume survives.
+#[tokio::test(start_paused = true)]
+async fn downloads_of_dead_files_cost_no_more_workers_than_their_proofs() {
+    let (simulation, mut dead_jobs) = (Simulation::start_limited(30, &["/srv"]).await, Vec::new());
+    for name in 0..11 {
+        dead_jobs.extend(
+            (0..8).map(|_| simulation.start_jobs("/srv/dead", name..name + 1, Class::Download)),
+        );
+        sleep(Duration::from_secs(1)).await;
+    }
+    dead_jobs.push(simulation.start_jobs("/srv/dead", 0..11, Class::Proof));
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(simulation.disks.count_calls("/srv/dead"), 11);
+    simulation.assert_jobs_run("/srv/intact", Class::Proof, 10, 1).await;
+}
+
+/// Only some ranges of the file hang, so its proofs return.
+#[tokio::test(start_paused = true)]
+async fn file_with_a_stalled_download_gets_no_further_one_after_a_proof_has_returned() {
+    let simulation = Simulation::start_limited(1000, &["/srv"]).await;
+    let (path, demand) =
+        (Path::new("/srv/file-0").into(), Demand::new(Class::Download, Round::MAX));
+    let mut lease = simulation.scheduler.acquire_worker(&path, demand).await;
+    lease.call(&Path::new("/srv/dead").into(), &UseProcessor(0)).await.unwrap_err();
+    drop(lease);
+    simulation.start_jobs("/srv/file", 0..1, Class::Proof).join_all().await;
+    simulation.scheduler.refresh_paths();
+    let _download = simulation.start_jobs("/srv/file", 0..1, Class::Download);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(simulation.disks.count_calls("/srv/file"), 1);
+    simulation.assert_jobs_run("/srv/other", Class::Download, 8, 4).await;
+}

@@ -1,0 +1,14 @@
+# One download of four hung files got all intact slots slashed
+
+**Found by** a model that wrote none of the product, on the unchanged release 0.5.0. Under a limit of 30 tasks, one `retrieve --manifest` left 11 stalled workers, and the next period lost all 12 intact slots.
+
+**Cause.** The download lane gave four workers to one path before the first had timed out. A proof that returned from an intact range then cleared the path's record, so four more followed.
+
+**Fix.** A download job holds its path's only permit until its worker is idle or has exited. So downloads add no stalled worker to the one that the file's proof would cost.
+The permit is per volume, so a new mount gets a new one. Downloads from a coarse summary also stay in the download lane, where they yield to responses.
+
+Allowing further workers while the volume has spare ones would have kept the rate, but lowers the documented tolerance by three workers, because the task limit shows only when a fork fails.
+
+**Cost.** RATE
+
+**Tests.** `downloads_of_dead_files_cost_no_more_workers_than_their_proofs` and `file_with_a_stalled_download_gets_no_further_one_after_a_proof_has_returned` both failed first.
