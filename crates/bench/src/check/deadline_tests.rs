@@ -243,7 +243,7 @@ fn stall_postpones_only_a_period_whose_announcement_it_delays() {
 
 #[test]
 fn byzantine_fault_excuses_a_limited_postponement_even_if_it_is_never_undone() {
-    for (first, last, max_rounds) in [(20, 100, 110), (20, u64::MAX, 150), (30, u64::MAX, 0)] {
+    for (first, last, max_rounds) in [(20, 100, 110), (20, u64::MAX, 140), (30, u64::MAX, 0)] {
         let disruption_spans = vec![build_span(first, last)];
         let faults = FaultRecord { disruption_spans, ..Default::default() };
         Run { faults, ..Run::default() }.assert_max_postponement(max_rounds);
