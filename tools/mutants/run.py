@@ -25,6 +25,7 @@ REPOSITORY_ROOT = MUTANT_DIRECTORY.parents[1]
 BUILD_ENVIRONMENT = {
     "CARGO_PROFILE_DEV_OPT_LEVEL": "1",
     "CARGO_PROFILE_DEV_DEBUG": "false",
+    "CARGO_PROFILE_DEV_STRIP": "symbols",
     "CARGO_INCREMENTAL": "1",
 }
 
@@ -147,6 +148,14 @@ class Runner:
         with ThreadPoolExecutor(job_count) as executor:
             list(executor.map(check_test, range(len(tests)), tests))
 
+    def remove_test_outputs(self) -> None:
+        """Keeps only the libraries. The incremental caches of all tests would take 5 GB per job."""
+        directory = self.scratch_directory / "target" / "debug"
+        shutil.rmtree(directory / "incremental", ignore_errors=True)
+        for path in directory.glob("deps/*"):
+            if path.is_file() and not path.suffix:
+                path.unlink()
+
     def create_copy(self, index: int) -> "Runner":
         """Copies the tree with its build cache, so that another mutant can run beside this one."""
         directory = self.scratch_directory.with_name(str(index))
@@ -169,6 +178,14 @@ class Runner:
         seconds = time.monotonic() - start_time
         print(f"{outcome.value:<12}{seconds:4.0f} s  {mutant.name}", flush=True)
         return outcome
+
+
+def group_mutants(mutants: list[Mutant]) -> list[list[Mutant]]:
+    """Groups the mutants by the binaries of their tests, largest group first."""
+    groups: dict[str, list[Mutant]] = {}
+    for mutant in sorted(mutants, key=lambda mutant: mutant.edits[0].file):
+        groups.setdefault(mutant.test.rpartition(" ")[0], []).append(mutant)
+    return sorted(groups.values(), key=len, reverse=True)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -214,11 +231,16 @@ def main() -> int:
     first = Runner(scratch_directory / "0", arguments.timeout_seconds)
     copy_source_tree(first.tree)
     first.check_baseline(mutants, arguments.jobs)
+    first.remove_test_outputs()
     runners = [first, *map(first.create_copy, range(1, arguments.jobs))]
-    remaining = iter(mutants)
+    remaining = iter(group_mutants(mutants))
 
     def run_remaining(runner: Runner) -> int:
-        return [runner.run_mutant(each) for each in remaining].count(Outcome.FAILED)
+        outcomes: list[Outcome] = []
+        for group in remaining:
+            outcomes.extend(map(runner.run_mutant, group))
+            runner.remove_test_outputs()
+        return outcomes.count(Outcome.FAILED)
 
     with ThreadPoolExecutor(len(runners)) as executor:
         caught_count = sum(executor.map(run_remaining, runners))
