@@ -54,6 +54,12 @@ struct LastHeartbeat {
     is_stopping: bool,
 }
 
+impl LastHeartbeat {
+    fn is_served(&self, round: Round) -> bool {
+        !self.is_stopping && is_recent(self.round, round)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct OutageDetector {
     samples: Arc<HeartbeatSamples>,
@@ -139,8 +145,9 @@ impl OutageDetector {
         }
     }
 
-    /// Returns the evidence of an outage in `round`, if `served_weight` has recent heartbeats.
-    fn find_evidence(&self, round: Round, served_weight: u32) -> Option<&'static str> {
+    /// Returns the evidence of an outage in `round`. Each sample can show one by itself, because the other
+    /// can have other providers, or none that has been heard.
+    fn find_evidence(&self, round: Round) -> Option<&'static str> {
         let sample_size = self.samples.current.len() as u32;
         if sample_size == 0 {
             return None;
@@ -151,7 +158,12 @@ impl OutageDetector {
         // A stopped provider may have started again, so it is not known to be unaffected.
         let unaffected_weight = match self.probe_scope {
             ProbeScope::UnknownProviders => self.find_max_weight(|_| true),
-            ProbeScope::AllProviders => served_weight,
+            ProbeScope::AllProviders => {
+                let [current, previous] = self.sum_weights(|it| it.is_served(round));
+                current.min(
+                    sample_size - (self.samples.previous.len() as u32 - previous).min(sample_size),
+                )
+            }
             ProbeScope::NoProvider => sample_size,
         };
         // After a maintenance, only a heartbeat tells a firewall between validators from an outage.
@@ -164,20 +176,22 @@ impl OutageDetector {
             return Some("sampled providers are silent, and the validators' APIs are unreachable");
         }
         let lost_weights = self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round));
-        let [lost_weight, running_weight, known_weight] =
-            [lost_weights, self.sum_weights(|it| !it.is_stopping), self.sum_weights(|_| true)]
-                .map(|weights| weights.iter().sum::<u32>());
-        // Stopped providers witness nothing, but a small one must not become a majority beside them.
-        (2 * lost_weight > running_weight && 4 * lost_weight > known_weight)
+        let (running_weights, known_weight) =
+            (self.sum_weights(|it| !it.is_stopping), self.find_max_weight(|_| true));
+        // Stopped providers witness nothing, and new members take time to be heard. A small provider must
+        // not become a majority beside either.
+        let is_majority =
+            |(lost, running): (u32, u32)| 2 * lost > running && 4 * lost > known_weight;
+        (lost_weights.into_iter().zip(running_weights).any(is_majority))
             .then_some("most sampled providers have become silent")
     }
 
     /// Updates the status for the own block of `round`.
     pub fn observe_round(&mut self, config: &ProtocolConfig, round: Round) {
         self.expire_silence(config, round);
-        let weight = self.find_max_weight(|it| !it.is_stopping && is_recent(it.round, round));
+        let weight = self.find_max_weight(|it| it.is_served(round));
         let expected_weight = self.find_max_weight(|it| !it.is_stopping);
-        let evidence = self.find_evidence(round, weight);
+        let evidence = self.find_evidence(round);
         match (self.status.is_outage, evidence) {
             (false, Some(cause)) => warn!(weight, expected_weight, "requesting a pause: {cause}"),
             (true, None) => info!(weight, "no longer requesting a pause for an outage"),

@@ -175,6 +175,36 @@ fn sample_rotation_causes_no_pause() {
 }
 
 #[test]
+fn served_sample_hides_no_outage_of_the_other() {
+    for (probe, served, is_outage) in [
+        (ProbeSucceeded, 0..140, true),
+        (ProbeSucceeded, 116..256, true),
+        (ProbeSucceeded, 0..255, false),
+        (ProbeFailed, 0..255, true),
+        (ProbeFailed, 1..256, true),
+        (ProbeFailed, 0..256, false),
+    ] {
+        let mut fixture = Fixture::start_providers(0..128);
+        fixture.detector.set_samples(&build_samples(128..256, 0..128));
+        assert_eq!(fixture.run_rounds(0..256, 100), 0);
+        fixture.probe = probe;
+        let expected_count = if is_outage { 100 - TIMEOUT } else { 0 };
+        assert_eq!(
+            fixture.run_rounds(served.clone(), 100),
+            expected_count,
+            "{probe:?}, {served:?}"
+        );
+    }
+}
+
+#[test]
+fn first_member_of_a_new_sample_is_no_majority() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.detector.set_samples(&build_samples(128..256, 0..128));
+    assert_eq!(fixture.run_rounds(0..129, 10) + fixture.run_rounds(0..128, 100), 0);
+}
+
+#[test]
 fn only_provider_with_heartbeats_causes_no_pause_by_leaving_the_samples() {
     let mut fixture = Fixture::start_providers(0..1);
     fixture.detector.set_samples(&build_samples(128..256, 0..128));
