@@ -68,6 +68,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Too few fragment requests were in flight for a catch-up](consensus/few-fragment-requests-in-flight.md)
 - [Byzantine authors delay a close with evidence that witnesses must forward](consensus/filled-windows-delay-close.md)
 - [A very large `write_timeout_ms` disabled the API](consensus/large-write-timeout.md)
+- [The mempool had no total limit](consensus/mempool-without-a-total-limit.md)
 - [A repaired validator's votes stayed suspect](consensus/offenders-distrusted-for-ever.md)
 - [One author's overdue fragments stalled the evaluator](consensus/overdue-fragments-stall-evaluator.md)
 - [A revealed history paused commits](consensus/revealed-history-pauses-commits.md)
@@ -97,6 +98,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A provider that reached only a minority of stake was slashed for its backlog of responses](deadlines/response-backlog-at-a-minority.md)
 - [Responses waited behind proofs on a slow uplink](deadlines/responses-wait-behind-proofs.md)
 - [Saturation ended after 10 minutes of an outage](deadlines/saturation-ends-before-the-outage.md)
+- [A served heartbeat sample hid the outage of the other](deadlines/served-sample-hides-an-outage.md)
 
 ## provider
 
@@ -257,6 +259,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A range that no peer held blocked the backfill of all older verdicts](storage/lost-range-blocks-older-records.md)
 - [The log stayed above a lowered limit](storage/lowered-log-limit.md)
 - [A page of summaries aborted every validator that served it](storage/oversized-summary-page.md)
+- [Serving one large checkpoint took quadratic time](storage/quadratic-record-backfill.md)
 - [A full replay took 600 MiB](storage/replay-memory.md)
 - [The restart after a failed sync corrupted the log](storage/restart-after-failed-sync.md)
 - [A node that got SIGTERM during its start died of the signal](storage/signal-during-start.md)

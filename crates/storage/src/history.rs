@@ -7,6 +7,7 @@ mod events;
 mod extents;
 mod hash_chain;
 mod logs;
+pub(crate) mod record_bytes;
 mod records;
 mod repair;
 mod salvage;
@@ -46,6 +47,7 @@ pub struct History {
     database: Database,
     path: PathBuf,
     bounds: Mutex<Bounds>,
+    layout_cache: Mutex<record_bytes::LayoutCache>,
 }
 
 /// What the validator's state says about the stored records.
@@ -78,7 +80,12 @@ impl History {
     }
 
     fn from_database(database: Database, path: &Path) -> Self {
-        Self { database, path: path.to_owned(), bounds: Mutex::default() }
+        Self {
+            database,
+            path: path.to_owned(),
+            bounds: Mutex::default(),
+            layout_cache: Mutex::default(),
+        }
     }
 
     fn create_tables(self) -> Result<Self> {

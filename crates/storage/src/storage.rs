@@ -12,7 +12,7 @@ use proofledger_types::{
     CommitIndex, CustomerId, EpochIndex, Fragment, FragmentRef, Handover, Round, ValidatorId,
 };
 use proofledger_validator::{
-    ArchiveCommand, CommitSummary, EXTENT_RETENTION_WINDOWS, HistoryGap, LogCommand,
+    ArchiveCommand, BlobRange, CommitSummary, EXTENT_RETENTION_WINDOWS, HistoryGap, LogCommand,
     LoggedFragment, OutageHistory, PendingRestart, SegmentRef, Snapshot, Store, StoreError,
     StoreResult,
 };
@@ -388,6 +388,14 @@ impl Store for Storage {
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>> {
         Ok(self.history.read_record(index)?)
+    }
+
+    fn read_record_bytes(
+        &self,
+        index: CheckpointIndex,
+        offsets: Range<u64>,
+    ) -> StoreResult<Option<BlobRange>> {
+        Ok(self.history.read_record_bytes(index, offsets)?)
     }
 
     fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>> {

@@ -158,7 +158,9 @@ impl Admission {
                     batches[batch_index].add_admissible_proofs(body, &checks);
                 } else {
                     let encoding = OrderedSubmission::encode_parts(body, signature, key_index);
-                    batches[batch_index].add_submission(body, encoding.into(), &checks, terms);
+                    // The mempool counts the length, so the buffer keeps no spare capacity.
+                    let encoding = encoding.into_boxed_slice().into();
+                    batches[batch_index].add_submission(body, encoding, &checks, terms);
                 }
             } else if let Err(reason) = signer_key {
                 // Shedding must not keep a customer from confirming the challenges that are filed.

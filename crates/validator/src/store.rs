@@ -10,7 +10,7 @@ use proofledger_types::api::{CertificateTiming, PublishedExtent};
 use proofledger_types::{
     Certificate, CertifiedCheckpoint, ChallengeId, Checkpoint, CheckpointIndex, CheckpointRecord,
     CommitIndex, CustomerId, Digest, EpochIndex, Fragment, FragmentRef, Handover, Round,
-    ValidatorId,
+    ValidatorId, encode,
 };
 
 use crate::OutageHistory;
@@ -241,10 +241,37 @@ pub trait Store {
 
     fn read_record(&self, index: CheckpointIndex) -> StoreResult<Option<CheckpointRecord>>;
 
+    /// Returns the bytes at `offsets` of that record's encoding. A store with large records must not
+    /// encode all of one for each call.
+    fn read_record_bytes(
+        &self,
+        index: CheckpointIndex,
+        offsets: Range<u64>,
+    ) -> StoreResult<Option<BlobRange>> {
+        Ok(self.read_record(index)?.map(|record| BlobRange::new(encode(&record), offsets)))
+    }
+
     /// Returns the customer of each of the closed `challenges`, or `None` if one is not stored.
     fn read_customers(&self, challenges: Range<u64>) -> StoreResult<Option<Vec<CustomerId>>>;
 
     /// Returns the gaps among the records from 1 through the checkpoint of the latest snapshot, or
     /// without one of the applied manifest.
     fn read_history_gaps(&self) -> StoreResult<Vec<HistoryGap>>;
+}
+
+/// A part of an encoding of `blob_length` bytes.
+#[derive(Debug, PartialEq, Eq)]
+pub struct BlobRange {
+    pub blob_length: u64,
+    pub bytes: Vec<u8>,
+}
+
+impl BlobRange {
+    /// Keeps the bytes of `blob` that are at `offsets`.
+    pub fn new(mut blob: Vec<u8>, offsets: Range<u64>) -> Self {
+        let blob_length = blob.len() as u64;
+        blob.truncate(offsets.end.min(blob_length) as usize);
+        blob.drain(..offsets.start.min(blob.len() as u64) as usize);
+        Self { blob_length, bytes: blob }
+    }
 }

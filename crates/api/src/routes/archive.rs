@@ -5,6 +5,7 @@ use axum::middleware::from_fn;
 use proofledger_storage::{History, HistoryError};
 use proofledger_types::api::{BINARY_CONTENT_TYPE, RECORD_CHUNK_BYTES};
 use proofledger_types::encode;
+use proofledger_validator::BlobRange;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
@@ -47,27 +48,37 @@ async fn get_record_chunk(
     Query(ChunkQuery { cursor, offset }): Query<ChunkQuery>,
 ) -> ApiResult {
     let response = query_page(&state, move |history| {
-        let bytes = encode_records(history, cursor)?;
-        if bytes.is_empty() {
+        let Some(bytes) = read_chunk(history, cursor, offset as u64)? else {
             let message = format!("this validator has no certificate for checkpoint {cursor} yet");
             return Err(ErrorCode::NotCertified.with_message(message));
-        }
-        let rest = bytes.get(offset..).unwrap_or_default();
-        Ok(Format::Binary.encode_response(&rest[..rest.len().min(RECORD_CHUNK_BYTES)].to_vec()))
+        };
+        Ok(Format::Binary.encode_response(&bytes))
     });
     response.await
 }
 
-/// Returns the records from `cursor` that fit in less than one chunk, and at least the first.
-fn encode_records(history: &History, cursor: u64) -> Result<Vec<u8>, HistoryError> {
-    let mut bytes = Vec::new();
+/// Returns the chunk at `offset` of the records from `cursor` that fit in less than one chunk, or else of
+/// the first. Returns `None` if there is none.
+fn read_chunk(
+    history: &History,
+    cursor: u64,
+    offset: u64,
+) -> Result<Option<Vec<u8>>, HistoryError> {
+    let (chunk_bytes, mut position, mut bytes) = (RECORD_CHUNK_BYTES as u64, 0, Vec::new());
+    let end = offset.saturating_add(chunk_bytes);
+    let get_offsets = |position| offset.saturating_sub(position)..end.saturating_sub(position);
     for info in history.list_checkpoints(cursor, MAX_RECORD_COUNT)?.items {
-        let Some(record) = history.read_record(info.checkpoint.index)? else { break };
-        let entry = encode(&(record, info.certificate));
-        if !bytes.is_empty() && bytes.len() + entry.len() >= RECORD_CHUNK_BYTES {
+        let record = history.read_record_bytes(info.checkpoint.index, get_offsets(position))?;
+        let Some(record) = record else { break };
+        let certificate_offset = position + record.blob_length;
+        let certificate =
+            BlobRange::new(encode(&info.certificate), get_offsets(certificate_offset));
+        let entry_end = certificate_offset + certificate.blob_length;
+        if position > 0 && entry_end >= chunk_bytes {
             break;
         }
-        bytes.extend(entry);
+        bytes.extend(record.bytes.into_iter().chain(certificate.bytes));
+        position = entry_end;
     }
-    Ok(bytes)
+    Ok((position > 0).then_some(bytes))
 }

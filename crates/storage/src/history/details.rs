@@ -101,7 +101,7 @@ impl View {
     }
 
     /// Returns the slots at `offsets` among the closed challenges, or nothing if any has expired.
-    fn read_challenged_slots(
+    pub fn read_challenged_slots(
         &self,
         checkpoint: &Checkpoint,
         offsets: Range<u64>,

@@ -160,6 +160,41 @@ fn assert_verdicts(history: &History, record: &CheckpointRecord, slashes: &[Slas
     }
 }
 
+/// Asserts that `history` has `record`, whole and in ranges.
+pub fn assert_record_bytes(history: &History, record: &CheckpointRecord) {
+    let (index, expected) = (record.checkpoint.index, encode(record));
+    assert!(history.read_record(index).unwrap().as_ref() == Some(record), "record {index}");
+    let (length, step) = (expected.len() as u64, expected.len() as u64 / 7 + 1);
+    let offsets =
+        (0..9).map(|part| part * step..(part + 1) * step).chain([0..u64::MAX, length..length]);
+    for offsets in offsets {
+        let actual = history.read_record_bytes(index, offsets.clone()).unwrap();
+        let expected = proofledger_validator::BlobRange::new(expected.clone(), offsets.clone());
+        assert!(actual == Some(expected), "{offsets:?} of record {index}");
+    }
+}
+
+#[test]
+fn chunks_of_a_large_record_read_each_piece_about_twice() {
+    use crate::history::record_bytes::READ_PIECE_COUNT;
+    let records = Market { slot_count: 1_000_000, ..MARKET }.build_records(4);
+    let (_directory, storage) = create_storage(&records);
+    let (record, chunk_bytes) = (&records[3], 1 << 18);
+    let read_chunk = |offset: u64| {
+        let range =
+            storage.read_record_bytes(record.checkpoint.index, offset..offset + chunk_bytes);
+        range.unwrap().unwrap().bytes
+    };
+    let mut bytes = read_chunk(0);
+    let (first_count, expected) = (READ_PIECE_COUNT.take(), encode(record));
+    let chunk_count = (expected.len() as u64).div_ceil(chunk_bytes);
+    assert!(chunk_count >= 8, "{chunk_count} chunks");
+    bytes.extend((1..chunk_count).flat_map(|index| read_chunk(index * chunk_bytes)));
+    assert!(bytes == expected);
+    assert!(READ_PIECE_COUNT.get() <= first_count + chunk_count, "{first_count} pieces");
+    records.iter().for_each(|record| assert_record_bytes(storage.history(), record));
+}
+
 /// Asserts that `storage` serves all of `records` and nothing after them.
 fn assert_history(storage: &Storage, records: &[CheckpointRecord]) {
     let history = storage.history();
@@ -167,7 +202,7 @@ fn assert_history(storage: &Storage, records: &[CheckpointRecord]) {
     let slashes: Vec<_> = records.iter().flat_map(|record| record.slashes.clone()).collect();
     for record in records {
         let index = record.checkpoint.index;
-        assert!(storage.read_record(index).unwrap().as_ref() == Some(record), "record {index}");
+        assert_record_bytes(history, record);
         let certificate = (index % 2 == 0).then(|| sign_certificate(&record.checkpoint));
         assert_eq!(
             storage.read_checkpoint(index).unwrap(),

@@ -151,7 +151,7 @@ fn assert_events(history: &History, records: &[CheckpointRecord]) {
     let refunds = Vec::from_iter(list_events(records).iter().filter_map(Refund::from_event));
     assert_eq!(history.read_refunds(&Vec::from_iter(0..20)).unwrap(), refunds);
     for record in records {
-        assert!(history.read_record(record.checkpoint.index).unwrap().as_ref() == Some(record));
+        super::history::assert_record_bytes(history, record);
     }
 }
 

@@ -1,10 +1,12 @@
 //! Answers a peer's catch-up requests from disk.
 
+use std::ops::Range;
+
 use proofledger_types::{CheckpointIndex, CommitIndex, Limits, ValidatorId, encode};
 
 use super::customers::{MAX_CUSTOMER_COUNT, hash_customers};
 use crate::{
-    BlobId, CatchUpRequest, CatchUpResponse, CommitSummary, CustomerResponse,
+    BlobId, BlobRange, CatchUpRequest, CatchUpResponse, CommitSummary, CustomerResponse,
     MAX_PEER_MESSAGE_BYTES, PeerMessage, Store, StoreResult, SummaryPage,
 };
 
@@ -98,14 +100,15 @@ fn read_chunk(
                 Ok(store.read_checkpoint(CheckpointIndex(index))?.as_ref().map(encode))
             })
         }
-        BlobId::Records { start, count } => read_items(limits, start.0, count, offset, |index| {
-            Ok(store.read_record(CheckpointIndex(index))?.as_ref().map(encode))
-        }),
+        BlobId::Records { start, count } => {
+            read_ranges(limits, start.0, count, offset, |index, offsets| {
+                store.read_record_bytes(CheckpointIndex(index), offsets)
+            })
+        }
     }
 }
 
-/// Returns the chunk at `offset` of `count` concatenated items. It reads at most one item more than
-/// a chunk holds, whatever the request says.
+/// Is [`read_ranges`] for items that are read whole.
 fn read_items(
     limits: &Limits,
     start: u64,
@@ -113,14 +116,30 @@ fn read_items(
     offset: u64,
     read_item: impl Fn(u64) -> StoreResult<Option<Vec<u8>>>,
 ) -> StoreResult<Option<Vec<u8>>> {
-    let mut bytes = Vec::new();
+    read_ranges(limits, start, count, offset, |index, offsets| {
+        Ok(read_item(index)?.map(|item| BlobRange::new(item, offsets)))
+    })
+}
+
+/// Returns the chunk at `offset` of `count` concatenated items. It reads at most one item more than
+/// a chunk holds, whatever the request says.
+fn read_ranges(
+    limits: &Limits,
+    start: u64,
+    count: u32,
+    offset: u64,
+    read_range: impl Fn(u64, Range<u64>) -> StoreResult<Option<BlobRange>>,
+) -> StoreResult<Option<Vec<u8>>> {
+    let (chunk_bytes, mut position, mut bytes) = (limits.blob_chunk_bytes as u64, 0, Vec::new());
+    let end = offset.saturating_add(chunk_bytes);
     for index in (start..u64::MAX).take(limits.catch_up_items.min(count as usize)) {
-        match read_item(index)? {
-            Some(item) if bytes.len() < limits.blob_chunk_bytes => bytes.extend(item),
-            _ => return Ok(None),
+        if position >= chunk_bytes {
+            return Ok(None);
         }
+        let offsets = offset.saturating_sub(position)..end - position;
+        let Some(range) = read_range(index, offsets)? else { return Ok(None) };
+        position += range.blob_length;
+        bytes.extend(range.bytes);
     }
-    bytes.drain(..offset.min(bytes.len() as u64) as usize);
-    bytes.truncate(limits.blob_chunk_bytes);
     Ok(Some(bytes))
 }

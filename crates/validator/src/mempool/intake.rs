@@ -7,7 +7,7 @@ use std::time::Duration;
 use proofledger_types::Round;
 use proofledger_types::api::Rejection;
 
-use super::{Batch, BatchId, BatchOutcome, Entry, Mempool, Priority, Replacement, Signer};
+use super::{Batch, BatchId, BatchOutcome, Change, Entry, Mempool, Priority, Replacement, Signer};
 
 /// A copy is refused if this many clients wait for its entry.
 const MAX_CLIENTS: usize = 16;
@@ -15,6 +15,14 @@ const MAX_CLIENTS: usize = 16;
 const MAX_AWAITED_ENTRIES: usize = 8;
 /// An estimate of the memory that an entry takes beside its submissions.
 const ENTRY_OVERHEAD_BYTES: usize = 768;
+/// The same for each of its changes.
+const CHANGE_OVERHEAD_BYTES: usize = 128;
+/// By how much the mempool may exceed `mempool_bytes` before it refuses every batch of a kind. Challenges,
+/// acceptances and padding end first, so a refusal of proofs implies a queue of evidence that saturates the
+/// validator. Responses and market operations end last, because they cannot wait as long as proofs.
+const MAX_SHEDDABLE_EXCESS_BYTES: usize = 64 << 20;
+const MAX_PROOF_EXCESS_BYTES: usize = 256 << 20;
+const MAX_EXCESS_BYTES: usize = 320 << 20;
 /// In a full mempool, a signer may queue this fraction, as a divisor, of `signer_queue_bytes`.
 const FULL_QUEUE_DIVISOR: usize = 32;
 /// A provider may always queue a client's initial window. Only queued evidence adds to
@@ -124,8 +132,21 @@ impl<Ticket> Mempool<Ticket> {
     }
 
     fn can_queue(&self, batch: &Batch, is_rationed: bool) -> bool {
-        self.has_capacity(batch)
+        let max_excess_bytes = match batch.changes.first() {
+            _ if is_rationed || batch.priority == Priority::Sheddable => MAX_SHEDDABLE_EXCESS_BYTES,
+            Some((Change::Proof { .. }, _)) => MAX_PROOF_EXCESS_BYTES,
+            _ => MAX_EXCESS_BYTES,
+        };
+        self.estimate_memory_bytes() < self.epoch.limits().mempool_bytes + max_excess_bytes
+            && self.has_capacity(batch)
             && !(is_rationed && self.rations.is_exceeded(batch.signer, &self.epoch))
+    }
+
+    fn estimate_memory_bytes(&self) -> usize {
+        self.scheduler.count_bytes()
+            + self.sent_bytes
+            + ENTRY_OVERHEAD_BYTES * self.entries.len()
+            + CHANGE_OVERHEAD_BYTES * self.holders.len()
     }
 
     fn refuse_batch(&mut self, ticket: Option<Ticket>) {
@@ -133,7 +154,7 @@ impl<Ticket> Mempool<Ticket> {
         self.outcomes.extend(ticket.map(|ticket| (ticket, outcome)));
     }
 
-    /// A signer with nothing queued always has capacity, so nobody can fill the mempool for others.
+    /// A signer with nothing queued has capacity, so that a few signers cannot fill the mempool for others.
     fn has_capacity(&self, batch: &Batch) -> bool {
         let Some(queue) = self.scheduler.get_queue(batch.priority) else { return true };
         let limits = self.epoch.limits();

@@ -31,6 +31,10 @@ impl Scheduler {
         self.queues.get(&priority)
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.queues.values().map(FairQueue::byte_count).sum()
+    }
+
     pub fn find_next_batch(&self) -> Option<BatchId> {
         let get_id = |priority| self.get_first(priority).map(|(id, _)| id);
         (get_id(Priority::Forwarded).or(self.deferred_id))

@@ -157,6 +157,28 @@ fn provider_fills_only_its_own_queue() {
     }
 }
 
+/// Every signer has nothing queued. `sent_bytes` stands for the batches of 40,000 others.
+#[test]
+fn total_limit_refuses_challenges_and_padding_then_proofs_then_responses() {
+    for (held_mebibytes, expected) in [
+        (319, [true, true, true, true]),
+        (320, [false, false, true, true]),
+        (512, [false, false, false, true]),
+        (576, [false, false, false, false]),
+    ] {
+        let mut author = Author::start();
+        author.open_challenges(0..1);
+        author.mempool.sent_bytes += held_mebibytes << 20;
+        let bodies = [
+            build_challenge(1, 7, author.own_round + 50),
+            author.build_padded_proof(1, 0, 1000),
+            author.build_proofs(2, [0]),
+            author.build_response(0),
+        ];
+        assert_eq!(bodies.map(|body| author.is_admitted(body)), expected, "{held_mebibytes} MiB");
+    }
+}
+
 #[test]
 fn copy_is_not_sent_and_is_answered_when_every_original_is_ordered() {
     let mut author = Author::start();
