@@ -114,7 +114,12 @@ impl Scenario {
 
     pub fn build_client_config(&self) -> ClientConfig {
         let certificate = self.get_tls_identity().map(|identity| identity.certificate_pem.clone());
-        ClientConfig { root_certificate_pem: certificate.map(Vec::from), ..ClientConfig::default() }
+        ClientConfig {
+            root_certificate_pem: certificate.map(Vec::from),
+            // The checker compares the identifiers with the ledger.
+            challenge_audit_interval: std::time::Duration::from_secs(5),
+            ..ClientConfig::default()
+        }
     }
 
     pub fn get_client_region(&self, provider: ProviderId) -> Option<usize> {

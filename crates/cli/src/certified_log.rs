@@ -1,5 +1,6 @@
 //! Lists, exports and follows the log of slashes or of events.
 
+use std::cell::Cell;
 use std::future::ready;
 use std::time::Duration;
 
@@ -7,12 +8,12 @@ use anyhow::{Context, Result, bail};
 use clap::Args;
 use futures::{FutureExt, StreamExt, stream};
 use proofledger_client::{CertifiedEntries, Client, Pager};
-use proofledger_query::find_replaced_entries;
 pub use proofledger_query::{LogReader, ProofReader};
+use proofledger_query::{find_replaced_entries, iter_recoveries};
 use proofledger_types::{CertifiedCheckpoint, Chain, Checkpoint, LogEntry};
 use rand::seq::SliceRandom;
 
-use crate::connection::{Connection, open_connection, warn_stale};
+use crate::connection::{Connection, warn_stale};
 use crate::listing::{ListItem, ListOptions, ListWriter, PageItem, report_next_cursor};
 use crate::network::NetworkOptions;
 use crate::periods::PeriodOptions;
@@ -51,7 +52,7 @@ pub struct LogOptions {
      the rows from {first_sequence} on, and resume with --cursor {first_sequence} --generation \
      {generation}. Otherwise add --generation {generation}"
 )]
-struct AmbiguousCursor {
+pub struct AmbiguousCursor {
     cursor: u64,
     generation: u32,
     first_sequence: u64,
@@ -93,7 +94,7 @@ pub trait LogListing {
     /// Returns the function that makes a row of each entry. It gets them in ascending order.
     fn create_row_builder(
         connection: &Connection,
-    ) -> impl AsyncFnMut(Vec<Self::Entry>) -> Vec<Self::Row>;
+    ) -> impl AsyncFnMut(Vec<Self::Entry>) -> Result<Vec<Self::Row>>;
 }
 
 impl LogOptions {
@@ -123,7 +124,7 @@ impl LogOptions {
 
     /// Fails if a recovery after `--generation` may have replaced a row before `--cursor`. `chain` must
     /// know the epoch of the newest certificate.
-    fn check_cursor<L: LogListing>(&self, chain: &Chain) -> Result<(), AmbiguousCursor> {
+    pub fn check_cursor<L: LogListing>(&self, chain: &Chain) -> Result<(), AmbiguousCursor> {
         let cursor = self.list.cursor;
         let replaced =
             find_replaced_entries(chain, (cursor, self.generation), L::find_first_sequence);
@@ -140,11 +141,12 @@ impl LogOptions {
         if self.periods.get_last().is_some() {
             listing.find_bounds(&mut connection).await?;
         }
+        self.check_cursor::<L>(connection.client.chain())?;
         let cursor = self.find_cursor::<L>(&connection.client).await;
         let mut build_rows = L::create_row_builder(&connection);
         let build_selected = async |mut entries: Vec<_>| {
             entries.retain(|entry| listing.is_selected(entry));
-            Ok(build_rows(entries).await)
+            build_rows(entries).await
         };
         let (mut writer, create_pager) =
             (self.list.start_list(false), |client: &Client| listing.create_pager(client));
@@ -180,7 +182,7 @@ impl LogOptions {
             entries.retain(|entry| listing.is_selected(entry));
             let rest = entries.split_off(writer.remaining_count.min(entries.len()));
             let next_sequence = entries.last().map(|last| last.get_sequence() + 1);
-            writer.write_items(&build_rows(entries).await)?;
+            writer.write_items(&build_rows(entries).await?)?;
             if writer.remaining_count == 0 {
                 let unread = next_sequence.filter(|&next| next < end && !is_last);
                 rest.first()
@@ -203,18 +205,20 @@ impl LogOptions {
         network: &NetworkOptions,
     ) -> Result<()> {
         let client = network.create_checked_client().await?;
-        let cursor = self.find_cursor::<L>(&client).await;
-        let mut position = FollowPosition { cursor, checkpoint: Checkpoint::default() };
+        let mut position =
+            FollowPosition { cursor: self.list.cursor, checkpoint: Checkpoint::default() };
         let mut writer = self.list.format.start_list();
         writer.write_items::<L::Row>(&[])?;
         let mut was_stale = false;
         loop {
             let print_rows = async {
-                let connection = open_connection(&client, network.validator).await?;
+                let connection = network.open_connection(&client).await?;
                 let head = connection.fetch_head().await?;
-                // Once an entry has been read, its checkpoint shows whether it is lost.
+                // Once an entry has been read, its checkpoint shows whether it is lost. Until then, a
+                // recovery can move the start of the first period.
                 if position.checkpoint.index == 0 {
                     self.check_cursor::<L>(client.chain())?;
+                    position.cursor = self.find_cursor::<L>(&connection.client).await;
                 }
                 position.print_new_entries(listing, &connection, &head, &mut writer).await?;
                 anyhow::Ok(connection.stale_reason)
@@ -239,6 +243,25 @@ impl LogOptions {
                 |head: &Checkpoint| was_stale || L::Entry::count_entries(head) > position.cursor;
             let _ =
                 tokio::time::timeout(SURVEY_INTERVAL, wait_for_head(&client, is_expected)).await;
+        }
+    }
+}
+
+/// Completes once a recovery after `generation` has replaced an entry before `cursor`.
+pub async fn wait_for_fork<L: LogListing>(
+    client: &Client,
+    cursor: &Cell<u64>,
+    generation: u32,
+) -> Fork {
+    loop {
+        tokio::time::sleep(SURVEY_INTERVAL).await;
+        // A failure is reported by the stream of the entries.
+        _ = client.confirm_generation().await;
+        let has_replaced = |&(later, closing): &(u32, &Checkpoint)| {
+            later > generation && cursor.get() > L::find_first_sequence(closing)
+        };
+        if let Some((_, closing)) = iter_recoveries(client.chain()).find(has_replaced) {
+            return Fork(closing.index);
         }
     }
 }
@@ -286,9 +309,10 @@ impl FollowPosition {
         while let Some(CertifiedEntries { mut entries, checkpoint }) =
             reader.read_entries(head).await?
         {
-            *self = Self { cursor: self.cursor + entries.len() as u64, checkpoint };
+            let cursor = self.cursor + entries.len() as u64;
             entries.retain(|entry| listing.is_selected(entry));
-            writer.write_items(&build_rows(entries).await)?;
+            writer.write_items(&build_rows(entries).await?)?;
+            *self = Self { cursor, checkpoint };
         }
         Ok(())
     }

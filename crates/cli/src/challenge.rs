@@ -98,9 +98,8 @@ impl ChallengeArguments {
             format_duration(parameters.compute_min_duration(parameters.response_window_rounds))
         );
         let info = client.wait_for_verdict(Obligation::Response { challenge }).await?;
-        let actual = info.proof.find_challenged_slot().unwrap_or(slot);
-        ensure!(actual == slot, "challenge {challenge} is for slot {actual}, expected slot {slot}");
-        let connection = self.options.network.connect().await?;
+        let connection = self.options.network.connect_client(&client).await?;
+        client.chain().check_history(&info.proof.certified.checkpoint)?;
         report_verdict(connection, info, Vec::new(), self.output, self.options.json).await
     }
 }

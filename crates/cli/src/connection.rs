@@ -1,21 +1,43 @@
 //! The commands' connections, which print their warnings.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 pub use proofledger_query::{Connection, check_checkpoint_index, compute_poll_delay};
-use proofledger_query::{SurveyTimeouts, describe_staleness, fetch_status, select_error};
+use proofledger_query::{Unavailable, describe_staleness, fetch_status, select_error};
 use proofledger_types::api::NodeStatus;
 use proofledger_types::{StakeTally, ValidatorId};
 
+use crate::error::ErrorCode;
 use crate::network::NetworkOptions;
 
 impl NetworkOptions {
-    /// Prints a warning if the connection is not current.
+    /// Fails if the connection is not current, or prints a warning under `--allow-stale`.
     pub async fn connect(&self) -> Result<Connection> {
-        let connection = open_connection(&self.create_client()?, self.validator).await?;
-        connection.stale_reason.iter().for_each(|reason| warn_stale(reason));
-        Ok(connection)
+        self.connect_client(&self.create_client()?).await
+    }
+
+    /// Is [`Self::connect`] for a client that the command has used before.
+    pub async fn connect_client(&self, client: &Client) -> Result<Connection> {
+        match self.allow_stale {
+            true => open_allowing_stale(client, self.validator).await.inspect(warn_if_stale),
+            false => open_current_connection(client, self.validator).await.map_err(suggest_option),
+        }
+    }
+
+    /// Is [`Self::connect_client`] without the warning, for a command that connects repeatedly.
+    pub async fn open_connection(&self, client: &Client) -> Result<Connection> {
+        match self.allow_stale {
+            true => open_allowing_stale(client, self.validator).await,
+            false => {
+                Connection::try_open_current(client, self.validator).await.map_err(suggest_option)
+            }
+        }
+    }
+
+    /// For a report of the validators' own state, which operators need most during a halt.
+    pub async fn connect_for_diagnosis(&self) -> Result<Connection> {
+        open_allowing_stale(&self.create_client()?, self.validator).await.inspect(warn_if_stale)
     }
 
     /// For a command that retries while no validator is reachable. It fails only if the validators
@@ -67,31 +89,42 @@ pub async fn fetch_own_status(
     Ok((status, stale_reason))
 }
 
-/// For a command that can continue with a stale answer.
-pub async fn open_connection(
+async fn open_allowing_stale(
     client: &Client,
     first_choice: Option<ValidatorId>,
 ) -> Result<Connection> {
-    Connection::open(client, first_choice, SurveyTimeouts::QUERY, print_warning).await
+    Connection::open_allowing_stale(client, first_choice, print_warning).await
 }
 
-/// For a command that signs, and must not do so for an old state.
+/// For a command that signs, or decides a deletion. It ignores `--allow-stale`.
 pub async fn open_current_connection(
     client: &Client,
     first_choice: Option<ValidatorId>,
 ) -> Result<Connection> {
-    Connection::open_current(client, first_choice, print_warning).await
+    Connection::open_current(client, first_choice).await
 }
 
 /// Waits for a while until a quorum has evaluated all that is committed now.
 pub async fn wait_for_certified_commit(client: &Client) {
-    if let Ok(mut connection) = open_connection(client, None).await {
+    if let Ok(mut connection) = open_allowing_stale(client, None).await {
         _ = connection.wait_for_certificate().await;
     }
 }
 
 fn print_warning(message: &str) {
     print_diagnostic!("warning: {message}");
+}
+
+fn suggest_option(error: anyhow::Error) -> anyhow::Error {
+    match error.is::<Unavailable>() {
+        true => ErrorCode::Unavailable
+            .attach_to(anyhow!("{error}, and --allow-stale prints what they have")),
+        false => error,
+    }
+}
+
+fn warn_if_stale(connection: &Connection) {
+    connection.stale_reason.iter().for_each(|reason| warn_stale(reason));
 }
 
 pub fn warn_stale(reason: &str) {

@@ -75,6 +75,7 @@ impl ErrorCode {
                 _ if error.is_not_found() => Self::NotFound,
                 ClientError::Rejected(reason) => Self::Rejected { reason },
                 ClientError::UnknownResult { .. } => Self::UnknownResult,
+                ClientError::Abandoned { .. } => Self::Fork,
                 ClientError::InvalidArgument(_) => Self::InvalidInput,
                 ClientError::InvalidResponse { .. } | ClientError::InvalidList(_) => {
                     Self::InvalidResponse

@@ -81,25 +81,26 @@ impl ExplainArguments {
 
     async fn explain_obligation(&self) -> Result<()> {
         let network = &self.options.network;
-        let (client, connection) = match self.wait {
-            true => (network.create_checked_client().await?, None),
-            false => network.connect().await.map(|open| (open.client.clone(), Some(open)))?,
+        let receipts = self.receipt_files.iter().map(|path| read_receipt(path));
+        let receipts = receipts.collect::<Result<Vec<_>>>()?;
+        let client = match self.wait {
+            true => network.create_checked_client().await?,
+            false => network.create_client()?,
         };
-        let obligation = self.resolve_obligation(connection.as_ref()).await?;
-        let receipts = self.read_receipt_files(client.chain())?;
-        let result = match &connection {
-            None => wait_for_verdict(&client, obligation).await,
-            Some(connection) => connection.fetch_verdict(obligation).await,
-        };
-        let info = match result {
+        let obligation = self.resolve_obligation(&client).await?;
+        if self.wait {
+            wait_for_verdict(&client, obligation).await?;
+        }
+        let connection = network.connect_client(&client).await?;
+        // The connection has followed the handovers that the receipts need.
+        for (path, receipt) in self.receipt_files.iter().zip(&receipts) {
+            receipt.verify(client.chain()).with_context(|| path.display().to_string())?;
+        }
+        let info = match connection.fetch_verdict(obligation).await {
             Err(error) if error.downcast_ref().is_some_and(ClientError::is_not_found) => {
                 bail!("{obligation} has no verdict ({error}); if it is still open, add --wait")
             }
             result => result?,
-        };
-        let connection = match connection {
-            Some(connection) => connection,
-            None => network.connect().await?,
         };
         let receipts = self.collect_receipts(client.chain(), &info.proof, receipts)?;
         let path = self.output.clone().unwrap_or_else(|| match obligation {
@@ -113,29 +114,17 @@ impl ExplainArguments {
         report_verdict(connection, info, receipts, Some(path), self.options.json).await
     }
 
-    async fn resolve_obligation(&self, connection: Option<&Connection>) -> Result<Obligation> {
+    async fn resolve_obligation(&self, client: &Client) -> Result<Obligation> {
         Ok(match (self.slot, self.period, self.challenge) {
             (Some(slot), Some(period), _) => Obligation::Proof { slot, period },
             (Some(slot), None, _) => {
-                let head = match connection {
-                    Some(connection) => connection.fetch_head().await?,
-                    None => self.options.network.connect().await?.fetch_head().await?,
-                };
+                let head = self.options.network.connect_client(client).await?.fetch_head().await?;
                 Obligation::Proof { slot, period: head.period.saturating_sub(1) }
             }
             (None, _, challenge) => {
                 Obligation::Response { challenge: challenge.expect("clap requires one of the two") }
             }
         })
-    }
-
-    fn read_receipt_files(&self, chain: &Chain) -> Result<Vec<Receipt>> {
-        let read_file = |path: &PathBuf| {
-            let receipt = read_receipt(path)?;
-            receipt.verify(chain).with_context(|| path.display().to_string())?;
-            Ok(receipt)
-        };
-        self.receipt_files.iter().map(read_file).collect()
     }
 
     /// Returns each signer's shortest authentic receipt for the obligation of `proof`, or for the
@@ -187,13 +176,10 @@ pub async fn report_verdict(
     evidence_path: Option<PathBuf>,
     is_json: bool,
 ) -> Result<()> {
-    // Without its slash, the verdict is still worth reporting.
-    info.slash = fetch_slash(&mut connection, &info).await.unwrap_or_else(|error| {
-        print_diagnostic!("warning: any slash is omitted, because it is not verified: {error:#}");
-        None
-    });
+    let slash = fetch_slash(&mut connection, &info).await.context("cannot verify the slash");
+    info.slash = connection.omit_on_failure(slash, "any slash is omitted")?.flatten();
     let refund = match &info.slash {
-        Some(slash) => RefundFinder::new(&connection).find_matching_refund(slash).await,
+        Some(slash) => RefundFinder::new(&connection).find_matching_refund(slash).await?,
         None => None,
     };
     let content_proof = match evidence_path {
@@ -257,7 +243,7 @@ pub async fn verify_slash(
     proof: &VerdictProof,
     slash: &Slash,
 ) -> Result<()> {
-    check_slash(connection.client.chain(), proof, slash)?;
+    check_slash(proof, slash)?;
     let certified =
         fetch_slashes(connection, &[slash.sequence], &proof.certified.checkpoint).await?;
     ensure!(

@@ -40,6 +40,10 @@ pub struct NetworkOptions {
     /// An additional root certificate (PEM) for validators with https URLs
     #[arg(long, value_name = "FILE", env = "PROOFLEDGER_ROOT_CERTIFICATE", global = true)]
     root_certificate: Option<PathBuf>,
+    /// Print an answer, with a warning, even if the validators do not confirm that it is current, as during
+    /// a halt. It can be outdated, false or abandoned by a recovery. Commands that sign or delete ignore this
+    #[arg(long, global = true)]
+    pub allow_stale: bool,
 }
 
 impl NetworkOptions {

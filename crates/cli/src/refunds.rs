@@ -36,23 +36,24 @@ impl<'a> RefundFinder<'a> {
         Ok(self.refunds.pop_front_if(|refund| refund.slash_sequence == slash_sequence))
     }
 
-    /// Returns the refund that gives `slash` back. After a failure it warns, and finds no further one,
-    /// because the slashes are worth printing without.
-    pub async fn find_matching_refund(&mut self, slash: &Slash) -> Option<Refund> {
-        let refund = self.find_refund(slash.sequence).await.unwrap_or_else(|error| {
-            print_diagnostic!(
-                "warning: refunds are omitted from slash {} on: {error:#}",
-                slash.sequence
-            );
+    /// Returns the refund that gives `slash` back. After a failure that the connection allows, it finds
+    /// no further one.
+    pub async fn find_matching_refund(&mut self, slash: &Slash) -> Result<Option<Refund>> {
+        let result = self.find_refund(slash.sequence).await;
+        let Ok(refund) = result else {
             self.next_cursor = None;
-            None
-        });
-        refund.filter(|refund| refund.matches_slash(slash))
+            let consequence = format!("refunds are omitted from slash {} on", slash.sequence);
+            return self.connection.omit_on_failure(result, &consequence).map(|_| None);
+        };
+        Ok(refund.filter(|refund| refund.matches_slash(slash)))
     }
 }
 
-/// Returns the refunds that give a slash of `provider` back. After a failure it warns, and returns none.
-pub async fn fetch_matching_refunds(connection: &Connection, provider: ProviderId) -> Vec<Refund> {
+/// Returns the refunds that give a slash of `provider` back.
+pub async fn fetch_matching_refunds(
+    connection: &Connection,
+    provider: ProviderId,
+) -> Result<Vec<Refund>> {
     let fetch = async |client: Client| {
         let mut refunds = VecDeque::from(client.list_refunds().fetch_all().await?);
         refunds.retain(|refund| refund.provider == provider);
@@ -76,8 +77,6 @@ pub async fn fetch_matching_refunds(connection: &Connection, provider: ProviderI
         }
         Ok(matching)
     };
-    connection.fetch_confirmed(fetch).await.unwrap_or_else(|error| {
-        print_diagnostic!("warning: refunds are omitted: {error:#}");
-        Vec::new()
-    })
+    let result = connection.fetch_confirmed(fetch).await;
+    Ok(connection.omit_on_failure(result, "refunds are omitted")?.unwrap_or_default())
 }

@@ -2,6 +2,9 @@
 
 mod settlement;
 
+use std::cell::Cell;
+use std::time::Duration;
+
 use anyhow::Result;
 use clap::Args;
 use proofledger_client::{Client, Pager};
@@ -12,12 +15,14 @@ use serde::Serialize;
 pub use self::settlement::{
     find_last_miss_index, settle_misses, wait_for_period, wait_for_slashes,
 };
-use crate::certified_log::{LogBounds, LogListing, LogOptions, LogReader};
+use crate::certified_log::{LogBounds, LogListing, LogOptions, LogReader, wait_for_fork};
 use crate::connection::Connection;
 use crate::listing::list_fields;
 use crate::network::NetworkOptions;
 use crate::refunds::RefundFinder;
 pub use proofledger_query::{CertifiedSlashReader, fetch_slashes};
+
+const RETRY_DELAY: Duration = Duration::from_secs(2);
 
 /// List, export or follow slashes
 ///
@@ -63,7 +68,24 @@ impl SlashesArguments {
         }
         self.log.periods.get_range()?;
         let client = self.network.create_checked_client().await?.refuse_stale_answers();
-        let mut stream = client.stream_slashes(self.log.find_cursor::<Self>(&client).await);
+        let generation = loop {
+            match client.confirm_generation().await {
+                Ok(generation) => break generation,
+                Err(error) => print_diagnostic!("warning: {error}; retrying"),
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        };
+        self.log.check_cursor::<Self>(client.chain())?;
+        let cursor = Cell::new(self.log.find_cursor::<Self>(&client).await);
+        tokio::select! {
+            result = self.print_stream(&client, &cursor) => result,
+            fork = wait_for_fork::<Self>(&client, &cursor, generation) => Err(fork.into()),
+        }
+    }
+
+    /// Prints one validator's stream from `cursor` on, which it advances.
+    async fn print_stream(&self, client: &Client, cursor: &Cell<u64>) -> Result<()> {
+        let mut stream = client.stream_slashes(cursor.get());
         let mut writer = self.log.list.format.start_list();
         writer.write_items::<SlashRow>(&[])?;
         loop {
@@ -74,6 +96,7 @@ impl SlashesArguments {
                 Ok(_) => {}
                 Err(error) => print_diagnostic!("warning: {error}; retrying"),
             }
+            cursor.set(stream.cursor());
         }
     }
 }
@@ -118,14 +141,16 @@ impl LogListing for SlashesArguments {
         client.list_slashes(self.provider)
     }
 
-    fn create_row_builder(connection: &Connection) -> impl AsyncFnMut(Vec<Slash>) -> Vec<SlashRow> {
+    fn create_row_builder(
+        connection: &Connection,
+    ) -> impl AsyncFnMut(Vec<Slash>) -> Result<Vec<SlashRow>> {
         let mut refunds = RefundFinder::new(connection);
         async move |slashes| {
             let mut rows = Vec::with_capacity(slashes.len());
             for slash in slashes {
-                rows.push(SlashRow { refund: refunds.find_matching_refund(&slash).await, slash });
+                rows.push(SlashRow { refund: refunds.find_matching_refund(&slash).await?, slash });
             }
-            rows
+            Ok(rows)
         }
     }
 }

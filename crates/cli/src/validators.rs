@@ -30,7 +30,7 @@ impl ValidatorsArguments {
                 let client = options.network.create_client()?.with_validator(validator);
                 fetch_own_status(&client, validator).await.map(|_| client)?
             }
-            None => options.network.connect().await?.current_client,
+            None => options.network.connect_for_diagnosis().await?.current_client,
         };
         match evidence {
             Some(validator) => print_json(&fetch_evidence(&client, validator).await?),

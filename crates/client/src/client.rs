@@ -24,6 +24,8 @@ use crate::connection::{ConnectionPool, ConnectionSettings};
 use crate::credentials::Credentials;
 use crate::downloads::Downloads;
 use crate::endpoint::Endpoint;
+use crate::failover::SilentValidators;
+use crate::generations::GenerationCheck;
 use crate::health::CheckHistory;
 use crate::key_check::KeyChecks;
 use crate::network_time::NetworkTime;
@@ -32,6 +34,7 @@ use crate::policy::{ClockSync, Context, NetworkView, Route, START_TIME, Timing};
 use crate::request_budget::RequestBudget;
 use crate::session::{ChunkCache, Heartbeats, MAX_ACCEPTANCE_THREADS, SessionLinks, SessionTimers};
 use crate::submit_queue::SubmitQueues;
+use crate::waits::FiledChallenges;
 
 /// The most concurrent fetches of owed slots and verdicts by all sessions of a client.
 const MAX_SESSION_FETCHES: usize = 256;
@@ -63,7 +66,9 @@ pub struct ClientConfig {
     /// one signature. A single challenge gives half of it.
     pub challenge_batch_interval: Duration,
     /// For how long a validator's word for a challenge identifier is accepted after more than 1/3
-    /// of stake has confirmed one of its answers. With zero, every identifier is confirmed.
+    /// of stake has confirmed one of its answers. With zero, every identifier is confirmed. A longer
+    /// time saves those requests, but lets a faulty validator drop challenges: set it only in a program
+    /// that checks the identifiers otherwise (journal/one-way-to-read.md).
     pub challenge_audit_interval: Duration,
 }
 
@@ -79,7 +84,7 @@ impl Default for ClientConfig {
             retry_timeout: Duration::from_secs(30),
             batch_interval: Duration::from_millis(10),
             challenge_batch_interval: Duration::from_millis(200),
-            challenge_audit_interval: Duration::from_secs(5),
+            challenge_audit_interval: Duration::ZERO,
         }
     }
 }
@@ -142,6 +147,9 @@ pub(crate) struct Shared {
     pub verdict_chunks: ChunkCache,
     pub challenge_queues: ChallengeQueues,
     pub key_checks: KeyChecks,
+    pub generation_check: GenerationCheck,
+    pub filed_challenges: Mutex<FiledChallenges>,
+    pub silent_validators: SilentValidators,
     /// A lower bound. The lock serializes this client's market operations.
     pub next_market_sequence: tokio::sync::Mutex<u64>,
     /// Apart from `statistics`, because it changes with every submission.
@@ -288,6 +296,9 @@ impl Client {
             verdict_chunks: ChunkCache::default(),
             challenge_queues: ChallengeQueues::default(),
             key_checks: KeyChecks::default(),
+            generation_check: GenerationCheck::default(),
+            filed_challenges: Mutex::default(),
+            silent_validators: SilentValidators::default(),
             next_market_sequence: tokio::sync::Mutex::new(0),
             submission_count: AtomicU64::new(0),
             statistics: Mutex::default(),
@@ -330,6 +341,11 @@ impl Client {
         Self { is_pinned: true, ..self.with_first_choice(validator) }
     }
 
+    /// Undoes [`Self::with_validator`].
+    pub(crate) fn with_all_validators(&self) -> Self {
+        Self { is_pinned: false, ..self.clone() }
+    }
+
     /// Returns a clone whose queries fail over when a validator marks its answer as stale. If all
     /// do, the error has the code `not_ready`.
     pub fn refuse_stale_answers(&self) -> Self {
@@ -359,11 +375,16 @@ impl Client {
     }
 
     pub(crate) fn get_endpoint(&self, validator: ValidatorId) -> &Endpoint {
-        let Link { endpoint, current_endpoint, .. } = self.shared.get_link(validator);
         match self.refuses_stale_answers {
-            true => current_endpoint.get_or_init(|| endpoint.refuse_stale_answers()),
-            false => endpoint,
+            true => self.get_current_endpoint(validator),
+            false => &self.shared.get_link(validator).endpoint,
         }
+    }
+
+    /// Returns the endpoint that refuses stale answers.
+    pub(crate) fn get_current_endpoint(&self, validator: ValidatorId) -> &Endpoint {
+        let Link { endpoint, current_endpoint, .. } = self.shared.get_link(validator);
+        current_endpoint.get_or_init(|| endpoint.refuse_stale_answers())
     }
 
     /// Returns the bytes that have arrived from `validator` on all connections of the client so far.
@@ -387,7 +408,12 @@ impl Client {
     pub(crate) fn list_candidates(&self) -> Vec<ValidatorId> {
         match self.is_pinned {
             true => self.first_choice.into_iter().collect(),
-            false => self.create_route().iter_candidates(&self.shared.view.load()).collect(),
+            false => {
+                let view = self.shared.view.load();
+                let mut candidates = Vec::from_iter(self.create_route().iter_candidates(&view));
+                self.shared.silent_validators.move_to_end(&mut candidates);
+                candidates
+            }
         }
     }
 }

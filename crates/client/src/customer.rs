@@ -42,7 +42,8 @@ impl Client {
     ) -> Result<ChallengeId, ClientError> {
         let deliver = |expiry_round| self.deliver_challenge(customer, key, slot, expiry_round);
         let deadline = Instant::now() + self.shared.config.retry_timeout;
-        self.file_until_final(customer, key, (deadline, false), deliver).await
+        let result = self.file_until_final(customer, key, (deadline, false), deliver).await;
+        result.inspect(|&challenge| self.record_challenge(challenge, slot, false))
     }
 
     /// Calls `deliver` with an `expiry_round`, and again whenever its challenge has expired unfiled.

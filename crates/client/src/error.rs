@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use proofledger_types::ValidatorId;
 use proofledger_types::api::Rejection;
+use proofledger_types::{ChallengeId, ValidatorId};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum ClientError {
@@ -23,6 +23,11 @@ pub enum ClientError {
     InvalidList(String),
     #[error("no {subject} within {timeout:?}")]
     Timeout { subject: &'static str, timeout: Duration },
+    /// Its identifier can now be that of another challenge.
+    #[error(
+        "the recovery to generation {generation} has dropped challenge {challenge}; file it again"
+    )]
+    Abandoned { challenge: ChallengeId, generation: u32 },
     #[error("{0}")]
     InvalidArgument(String),
 }
@@ -38,12 +43,13 @@ impl ClientError {
         matches!(self, Self::Api { status: 400..429, .. } | Self::InvalidList(_))
     }
 
+    /// Returns whether the validator has said that it is not current.
+    pub(crate) fn is_not_ready(&self) -> bool {
+        matches!(self, Self::Api { code, .. } if code == "not_ready")
+    }
+
     /// Returns whether other requests to the same validator are likely to fail too.
     pub(crate) fn is_validator_failure(&self) -> bool {
-        match self {
-            Self::Api { code, .. } => code == "not_ready",
-            Self::Transport { .. } | Self::InvalidResponse { .. } => true,
-            _ => false,
-        }
+        self.is_not_ready() || matches!(self, Self::Transport { .. } | Self::InvalidResponse { .. })
     }
 }

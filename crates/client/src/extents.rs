@@ -10,6 +10,7 @@ use proofledger_types::{
 };
 use tokio::time::{Instant, sleep};
 
+use crate::waits::VerdictWatch;
 use crate::{Client, ClientError};
 
 impl Client {
@@ -70,7 +71,8 @@ impl Client {
                 sleep((timing.poll_interval / 8).mul_f64(rand::random_range(0.5..1.5))).await;
             }
         };
-        self.file_until_final(customer, key, (deadline, true), deliver).await
+        let result = self.file_until_final(customer, key, (deadline, true), deliver).await;
+        result.inspect(|&challenge| self.record_challenge(challenge, slot, true))
     }
 
     /// Returns the extent that has answered `challenge`, verified as extent `extent_index` of `content`.
@@ -101,7 +103,8 @@ impl Client {
     /// # Errors
     /// If no validator gives a valid answer for `retry_timeout`, or the challenge is not for
     /// `extent_index`. If it was answered, but no validator still has the extent, the error
-    /// [`ClientError::is_not_found`], and a new challenge gets the extent again.
+    /// [`ClientError::is_not_found`], and a new challenge gets the extent again. A recovery ends it
+    /// like [`Self::wait_for_verdict`].
     pub async fn wait_for_extent(
         &self,
         challenge: ChallengeId,
@@ -110,6 +113,7 @@ impl Client {
     ) -> Result<Option<ExtentProof>, ClientError> {
         let (started_at, timing) = (Instant::now(), self.shared.timing);
         let (mut answered_at, mut validators) = (started_at, Vec::new().into_iter());
+        let mut watch = VerdictWatch::new(self, Obligation::Response { challenge });
         loop {
             // Each poll asks the next validator, so that a faulty one costs one interval.
             let Some(validator) = validators.next() else {
@@ -123,6 +127,7 @@ impl Client {
                 Err(_) => pinned.fetch_verdict(Obligation::Response { challenge }).await,
             };
             let error = match verdict {
+                Ok(info) if !watch.confirm_proof(&info.proof).await? => None,
                 Ok(info) => {
                     let actual = info.proof.find_challenged_extent().map(|it| it.extent_index);
                     if actual != Some(extent_index) {
@@ -133,16 +138,19 @@ impl Client {
                         return Ok(None);
                     }
                     match self.search_extent(challenge, content, extent_index).await {
-                        Err(error) if !error.is_not_found() => error,
+                        Err(error) if !error.is_not_found() => Some(error),
                         result => return result.map(Some),
                     }
                 }
-                Err(error) => error,
+                Err(error) => Some(error).filter(|error| !error.is_not_found()),
             };
-            if error.is_not_found() {
-                answered_at = Instant::now();
-            } else if answered_at.elapsed() >= self.shared.config.retry_timeout {
-                return Err(error);
+            watch.check_subject().await?;
+            match error {
+                None => answered_at = Instant::now(),
+                Some(error) if answered_at.elapsed() >= self.shared.config.retry_timeout => {
+                    return Err(error);
+                }
+                Some(_) => {}
             }
             let max_interval = timing.checkpoint_interval.max(timing.query_interval) * 2;
             sleep((started_at.elapsed() / 8).clamp(timing.query_interval, max_interval)).await;

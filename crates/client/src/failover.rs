@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use futures::future::{AbortHandle, abortable};
 use futures::stream::{FuturesUnordered, StreamExt};
-use proofledger_types::{Roster, Stake, StakeTally, ValidatorId};
+use parking_lot::Mutex;
+use proofledger_types::{StakeTally, ValidatorId};
 use tokio::time::Instant;
 
 use crate::downloads::{PROGRESS, Progress};
@@ -34,7 +35,26 @@ const MAX_BROKEN_ANSWERS: u32 = 3;
 
 /// The failures after which a query with limited failover ends, unless an answer is arriving. Failing
 /// validators come last in the next query.
-const MAX_LIMITED_FAILURES: usize = 8;
+pub(crate) const MAX_LIMITED_FAILURES: usize = 8;
+/// A silent validator delays the queries of a client by one hedge delay in this time.
+const SILENCE_LIFETIME: Duration = Duration::from_secs(20);
+
+/// When each validator last left a query to others. Unlike a failure, that causes no probe, and
+/// moves no session.
+#[derive(Default)]
+pub(crate) struct SilentValidators(Mutex<BTreeMap<ValidatorId, Instant>>);
+
+impl SilentValidators {
+    pub fn record_silence(&self, validators: impl Iterator<Item = ValidatorId>) {
+        validators.for_each(|validator| _ = self.0.lock().insert(validator, Instant::now()));
+    }
+
+    pub fn move_to_end(&self, candidates: &mut [ValidatorId]) {
+        let mut silent = self.0.lock();
+        silent.retain(|_, recorded_at| recorded_at.elapsed() < SILENCE_LIFETIME);
+        candidates.sort_by_key(|validator| silent.get(validator).copied());
+    }
+}
 
 struct Attempt {
     validator: ValidatorId,
@@ -113,6 +133,18 @@ impl Race {
             attempt.started_at.elapsed() > (timeout + transfer_time) * self.sharing_factor
         };
         self.open.iter().find(is_expired).map(|attempt| attempt.validator)
+    }
+
+    /// Iterates over the validators that were asked before `winner`, and have sent nothing for `delay`.
+    fn iter_overtaken(
+        &self,
+        winner: ValidatorId,
+        delay: Duration,
+    ) -> impl Iterator<Item = ValidatorId> {
+        let earlier = self.open.iter().take_while(move |attempt| attempt.validator != winner);
+        earlier
+            .filter(move |it| it.progress.get_byte_count() == 0 && it.started_at.elapsed() > delay)
+            .map(|attempt| attempt.validator)
     }
 
     /// Cancels surplus copies, and returns whether another attempt may start.
@@ -194,7 +226,11 @@ impl Client {
                 }
             };
             let (validator, error) = match await_answer(hedge_delay, next_result).await {
-                Some((_, Ok(value))) => return Ok(value),
+                Some((validator, Ok(value))) => {
+                    let silent = race.iter_overtaken(validator, hedge_delay);
+                    self.shared.silent_validators.record_silence(silent);
+                    return Ok(value);
+                }
                 Some((validator, Err(error))) => (validator, error),
                 None => {
                     let sharing_factor = self.shared.downloads.get_sharing_factor();
@@ -227,64 +263,6 @@ impl Client {
             }
             let start_count = if race.limit_copies() { 1 + usize::from(is_small) } else { 0 };
             starts = race.take_validators(&self.shared.view.load(), start_count, false);
-        }
-    }
-
-    /// Returns the first value whose stake satisfies `is_enough`. It asks no more validators than can
-    /// give that stake, and others after a failure, a disagreement or a hedge delay.
-    pub(crate) async fn fetch_agreed<'a, T: PartialEq, F>(
-        &'a self,
-        is_enough: fn(&Roster, Stake) -> bool,
-        fetch: impl Fn(&'a Endpoint) -> F,
-    ) -> Result<T, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        self.repeat_until_current(
-            |result| self.is_final(result),
-            || self.tally_answers(is_enough, &fetch),
-        )
-        .await
-    }
-
-    async fn tally_answers<'a, T: PartialEq, F: Future<Output = Result<T, ClientError>>>(
-        &'a self,
-        is_enough: fn(&Roster, Stake) -> bool,
-        fetch: &impl Fn(&'a Endpoint) -> F,
-    ) -> Result<T, ClientError> {
-        let committee = self.chain().latest_epoch().roster();
-        let (mut candidates, mut attempts) =
-            (self.list_candidates().into_iter(), FuturesUnordered::new());
-        let timeout = self.shared.config.request_timeout;
-        let mut last_error = ClientError::Timeout { subject: "agreement of validators", timeout };
-        let (mut answers, mut best_stake) = (Vec::<(T, Stake)>::new(), Stake(0));
-        // The validators that were asked since the last hedge delay, and have not answered.
-        let mut awaited = Vec::new();
-        loop {
-            while !is_enough(
-                committee,
-                best_stake + self.shared.view.load().sum_stake(awaited.iter().copied()),
-            ) && let Some(validator) = candidates.next()
-            {
-                let attempt = fetch(self.get_endpoint(validator));
-                attempts.push(async move { (validator, attempt.await) });
-                awaited.push(validator);
-            }
-            let hedge_delay = self.shared.view.load().get_hedge_delay();
-            let Some(next) = await_answer(hedge_delay, attempts.next()).await else {
-                awaited.clear();
-                continue;
-            };
-            let Some((validator, result)) = next else { return Err(last_error) };
-            awaited.retain(|&other| other != validator);
-            let Ok(value) = result.map_err(|error| last_error = error) else { continue };
-            let stake = committee.get_stake(validator);
-            let equal = answers.iter().filter(|answer| answer.0 == value).map(|answer| answer.1);
-            best_stake = best_stake.max(stake + equal.sum::<Stake>());
-            if self.is_pinned || is_enough(committee, best_stake) {
-                return Ok(value);
-            }
-            answers.push((value, stake));
         }
     }
 }

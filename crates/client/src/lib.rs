@@ -8,6 +8,7 @@
 
 #![cfg_attr(doctest, doc = include_str!("../../../docs/guides/sdk.md"))]
 
+mod agreement;
 mod archive_queries;
 mod batch_queue;
 mod byte_budget;
@@ -26,6 +27,7 @@ mod event_stream;
 mod extents;
 mod failover;
 mod foreign_text;
+mod generations;
 mod health;
 mod key_check;
 mod local_delay;
@@ -51,6 +53,7 @@ mod submit_queue;
 mod tls;
 mod upgrades;
 mod verified_promises;
+mod waits;
 
 pub use archive_queries::RecordEntry;
 pub use client::{Client, ClientConfig, ClientStatistics};
@@ -61,6 +64,7 @@ pub use customer::MarketStatus;
 pub use error::ClientError;
 pub use event_stream::EventStream;
 pub use foreign_text::escape_foreign_text;
+pub use generations::iter_recoveries;
 pub use health::ValidatorFailure;
 pub use pager::Pager;
 pub use policy::{

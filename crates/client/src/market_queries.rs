@@ -82,13 +82,9 @@ impl Client {
     }
 
     /// Returns the provider and the customer that have `public_key`. More than 1/3 of stake confirms
-    /// a registration; that there is none is one validator's claim.
+    /// them, or their absence.
     pub async fn find_key(&self, public_key: PublicKey) -> Result<KeyRegistration, ClientError> {
         let path = &format!("/v1/keys/{public_key}");
-        let claimed: KeyRegistration = self.fetch_path(path).await?;
-        if claimed == KeyRegistration::default() {
-            return Ok(claimed);
-        }
         self.fetch_agreed(Roster::exceeds_one_third, |endpoint| endpoint.fetch_json(path)).await
     }
 }

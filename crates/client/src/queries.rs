@@ -9,7 +9,6 @@ use proofledger_types::{
     Obligation, Period, ProviderId, Slash, SlotId, StakeTally, ValidatorId, Verdict,
 };
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep};
 
 use crate::endpoint::Endpoint;
 use crate::record_queries::lacks_slot_state;
@@ -183,23 +182,6 @@ impl Client {
             Ok(info)
         })
         .await
-    }
-
-    /// Polls [`Self::get_verdict`] until the deadline of `obligation` is certified, however long
-    /// that takes. It fails if no validator gives a valid answer for `retry_timeout`.
-    pub async fn wait_for_verdict(
-        &self,
-        obligation: Obligation,
-    ) -> Result<VerdictInfo, ClientError> {
-        let mut answered_at = Instant::now();
-        loop {
-            match self.get_verdict(obligation).await {
-                Err(error) if error.is_not_found() => answered_at = Instant::now(),
-                Err(_) if answered_at.elapsed() < self.shared.config.retry_timeout => {}
-                result => return result,
-            }
-            sleep(self.shared.timing.checkpoint_interval).await;
-        }
     }
 
     pub fn list_providers(&self) -> Pager<ProviderAccount> {

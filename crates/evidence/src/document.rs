@@ -21,6 +21,7 @@ use super::continuity::list_generation_gaps;
 use super::fields::list_uncovered_fields;
 use super::fork::CertifiedSegment;
 use super::report::REPORT_FIELD;
+use super::slash::check_slash_amount;
 use super::{EquivocationFile, EvidenceFile, Finding, check_slash};
 
 /// The body of the verdict and explanation endpoints.
@@ -295,7 +296,7 @@ impl<'a> Verifier<'a> {
     fn verify_verdict(&mut self, file: &VerdictFile) -> Result<()> {
         let (stated, verdict) = (file.verdict, self.verify_proof(&file.proof)?);
         ensure!(stated == verdict, "verdict is {stated:?}, but the proof shows {verdict:?}");
-        file.slash.iter().try_for_each(|slash| check_slash(self.chain, &file.proof, slash))?;
+        file.slash.iter().try_for_each(|slash| check_slash(&file.proof, slash))?;
         if let Some(sentences) = &file.sentences {
             let info = VerdictInfo { verdict, proof: file.proof.clone(), slash: file.slash };
             let expected = info.explain_verdict(self.chain);
@@ -318,6 +319,7 @@ impl<'a> Verifier<'a> {
             (None, None) => {}
             (None, Some(_)) => bail!("slash_proof is set, but slash is null"),
             (Some(slash), None) => {
+                check_slash_amount(self.chain, &file.proof, &slash)?;
                 // Only validators of protocol version 1 serve a slash without its proof.
                 ensure!(
                     file.proof.details.is_none() && slash.time_ms.is_none(),

@@ -3,10 +3,10 @@
 use anyhow::{Context, Result, ensure};
 use proofledger_types::{Chain, Obligation, Slash, VerdictChunk, VerdictProof};
 
-/// Fails if `slash` contradicts genesis or `proof`, which must have been verified. Success does not
+/// Fails if `slash` contradicts `proof`, which must have been verified. Success does not
 /// show that the slash was executed.
-pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result<()> {
-    let &Slash { slot, period, provider, amount, challenge, checkpoint: miss_index, .. } = slash;
+pub fn check_slash(proof: &VerdictProof, slash: &Slash) -> Result<()> {
+    let &Slash { slot, period, provider, challenge, checkpoint: miss_index, .. } = slash;
     let (obligation, checkpoint) = (proof.obligation, &proof.certified.checkpoint);
     let is_related = match (obligation, &proof.chunk) {
         (Obligation::Response { challenge }, VerdictChunk::Challenges(misses)) => {
@@ -22,11 +22,6 @@ pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result
         "slash has slot {slot}, period {period} and provider {provider}, which do not match \
          {obligation}"
     );
-    // A later epoch may have another `slash_amount`. Its slashes need their proof anyway.
-    if chain.get_epoch(checkpoint.get_epoch()).is_some() {
-        let max_amount = chain.find_certifying_epoch(miss_index).parameters().slash_amount;
-        ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
-    }
     if let (Obligation::Proof { .. }, Some(challenge)) = (obligation, challenge) {
         let count = checkpoint.challenge_count;
         ensure!(
@@ -47,4 +42,49 @@ pub fn check_slash(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result
         );
     }
     Ok(())
+}
+
+/// Fails if `slash` exceeds every `slash_amount` that can apply to it. Only a slash without its proof
+/// needs this. It passes if the epoch of its miss may be unknown.
+pub fn check_slash_amount(chain: &Chain, proof: &VerdictProof, slash: &Slash) -> Result<()> {
+    let checkpoint = &proof.certified.checkpoint;
+    if slash.checkpoint <= checkpoint.index && chain.get_epoch(checkpoint.get_epoch()).is_some() {
+        let amounts = chain.iter_epochs().map(|epoch| epoch.parameters().slash_amount);
+        let (amount, max_amount) = (slash.amount, amounts.max().unwrap_or_default());
+        ensure!(amount <= max_amount, "slash.amount is {amount}, but slash_amount is {max_amount}");
+    }
+    Ok(())
+}
+
+/// A later epoch, which `chain` lacks, can have raised `slash_amount`.
+#[test]
+fn amount_is_limited_only_for_a_miss_in_a_known_epoch() {
+    use proofledger_types::*;
+    let seed = testnet::TestnetSeed(1);
+    let genesis = seed.build_genesis(Default::default(), &[1.into()], &Default::default());
+    let chain = Chain::new(genesis).unwrap();
+    let (index, (slot, provider)) = (CheckpointIndex(5), Default::default());
+    let checkpoint = Checkpoint { index, challenge_count: 1, ..Default::default() };
+    let certificate = borsh::BorshDeserialize::deserialize(&mut &[0; 200][..]).unwrap();
+    let proof = VerdictProof {
+        obligation: Obligation::Proof { slot, period: 0 },
+        certified: CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate },
+        chunk: VerdictChunk::Slots(Vec::new()),
+        path: Vec::new(),
+        details: None,
+    };
+    let (amount, challenge, time_ms) = (Amount::MAX, Some(ChallengeId(0)), None);
+    let slash = Slash {
+        sequence: 0,
+        slot,
+        period: 0,
+        provider,
+        amount,
+        challenge,
+        checkpoint: index,
+        time_ms,
+    };
+    check_slash(&proof, &slash).unwrap();
+    check_slash_amount(&chain, &proof, &slash).unwrap_err();
+    check_slash_amount(&chain, &proof, &Slash { checkpoint: index + 1, ..slash }).unwrap();
 }

@@ -52,6 +52,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use futures::future::{join_all, maybe_done, try_join};
 use proofledger_client::{Client, ProviderSession, SessionConfig};
+use proofledger_query::Connection;
 use proofledger_types::{ListedKey, OwedSlot, ProviderId, PublicKey, Round, SigningKey};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::time::timeout;
@@ -270,7 +271,7 @@ async fn check_slot_directories(scheduler: &Arc<Scheduler>, directories: &[PathB
     results.into_iter().reduce(Result::or).unwrap_or(Ok(()))
 }
 
-/// Completes if more than 1/3 of stake reports a key for `provider` that is neither `own_key` nor,
+/// Completes if, after a read barrier, more than 1/3 of stake reports a key for `provider` that is neither `own_key` nor,
 /// after a rotation, `next_key`. A status can predate a rotation, so a mismatch there only repeats this check.
 async fn wait_for_other_key(
     client: &Client,
@@ -284,12 +285,15 @@ async fn wait_for_other_key(
         key.public_key == own_key || Some(key.public_key) == next_key && key.key_index > 0
     };
     loop {
-        // Only a difference needs the confirmation, which takes a connection per three validators.
-        let result = match client.with_limited_failover().get_provider(provider).await {
-            Ok(account) if !is_own(account.get_current_key()) => {
-                client.get_current_key(provider).await
-            }
-            result => result.map(|account| account.get_current_key()),
+        let fetch_key =
+            async |client: Client| Ok(client.get_provider(provider).await?.get_current_key());
+        // Only a difference needs the confirmation, which takes a connection to every validator.
+        let result = match fetch_key(client.refuse_stale_answers().with_limited_failover()).await {
+            Ok(key) if !is_own(key) => match Connection::try_open_current(client, None).await {
+                Ok(connection) => connection.fetch_agreed(fetch_key).await,
+                Err(error) => Err(error),
+            },
+            result => result,
         };
         match result {
             Ok(key) if is_own(key) => observer.wait_for_key_mismatch().await,

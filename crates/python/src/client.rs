@@ -1,8 +1,8 @@
 //! The class `Client`.
 
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -10,8 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use proofledger_client::{Client as SdkClient, ClientConfig, ClientError};
 use proofledger_evidence::EvidenceFile;
 use proofledger_query::{
-    CertifiedSlashReader, Connection, LogReader, ProofReader, SurveyTimeouts,
-    find_replaced_entries, wait_for_verdict,
+    CertifiedSlashReader, Connection, LogReader, ProofReader, find_replaced_entries,
+    wait_for_verdict,
 };
 use proofledger_types::{
     ChallengeId, Checkpoint, CustomerId, Event, MarketOperation, Obligation, ProviderId, SlotId,
@@ -23,6 +23,7 @@ use pythonize::{depythonize, pythonize};
 use serde::Serialize;
 use serde_json::json;
 use tokio::runtime::Runtime;
+use tokio::sync::oneshot;
 
 use crate::errors::convert_error;
 
@@ -59,23 +60,19 @@ impl Client {
         else {
             return Err(PyRuntimeError::new_err("a forked process must create its own Client"));
         };
-        let answer = py.detach(|| {
-            runtime.block_on(async {
-                let mut call = pin!(call());
-                loop {
-                    match tokio::time::timeout(SIGNAL_CHECK_INTERVAL, &mut call).await {
-                        Ok(result) => return result.map_err(convert_error),
-                        Err(_) => Python::attach(|py| py.check_signals())?,
-                    }
-                }
-            })
+        let threading = py.import("threading")?;
+        let is_main_thread =
+            threading.call_method0("current_thread")?.is(threading.call_method0("main_thread")?);
+        // Only the main thread runs signal handlers. Another one may outlive the interpreter.
+        let answer = py.detach(|| match is_main_thread {
+            true => run_interruptibly(runtime, call),
+            false => runtime.block_on(call()).map_err(convert_error),
         })?;
         Ok(pythonize(py, &answer)?.unbind())
     }
 
     async fn open_connection(&self) -> Result<Connection> {
-        // Only `fetch_confirmed` reports warnings, and no method here calls it.
-        Connection::open_current(&self.client, None, |_| {}).await
+        Connection::open_current(&self.client, None).await
     }
 
     async fn fetch_verdict(
@@ -84,15 +81,16 @@ impl Client {
         wait: bool,
         evidence_file: Option<PathBuf>,
     ) -> Result<Verdict> {
-        // A certified verdict needs no current connection.
-        let open_connection =
-            || Connection::open(&self.client, None, SurveyTimeouts::QUERY, |_| {});
-        let info = match wait {
-            true => wait_for_verdict(&self.client, obligation).await?,
-            false => open_connection().await?.fetch_verdict(obligation).await?,
-        };
+        if wait {
+            let info = wait_for_verdict(&self.client, obligation).await?;
+            if evidence_file.is_none() {
+                return Ok(info.verdict);
+            }
+        }
+        let connection = self.open_connection().await?;
+        let info = connection.fetch_verdict(obligation).await?;
         if let Some(path) = evidence_file {
-            let content_proof = open_connection().await?.fetch_content_proof(&info.proof).await;
+            let content_proof = connection.fetch_content_proof(&info.proof).await;
             let evidence =
                 EvidenceFile::new(self.client.chain(), (info.proof, content_proof), Vec::new());
             evidence.write_file(&path)?;
@@ -110,6 +108,32 @@ impl Client {
             connection.fetch_agreed(async |client| Ok(fetch(client).await?)).await
         })
     }
+}
+
+/// Runs `call` on a thread of its own, so that a signal handler can make another call meanwhile.
+fn run_interruptibly<T: Send>(
+    runtime: &Runtime,
+    call: impl AsyncFnOnce() -> Result<T> + Send,
+) -> PyResult<T> {
+    std::thread::scope(|scope| {
+        // Dropping `_cancellation` ends the call.
+        let ((_cancellation, cancelled), (sender, results)) =
+            (oneshot::channel::<()>(), mpsc::channel());
+        let run_until_cancelled = async move || {
+            tokio::select! {
+                result = call() => drop(sender.send(result)),
+                _ = cancelled => {}
+            }
+        };
+        std::thread::Builder::new()
+            .spawn_scoped(scope, move || runtime.block_on(run_until_cancelled()))?;
+        loop {
+            match results.recv_timeout(SIGNAL_CHECK_INTERVAL) {
+                Err(RecvTimeoutError::Timeout) => Python::attach(|py| py.check_signals())?,
+                result => return result.expect("the call has not panicked").map_err(convert_error),
+            }
+        }
+    })
 }
 
 async fn read_log<R: LogReader>(

@@ -35,6 +35,7 @@ pub fn convert_error(error: anyhow::Error) -> PyErr {
     if let Some(cause) = client_cause {
         return match cause {
             _ if cause.is_not_found() => NotFoundError::new_err(message),
+            ClientError::Abandoned { .. } => NotFoundError::new_err(message),
             ClientError::Rejected(reason) => {
                 let code = serde_json::json!(reason).as_str().map(str::to_owned);
                 RejectedError::new_err((message, code))

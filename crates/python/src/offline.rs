@@ -67,12 +67,12 @@ pub fn verify_files(
     let commitment = commitment.map(|text| parse_digest("commitment", text)).transpose()?;
     run_detached(py, || {
         let chain = files::read_chain(&genesis)?;
-        let Verification { findings, mut errors, is_unproved } =
-            proofledger_evidence::verify_files(
-                &chain,
-                &paths,
-                VerifyOptions { commitment, strict },
-            )
+        // A forked child lacks the threads of the global pool, so it would wait for ever.
+        let thread_count = std::thread::available_parallelism()?.get().min(paths.len().max(1));
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?;
+        let options = VerifyOptions { commitment, strict };
+        let Verification { findings, mut errors, is_unproved } = pool
+            .install(|| proofledger_evidence::verify_files(&chain, &paths, options))
             .context(InvalidEvidence)?;
         // The command warns about simulated signatures, but a caller of this function would not notice.
         errors.extend(is_simulated(&chain).then(|| SIMULATION_WARNING.into()));

@@ -161,3 +161,43 @@ def test_stopped_network_is_unavailable(tmp_path):
         client = proofledger.Client(directory / "genesis.json")
     with pytest.raises(proofledger.UnavailableError):
         client.get_slot(0)
+
+
+def run_program(source):
+    return subprocess.run([sys.executable, "-c", textwrap.dedent(source)], check=True, timeout=120)
+
+
+def test_forked_process_verifies_files(client, tmp_path):
+    client.get_proof_verdict(4, 0, wait=True, evidence_file=tmp_path / "evidence.json")
+    run_program(f"""
+        import os, signal, proofledger
+        paths = ["{tmp_path}/evidence.json"] * 2
+        expected = proofledger.verify_files("genesis.json", paths)
+        if (process_id := os.fork()) == 0:
+            signal.alarm(60)
+            os._exit(proofledger.verify_files("genesis.json", paths) != expected)
+        assert os.waitpid(process_id, 0)[1] == 0
+    """)
+
+
+def test_signal_handler_can_use_the_client(network):
+    run_program("""
+        import signal, sys, proofledger
+        client = proofledger.Client("genesis.json")
+        signal.signal(signal.SIGALRM, lambda *_: sys.exit(client.get_slot(0)["slot"]))
+        signal.alarm(1)
+        client.get_proof_verdict(0, 999, wait=True)
+        sys.exit(1)
+    """)
+
+
+def test_waiting_daemon_thread_survives_the_exit(network):
+    run_program("""
+        import ctypes, threading, time, proofledger
+        # Another library's exit handler takes 300 ms.
+        libc = ctypes.CDLL(None)
+        getattr(libc, "__cxa_atexit")(libc.usleep, ctypes.c_void_p(300_000), None)
+        client = proofledger.Client("genesis.json")
+        threading.Thread(target=lambda: client.get_proof_verdict(0, 999, wait=True), daemon=True).start()
+        time.sleep(0.5)
+    """)

@@ -9,9 +9,9 @@ use anyhow::{Result, anyhow, ensure};
 use futures::stream::{FuturesUnordered, StreamExt};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::{StakeTally, ValidatorId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::survey::{compute_poll_delay, fetch_status};
+use super::survey::{Report, compute_poll_delay};
 use super::transfers::Transfers;
 use super::{Connection, Unavailable};
 
@@ -44,7 +44,9 @@ impl Connection {
         is_equal: impl Fn(&T, &T) -> bool,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Result<T> {
-        match self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await {
+        let agreement = self.seek_agreement(AGREEMENT_TIMEOUT, is_equal, fetch).await;
+        self.check_generation()?;
+        match agreement {
             Agreement::Reached(answer) => Ok(answer),
             Agreement::Failed(answer) => answer.and(Err(anyhow!(Unavailable(
                 "validators with more than 1/3 of stake do not give the same answer".into()
@@ -52,7 +54,8 @@ impl Connection {
         }
     }
 
-    /// Like [`Self::fetch_agreed`], but falls back to one validator's answer, with a warning.
+    /// Is [`Self::fetch_agreed`], unless the connection allows stale answers. It then falls back to one
+    /// validator's answer, with a warning.
     pub async fn fetch_confirmed<T: PartialEq>(
         &self,
         fetch: impl AsyncFn(Client) -> Result<T>,
@@ -65,13 +68,16 @@ impl Connection {
         is_equal: impl Fn(&T, &T) -> bool,
         fetch: impl AsyncFn(Client) -> Result<T>,
     ) -> Result<T> {
+        let Some(report_warning) = self.report_warning else {
+            return self.fetch_agreed_by(is_equal, fetch).await;
+        };
         let retry_timeout =
             if self.has_warned.load(Relaxed) { Duration::ZERO } else { CONFIRMATION_TIMEOUT };
         match self.seek_agreement(retry_timeout, is_equal, fetch).await {
             Agreement::Reached(answer) => Ok(answer),
             Agreement::Failed(answer) => answer.inspect(|_| {
                 if !self.has_warned.swap(true, Relaxed) {
-                    (self.report_warning)(
+                    report_warning(
                         "the answer is one validator's claim, because validators with \
                          more than 1/3 of stake did not give the same one",
                     );
@@ -91,9 +97,11 @@ impl Connection {
         let (committee, started_at) = (self.client.chain().latest_epoch().roster(), Instant::now());
         let sum_stake =
             |validators: BTreeSet<_>| StakeTally::from_validators(committee, validators).stake();
-        let ask_validator = async |validator, delay| {
+        let ask_validator = async |validator, due_at| {
             let attempt = async {
-                sleep(delay).await;
+                if let Some(due_at) = due_at {
+                    sleep_until(due_at).await;
+                }
                 self.wait_for_barrier(validator).await?;
                 fetch(self.client.with_validator(validator)).await
             };
@@ -106,11 +114,12 @@ impl Connection {
             (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
         let (mut answer_count, mut initial_count, mut last_error) = (0, None, None);
         let (mut needs_another, mut transfers) = (true, Transfers::new(&self.client));
+        let mut next_poll_at = started_at;
         loop {
             while (needs_another || !committee.exceeds_one_third(sum_stake(asked.clone())))
                 && let Some(validator) = unasked.pop_front()
             {
-                attempts.push(ask_validator(validator, Duration::ZERO));
+                attempts.push(ask_validator(validator, None));
                 asked.insert(validator);
                 transfers.record_request(validator);
                 needs_another = false;
@@ -160,12 +169,22 @@ impl Connection {
             }
             // The answers of a halted network do not converge.
             if started_at.elapsed() < retry_timeout && self.stale_reason.is_none() {
-                let delay = compute_poll_delay(&self.client, started_at);
-                attempts.push(ask_validator(validator, delay));
+                // An answer can change with every commit, so the validators are asked at the same time.
+                if next_poll_at <= Instant::now() {
+                    next_poll_at = Instant::now() + compute_poll_delay(&self.client, started_at);
+                }
+                attempts.push(ask_validator(validator, Some(next_poll_at)));
             }
         }
         let answer = self.validators.iter().find_map(|index| answers.remove(index)?.pop_front());
-        Agreement::Failed(answer.ok_or_else(|| last_error.expect("each attempt has failed")))
+        // Too little stake has given any refusal, so its code would be one validator's claim.
+        Agreement::Failed(answer.ok_or_else(|| {
+            let error = last_error.expect("each attempt has failed");
+            match error.downcast_ref().is_some_and(ClientError::is_not_found) {
+                true if self.stale_reason.is_none() => anyhow!(Unavailable(format!("{error:#}"))),
+                _ => error,
+            }
+        }))
     }
 
     async fn wait_for_barrier(&self, validator: ValidatorId) -> Result<()> {
@@ -176,9 +195,10 @@ impl Connection {
                 started_at.elapsed() < AGREEMENT_TIMEOUT,
                 Unavailable(format!("validator {validator} is behind the others"))
             );
-            let status = fetch_status(&self.client, validator).await?;
-            let is_passed = self.barrier.is_passed(&status);
-            self.lock_statuses().insert(validator, status);
+            let previous = self.lock_statuses().get(&validator).cloned();
+            let report = Report::fetch(&self.client, validator, previous.as_ref()).await?;
+            let is_passed = self.barrier.is_passed(&report);
+            self.lock_statuses().insert(validator, report);
             if !is_passed {
                 sleep(compute_poll_delay(&self.client, started_at)).await;
             }
@@ -201,6 +221,6 @@ impl Connection {
                 break;
             }
         }
-        result
+        self.check_generation().and(result)
     }
 }

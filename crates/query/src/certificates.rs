@@ -9,7 +9,7 @@ use proofledger_types::api::LedgerStatus;
 use proofledger_types::{Checkpoint, CheckpointIndex};
 use tokio::time::Instant;
 
-use super::{Connection, compute_poll_delay};
+use super::{Connection, Unavailable, compute_poll_delay};
 
 /// After this long plus four checkpoint intervals without a current certificate, the status is stale.
 const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub fn check_checkpoint_index(checkpoint: &Checkpoint, min_index: CheckpointInde
 
 impl Connection {
     /// Returns the index of a certified checkpoint that includes all that is committed now. Without one, it
-    /// marks the connection as stale and returns 0.
+    /// fails, or marks a connection that allows it as stale and returns 0.
     pub async fn wait_for_certificate(&mut self) -> Result<CheckpointIndex> {
         if self.stale_reason.is_some() {
             return Ok(CheckpointIndex(0));
@@ -51,8 +51,9 @@ impl Connection {
         if self.fetch_confirmed(wait_for_validator).await? {
             return Ok(min_index.get());
         }
-        self.stale_reason =
-            Some(format!("round {commit_round} of period {period} has no certificate yet"));
+        let reason = format!("round {commit_round} of period {period} has no certificate yet");
+        ensure!(self.report_warning.is_some(), Unavailable(reason));
+        self.stale_reason = Some(reason);
         Ok(CheckpointIndex(0))
     }
 }

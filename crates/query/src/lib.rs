@@ -1,7 +1,8 @@
 //! Connects to the validators, and finds out which of them are current.
 //!
 //! A query of the SDK returns one validator's claim unless a certificate proves it. A [`Connection`] returns what
-//! more than 1/3 of stake answers after a read barrier. The commands and the Python package use it.
+//! a certificate of the current generation proves, or what more than 1/3 of stake answers after a read barrier.
+//! The commands, the daemon and the Python package use it.
 
 mod agreement;
 mod certificates;
@@ -19,17 +20,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail};
 use proofledger_client::Client;
+pub use proofledger_client::iter_recoveries;
 use proofledger_types::api::{NodePhase, NodeStatus};
 use proofledger_types::{
-    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Roster, ValidatorId,
+    CertifiedCheckpoint, Chain, Checkpoint, CheckpointIndex, Roster, Round, ValidatorId,
 };
 use rand::seq::SliceRandom;
 
 pub use self::certificates::check_checkpoint_index;
-pub use self::log_reader::{LogReader, ProofReader, find_replaced_entries, iter_recoveries};
+pub use self::log_reader::{LogReader, ProofReader, find_replaced_entries};
 pub use self::slash_reader::{CertifiedSlashReader, UnlinkedCheckpoint, fetch_slashes};
-use self::survey::{ReadBarrier, Survey};
-pub use self::survey::{SurveyTimeouts, compute_poll_delay, fetch_status, select_error};
+use self::survey::SurveyTimeouts;
+use self::survey::{ReadBarrier, Report, Survey};
+pub use self::survey::{compute_poll_delay, fetch_status, select_error};
 pub use self::verdicts::{AbsentSlot, wait_for_verdict};
 
 /// A commit is stale after this long, plus four checkpoint intervals. It allows for clock skew.
@@ -46,10 +49,12 @@ pub struct Connection {
     barrier: ReadBarrier,
     /// The validators to ask, best first.
     validators: Vec<ValidatorId>,
-    /// The last status of each validator.
-    statuses: Mutex<BTreeMap<ValidatorId, NodeStatus>>,
-    /// Reports the first answer that is returned without agreement.
-    report_warning: fn(&str),
+    /// The last report of each validator.
+    statuses: Mutex<BTreeMap<ValidatorId, Report>>,
+    /// The generation that all answers are of.
+    generation: u32,
+    /// Set if the user has allowed stale and unconfirmed answers. It reports the first unconfirmed one.
+    report_warning: Option<fn(&str)>,
     has_warned: AtomicBool,
 }
 
@@ -59,12 +64,22 @@ pub struct Connection {
 pub struct Unavailable(String);
 
 impl Connection {
+    /// Returns a connection that can be stale, and whose [`Self::fetch_confirmed`] can return one
+    /// validator's claim. Nothing may be deleted, paid or granted because of its answers.
+    pub async fn open_allowing_stale(
+        client: &Client,
+        first_choice: Option<ValidatorId>,
+        report_warning: fn(&str),
+    ) -> Result<Self> {
+        Self::open(client, first_choice, SurveyTimeouts::QUERY, Some(report_warning)).await
+    }
+
     /// Chooses `first_choice` if that is current, or else a current or the most advanced validator.
-    pub async fn open(
+    async fn open(
         client: &Client,
         first_choice: Option<ValidatorId>,
         timeouts: SurveyTimeouts,
-        report_warning: fn(&str),
+        report_warning: Option<fn(&str)>,
     ) -> Result<Self> {
         // The answers can show that the genesis file lacks the current committee.
         let survey = client.repeat_until_current(|_| false, || Survey::run(client, timeouts));
@@ -76,13 +91,14 @@ impl Connection {
             chain.latest_epoch().roster().iter_validators().filter(|id| !statuses.contains_key(id));
         validators.extend(silent.filter(|_| barrier.is_some()));
         validators.sort_by_key(|&validator| {
-            let rank = statuses.get(&validator).map(|status| match barrier {
-                Some(barrier) => u64::from(barrier.is_passed(status)),
-                None => status.ledger.commit_index.0,
+            let rank = statuses.get(&validator).map(|report| match barrier {
+                Some(barrier) => u64::from(barrier.is_passed(report)),
+                None => report.status.ledger.commit_index.0,
             });
             (Reverse(rank), Some(validator) != first_choice)
         });
-        let (client, status) = (client.with_first_choice(validators[0]), &statuses[&validators[0]]);
+        let (client, status) =
+            (client.with_first_choice(validators[0]), &statuses[&validators[0]].status);
         let stale_reason = barrier.is_none().then(|| {
             describe_staleness(chain, status).unwrap_or_else(|| {
                 "validators with more than 2/3 of stake do not confirm that it is current".into()
@@ -90,6 +106,7 @@ impl Connection {
         });
         Ok(Self {
             current_client: barrier.map_or(client.clone(), |_| client.refuse_stale_answers()),
+            generation: client.get_generation(),
             client,
             stale_reason,
             barrier: barrier.unwrap_or_default(),
@@ -100,21 +117,63 @@ impl Connection {
         })
     }
 
-    /// Fails unless the connection is current.
-    pub async fn open_current(
+    /// Fails with [`Unavailable`] unless the connection is current.
+    pub async fn open_current(client: &Client, first_choice: Option<ValidatorId>) -> Result<Self> {
+        Self::open(client, first_choice, SurveyTimeouts::SIGNATURE, None).await?.require_barrier()
+    }
+
+    /// Is [`Self::open_current`] for a caller that tries again. It gives up sooner without a quorum.
+    pub async fn try_open_current(
         client: &Client,
         first_choice: Option<ValidatorId>,
-        report_warning: fn(&str),
     ) -> Result<Self> {
-        let connection =
-            Self::open(client, first_choice, SurveyTimeouts::SIGNATURE, report_warning).await?;
-        if let Some(reason) = connection.stale_reason {
+        Self::open(client, first_choice, SurveyTimeouts::ATTEMPT, None).await?.require_barrier()
+    }
+
+    fn require_barrier(self) -> Result<Self> {
+        if let Some(reason) = self.stale_reason {
             bail!(Unavailable(format!(
                 "validators with more than 2/3 of stake must be current, but {reason}; `proofledger \
              validators` shows which ones answer"
             )));
         }
-        Ok(connection)
+        Ok(self)
+    }
+
+    /// Returns a connection like this one with a new read barrier, in the same history.
+    pub async fn reopen(&self) -> Result<Self> {
+        let connection = match self.report_warning {
+            Some(report) => Self::open_allowing_stale(&self.client, None, report).await?,
+            None => Self::open_current(&self.client, None).await?,
+        };
+        self.check_generation().map(|()| connection)
+    }
+
+    /// Passes on a failure to fetch a part of an answer, unless the connection allows stale answers. It
+    /// then warns of the `consequence`, and returns `None`.
+    pub fn omit_on_failure<T>(&self, result: Result<T>, consequence: &str) -> Result<Option<T>> {
+        match (result, self.report_warning) {
+            (Err(error), Some(report_warning)) => {
+                report_warning(&format!("{consequence}: {error:#}"));
+                Ok(None)
+            }
+            (result, _) => result.map(Some),
+        }
+    }
+
+    /// Returns a round that is at least that of every commit before the connection, or 0 if it is stale.
+    pub fn get_min_round(&self) -> Round {
+        self.barrier.round
+    }
+
+    /// Fails once the client has seen a recovery since the connection. Its answers would mix two histories.
+    fn check_generation(&self) -> Result<()> {
+        match iter_recoveries(self.client.chain()).find(|recovery| recovery.0 > self.generation) {
+            Some((generation, _)) => bail!(Unavailable(format!(
+                "the validators have recovered to generation {generation} during the query; repeat it"
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Makes later agreed answers include the market operations below `sequence`.
@@ -138,7 +197,7 @@ impl Connection {
         self.fetch_confirmed_by(is_equal, async |client| Ok(client.get_status().await?)).await
     }
 
-    fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, NodeStatus>> {
+    fn lock_statuses(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Report>> {
         self.statuses.lock().expect("no holder of the statuses panics")
     }
 
@@ -147,7 +206,10 @@ impl Connection {
     pub async fn fetch_latest_certificate(&self) -> Result<Option<CertifiedCheckpoint>> {
         let committee = self.client.chain().latest_epoch().roster();
         let mut claims: Vec<_> = (self.lock_statuses().values())
-            .map(|status| (Reverse(status.certified_checkpoint_index), status.validator))
+            .filter(|report| self.barrier.has_generation_of(report))
+            .map(|Report { status, .. }| {
+                (Reverse(status.certified_checkpoint_index), status.validator)
+            })
             .collect();
         let threshold = committee.find_threshold(&mut claims, Roster::exceeds_one_third);
         let Reverse(agreed_index) = threshold.unwrap_or_default();

@@ -1,8 +1,8 @@
 //! Reads the log of slashes or of events.
 
 use anyhow::Result;
-use proofledger_client::{CertifiedEntries, Client, ServedEntry};
-use proofledger_types::{Chain, Checkpoint, LogEntry, RestartKind};
+use proofledger_client::{CertifiedEntries, Client, ServedEntry, iter_recoveries};
+use proofledger_types::{Chain, Checkpoint, LogEntry};
 
 use crate::Connection;
 
@@ -47,13 +47,6 @@ impl<T: ServedEntry> LogReader for ProofReader<'_, T> {
         self.cursor += batch.entries.len() as u64;
         Ok(Some(batch))
     }
-}
-/// Iterates over the generation and the closing checkpoint of each recovery that `chain` knows.
-pub fn iter_recoveries(chain: &Chain) -> impl Iterator<Item = (u32, &Checkpoint)> {
-    chain.iter_handovers().filter_map(|handover| {
-        let restart = handover.get_restart().filter(|it| it.kind == RestartKind::Recovery)?;
-        Some((restart.incarnation.generation, &handover.certified.checkpoint))
-    })
 }
 
 /// Returns the first recovery after `generation` that may have replaced an entry before `cursor`, as its generation

@@ -28,6 +28,8 @@ impl Connection {
     pub async fn fetch_verdict(&self, obligation: Obligation) -> Result<VerdictInfo> {
         let result =
             self.fetch_verified(async |client| Ok(client.get_verdict(obligation).await?)).await;
+        let proof = result.as_ref().ok().map(|info| &info.proof);
+        self.client.check_filed_challenge(obligation, proof)?;
         if result
             .as_ref()
             .is_err_and(|error| error.downcast_ref().is_some_and(ClientError::is_not_found))
@@ -50,11 +52,13 @@ impl Connection {
     }
 }
 
-/// Returns whether a certificate closes the period of `obligation` without deciding it.
+/// Returns whether a current certificate closes the period of `obligation` without deciding it.
 async fn is_slot_absent(client: &Client, obligation: Obligation) -> bool {
     let Obligation::Proof { period, .. } = obligation else { return false };
-    let certified = client.get_period_certificate(period).await;
-    certified.is_ok_and(|certified| certified.checkpoint.find_chunk_index(obligation).is_none())
+    let Ok(certified) = client.get_period_certificate(period).await else { return false };
+    certified.checkpoint.find_chunk_index(obligation).is_none()
+        && client.confirm_generation().await.is_ok()
+        && client.chain().check_history(&certified.checkpoint).is_ok()
 }
 
 async fn wait_for_absent_slot(client: &Client, obligation: Obligation) {

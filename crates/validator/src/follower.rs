@@ -313,6 +313,9 @@ impl Follower {
         from: ValidatorIndex,
         message: Message,
     ) {
+        if matches!(message, Message::Block(_)) {
+            self.core.block_senders.insert(self.core.epoch.committee(), from);
+        }
         self.core.consensus.handle_message(now, from, message);
     }
 

@@ -50,15 +50,9 @@ impl ChallengeArguments {
         let add_verdict = async |mut row: ChallengeRow| {
             if let Some(challenge) = row.challenge.filter(|_| !self.no_wait) {
                 let info = client.wait_for_verdict(Obligation::Response { challenge }).await?;
-                let (actual, slot) =
-                    (info.proof.find_challenged_slot().unwrap_or(row.slot), row.slot);
-                ensure!(
-                    actual == slot,
-                    "challenge {challenge} is for slot {actual}, expected slot {slot}"
-                );
                 row.verdict = Some(info.verdict);
             }
-            Ok(row)
+            anyhow::Ok(row)
         };
         let mut writer = ListFormat { json: self.options.json, csv: self.csv }.start_list();
         writer.write_items::<ChallengeRow>(&[])?;

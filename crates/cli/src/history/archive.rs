@@ -9,7 +9,7 @@ use proofledger_client::Client;
 use proofledger_node::{HistoryArchive, NodeConfig};
 use proofledger_types::{Checkpoint, CheckpointIndex};
 
-use crate::connection::{Connection, open_connection, warn_stale};
+use crate::connection::{Connection, warn_stale};
 use crate::network::{NetworkOptions, listen_for_shutdown};
 
 /// Each poll asks every validator, and syncs the archive.
@@ -90,7 +90,7 @@ async fn export_records(network: &NetworkOptions, directory: &Path, follow: bool
     let (mut last, mut was_stale) = (archive.find_last_checkpoint()?, false);
     loop {
         let result = async {
-            let connection = open_connection(&client, network.validator);
+            let connection = network.open_connection(&client);
             let connection = connection.await.context(FetchFailure)?;
             append_new_records(&connection, &archive, &mut last).await?;
             anyhow::Ok(connection.stale_reason)

@@ -111,8 +111,8 @@ impl LogListing for EventListing<'_> {
         client.list_events(self.subjects.first().copied())
     }
 
-    fn create_row_builder(_: &Connection) -> impl AsyncFnMut(Vec<Event>) -> Vec<Event> {
-        async |events| events
+    fn create_row_builder(_: &Connection) -> impl AsyncFnMut(Vec<Event>) -> Result<Vec<Event>> {
+        async |events| Ok(events)
     }
 }
 

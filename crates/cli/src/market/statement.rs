@@ -15,7 +15,7 @@ use proofledger_types::{Checkpoint, CheckpointIndex, Event, Period};
 
 use self::totals::{Grouping, Statement};
 use crate::certified_log::{LogReader, ProofReader};
-use crate::connection::{Connection, open_connection};
+use crate::connection::Connection;
 use crate::listing::ListFormat;
 use crate::network::NetworkOptions;
 use crate::periods::{PeriodOptions, fetch_closing_checkpoint, fetch_opening_checkpoint};
@@ -95,7 +95,7 @@ async fn wait_for_misses(
             print_diagnostic!("Waiting for the verdicts on the challenges of period {period}");
         }
         tokio::time::sleep(POLL_INTERVAL).await;
-        *connection = open_connection(&connection.client, None).await?;
+        *connection = connection.reopen().await?;
         head = connection.fetch_head().await?;
     }
 }

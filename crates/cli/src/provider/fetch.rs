@@ -5,10 +5,11 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Args;
-use proofledger_client::FileRequest;
+use proofledger_client::{Client, FileRequest};
 use proofledger_provider::get_slot_path;
 use proofledger_types::{ProviderId, Requester, SlotId, files};
 
+use crate::connection::open_current_connection;
 use crate::output::format_count;
 use crate::permit::{PermissionFile, PermittedSlot};
 use crate::retrieve::{Download, DownloadOptions};
@@ -60,9 +61,14 @@ impl FetchArguments {
         // A customer must not fill the disk with files that the market has not offered.
         let mut selected = HashSet::<_>::from_iter(self.slots.iter().copied());
         if selected.is_empty() {
-            let offers = client.list_offers(Some(provider)).fetch_all().await?;
-            let owed = client.list_owed_slots(provider, false).fetch_all().await?;
-            selected.extend(offers.iter().map(|it| it.slot).chain(owed.iter().map(|it| it.slot)));
+            let connection =
+                open_current_connection(&client, self.options.network.validator).await?;
+            let fetch_slots = async |client: Client| {
+                let offers = client.list_offers(Some(provider)).fetch_all().await?;
+                let owed = client.list_owed_slots(provider, false).fetch_all().await?;
+                Ok(offers.iter().map(|it| it.slot).chain(owed.iter().map(|it| it.slot)).collect())
+            };
+            selected = connection.fetch_agreed(fetch_slots).await?;
         }
         let listed_count = permitted.len();
         permitted.retain(|it| selected.contains(&it.permission.slot));

@@ -10,9 +10,10 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 use proofledger_client::Client;
 use proofledger_provider::{FileSource, ProviderNeeds, SlotFault, scrub_slots};
-use proofledger_types::{OwedSlot, ProviderId, Round};
+use proofledger_types::{OwedSlot, ProviderId};
 use serde_json::json;
 
+use crate::connection::open_current_connection;
 use crate::output::{format_count, print_json};
 use crate::query::QueryOptions;
 
@@ -106,7 +107,7 @@ impl ScrubArguments {
         let (mut fetch_result, mut checked_offers) = (Ok(()), HashSet::new());
         // The daemon may accept further offers while the files are read.
         for pass in 0..MAX_PASS_COUNT {
-            let (client, needs) = match self.fetch_needs().await {
+            let (client, needs) = match self.fetch_needs(drained_directory.is_some()).await {
                 Err(error) if pass > 0 => {
                     fetch_result = Err(error.context("cannot check for newly accepted offers"));
                     break;
@@ -159,17 +160,20 @@ impl ScrubArguments {
         if faults.is_empty() { fetch_result.map(|()| 0) } else { Ok(faults.len()) }
     }
 
-    async fn fetch_needs(&self) -> Result<(Client, ProviderNeeds)> {
-        let (connection, provider) = (self.options.network.connect().await?, self.provider);
-        let ledger = connection.fetch_status().await?.ledger;
-        let count = ledger.provider_count;
+    async fn fetch_needs(&self, decides_deletion: bool) -> Result<(Client, ProviderNeeds)> {
+        let (network, provider) = (&self.options.network, self.provider);
+        let connection = match decides_deletion {
+            true => open_current_connection(&network.create_client()?, network.validator).await?,
+            false => network.connect().await?,
+        };
+        let fetch_count =
+            async |client: Client| Ok(client.get_status().await?.ledger.provider_count);
+        let count = connection.fetch_confirmed(fetch_count).await?;
         ensure!(
             provider.0 < count,
             "provider {provider} is not registered; the network has {count} providers"
         );
-        // A halted chain certifies no further round.
-        let min_round =
-            if connection.stale_reason.is_some() { Round(0) } else { ledger.commit_round };
+        let min_round = connection.get_min_round();
         let needs =
             ProviderNeeds::fetch_since(&connection.current_client, provider, min_round).await?;
         Ok((connection.current_client, needs))

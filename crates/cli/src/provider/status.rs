@@ -30,7 +30,7 @@ const MAX_LISTED_CHALLENGES: usize = 20;
 
 /// Show a provider's proofs, open challenges, offers, collateral, slashes and evicted slots
 ///
-/// The status is verified against a certificate, and marked as stale if no validator is current.
+/// The status is verified against a current certificate.
 /// More than 1/3 of stake confirms the slashes, the debt and the pending deposit.
 #[derive(Args)]
 #[command(after_help = "Example:\n  proofledger provider status --provider 2")]
@@ -101,7 +101,7 @@ impl StatusArguments {
         let history = connection.fetch_confirmed_by(is_equal, fetch_slashes).await?;
         let refunds = match history.slash_count {
             0 => Vec::new(),
-            _ => fetch_matching_refunds(&connection, provider).await,
+            _ => fetch_matching_refunds(&connection, provider).await?,
         };
         let Connection { client, stale_reason, .. } = &connection;
         let (config, provider_status) = (client.chain().latest_epoch().config(), &account.status);

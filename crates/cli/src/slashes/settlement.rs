@@ -94,7 +94,7 @@ pub async fn wait_for_period(
         );
     }
     let settled = settle_misses(connection, last_miss_index.unwrap_or(head.index), &head).await;
-    let head = settled.inspect_err(|error| print_diagnostic!("warning: {error:#}")).unwrap_or(head);
+    let head = connection.omit_on_failure(settled, "later slashes are omitted")?.unwrap_or(head);
     Ok((head, last_miss_index.unwrap_or(CheckpointIndex::MAX)))
 }
 

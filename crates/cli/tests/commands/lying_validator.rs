@@ -225,7 +225,7 @@ fn export_during_a_halt_has_what_the_honest_validators_hold() {
         network.devnet.get_validator(validator).kill().unwrap();
     }
     network.wait_for_readiness(1, "is isolated");
-    let command = "slashes --csv --validator 0 --genesis proxied.json";
+    let command = "slashes --csv --validator 0 --genesis proxied.json --allow-stale";
     let output = network.directory.build_command(command).output().unwrap();
     assert_contains(&String::from_utf8(output.stdout).unwrap(), &expected);
     assert_contains(&String::from_utf8(output.stderr).unwrap(), "the answer may be stale");

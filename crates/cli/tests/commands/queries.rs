@@ -21,7 +21,7 @@ fn read_diagnostics(network: &Network, arguments: &str) -> String {
     String::from_utf8(network.directory.build_command(arguments).output().unwrap().stderr).unwrap()
 }
 
-fn isolate_validator(network: &mut Network, isolated: usize) {
+pub fn isolate_validator(network: &mut Network, isolated: usize) {
     for (index, process) in network.devnet.validators_mut().iter_mut().enumerate() {
         let is_cut = |peer| (index == isolated) != (peer == isolated);
         let links =
@@ -31,7 +31,7 @@ fn isolate_validator(network: &mut Network, isolated: usize) {
 }
 
 #[test]
-fn queries_prefer_a_current_validator_and_otherwise_warn() {
+fn queries_prefer_a_current_validator_and_otherwise_fail() {
     let mut network = Network::start(ProofScheme::Token);
     let mut follower = network.directory.spawn_command("slashes --follow --json --validator 3");
     network.wait_for_readiness(3, "200 OK");
@@ -56,9 +56,12 @@ fn queries_prefer_a_current_validator_and_otherwise_warn() {
         network.devnet.get_validator(validator).kill().unwrap();
     }
     for query in QUERIES {
-        assert_contains(&read_diagnostics(&network, query), "warning: the answer may be stale");
+        let diagnostics = read_diagnostics(&network, &format!("{query} --allow-stale"));
+        assert_contains(&diagnostics, "warning: the answer may be stale");
     }
-    assert!(network.directory.query_json("slot 0")["stale_reason"].is_string());
+    assert_contains(&read_diagnostics(&network, "validators"), "warning: the answer may be stale");
+    assert_eq!(network.directory.query_error("slot 0")["code"], "unavailable");
+    assert!(network.directory.query_json("slot 0 --allow-stale")["stale_reason"].is_string());
     wait_until(|| follower.read_output().lines().last().unwrap().contains("may be stale"));
 }
 

@@ -60,6 +60,10 @@ pub struct RewritingProxy {
 impl RewritingProxy {
     /// Writes `proxied.json`, a genesis file in which `validators` are behind the proxy.
     pub fn start(network: &Network, validators: &[usize]) -> Self {
+        Self::start_with_file(network, validators, "proxied.json")
+    }
+
+    pub fn start_with_file(network: &Network, validators: &[usize], genesis_name: &str) -> Self {
         let (runtime, mut genesis) =
             (Runtime::new().unwrap(), network.devnet.chain().genesis().clone());
         let rewrite = Arc::new(RwLock::new(Arc::new(Request::forward) as Rewrite));
@@ -87,7 +91,7 @@ impl RewritingProxy {
                 axum::serve(listener, axum::Router::new().fallback(answer_request)).into_future(),
             );
         }
-        files::write_json(&network.directory.get_path("proxied.json"), &genesis).unwrap();
+        files::write_json(&network.directory.get_path(genesis_name), &genesis).unwrap();
         Self { rewrite, runtime: Some(runtime) }
     }
 

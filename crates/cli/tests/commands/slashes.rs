@@ -143,7 +143,10 @@ fn verified_export_equals_the_honest_one_and_refuses_an_altered_one() {
     }
     let explain_slash = |genesis_name| {
         let command = format!("explain --slot {} --period 0 --validator 0", slash.slot);
-        directory.query_json(&format!("{command} --genesis {genesis_name}"))["slash"].take()
+        let command = format!("{command} --genesis {genesis_name}");
+        let slash = directory.query_json(&format!("{command} --allow-stale"))["slash"].take();
+        assert_eq!(directory.try_command(&command).is_err(), slash.is_null());
+        slash
     };
     assert_eq!(explain_slash("altered-slash.json"), json!(null));
     // The last byte of this pattern is part of `provider`, which the verdict does not determine.

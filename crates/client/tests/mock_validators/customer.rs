@@ -50,6 +50,23 @@ async fn file_challenge(
 }
 
 #[tokio::test]
+async fn honest_first_identifier_earns_no_trust_for_the_next() {
+    let (_, client) = Network::start(|request| match request.submissions.first() {
+        Some(submission) => {
+            let slot = submission.body.get_challenge(0).unwrap().slot;
+            let challenge = ChallengeId(if request.validator == FIRST { 0 } else { slot.0.into() });
+            request.answer_items(ItemResult::Filed { challenge })
+        }
+        None => answer_query(request),
+    })
+    .await;
+    for slot in 0..3 {
+        let result = client.file_challenge(CustomerId(0), &derive_client_key(), SlotId(slot)).await;
+        assert_eq!(result.unwrap(), ChallengeId(slot.into()));
+    }
+}
+
+#[tokio::test]
 async fn challenge_is_filed_past_a_false_identifier_or_rejection() {
     let [filed, invented] =
         [7, 99].map(|index| ItemResult::Filed { challenge: ChallengeId(index) });

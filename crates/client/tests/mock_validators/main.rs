@@ -4,6 +4,7 @@ mod arbitrary_answers;
 mod bounded_answers;
 mod connections;
 mod corruption;
+mod current_answers;
 mod customer;
 mod extents;
 mod heartbeats;

@@ -43,6 +43,8 @@ pub enum Response {
     /// What a load balancer without a backend answers.
     ProxyError,
     Hang,
+    /// Adds the header of a validator that is not ready.
+    Stale(Box<Response>),
     Delayed(Duration, Vec<u8>),
     /// Sends the body 50 ms after the flag is set.
     Gated(tokio::sync::watch::Receiver<bool>, Vec<u8>),
@@ -323,7 +325,13 @@ impl Network {
             submissions,
         };
         self.requests.lock().push(request.clone());
-        let (status, body) = match (self.script)(&request) {
+        let (response, builder) = match (self.script)(&request) {
+            Response::Stale(it) => {
+                (*it, hyper::Response::builder().header(STALE_HEADER, "isolated"))
+            }
+            response => (response, hyper::Response::builder()),
+        };
+        let (status, body) = match response {
             _ if body.len() > MAX_SUBMIT_BYTES => (413, Vec::new()),
             Response::Document { json, .. } if head.headers["accept"] == "application/json" => {
                 (200, json.to_string().into())
@@ -355,9 +363,10 @@ impl Network {
                 return Ok(stream_chunks(std::iter::repeat(chunk.into()), Duration::ZERO));
             }
             Response::Hang => std::future::pending().await,
+            Response::Stale(_) => panic!("the response is marked twice"),
         };
         let body = Full::from(body).boxed_unsync();
-        Ok(hyper::Response::builder().status(status).body(body).unwrap())
+        Ok(builder.status(status).body(body).unwrap())
     }
 }
 

@@ -31,7 +31,9 @@ async fn forged_verdict_is_refused() {
     for forge in forgeries {
         let (_, client) = Network::start(move |request| {
             let mut info = build_verdict(request, 1);
-            if request.validator == FIRST {
+            if request.uri.path() == "/v1/certificates/latest" {
+                return encode_response(&info.proof.certified);
+            } else if request.validator == FIRST {
                 forge(request, &mut info);
             }
             encode_response(&info)

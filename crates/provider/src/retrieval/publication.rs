@@ -44,7 +44,8 @@ async fn try_publication(
     url: &Option<String>,
     default_url: &Option<String>,
 ) -> Result<Option<String>, ClientError> {
-    let published = client.get_provider_url(provider).await?;
+    // The caller repeats this, also during a halt, in which no validator has a current answer.
+    let published = client.with_limited_failover().get_provider_url(provider).await?;
     let url = url.as_ref().or(published.as_ref()).or(default_url.as_ref()).cloned();
     if url != published {
         let current = client.get_provider_key(provider).await?;

@@ -83,8 +83,11 @@ impl Follower {
 
     /// Returns whether the node is catching up. That ends with the evaluation of the commit that was
     /// the last one when the node stopped being behind.
-    pub fn update_catch_up_target(&mut self) -> bool {
-        let is_behind = self.is_behind();
+    ///
+    /// An observer sends no recovery query, so only the blocks of a quorum show how far the network is.
+    pub fn update_catch_up_target(&mut self, is_observer: bool) -> bool {
+        let is_informed = self.core.epoch.committee().is_quorum(self.core.block_senders.stake());
+        let is_behind = self.is_behind() || is_observer && !is_informed;
         let commit_index = self.core.consensus.commit_state().index();
         self.catch_up_target = (!is_behind).then(|| self.catch_up_target.unwrap_or(commit_index));
         self.catch_up_target.is_none_or(|index| !self.evaluation.is_evaluated(index))

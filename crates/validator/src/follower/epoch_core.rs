@@ -33,6 +33,8 @@ pub(super) struct EpochCore {
     pub restart_votes: RestartVotes,
     /// This validator, and those that have sent a message in the generation of `epoch`.
     pub generation_tally: StakeTally,
+    /// The members that have sent their latest block to this core.
+    pub block_senders: StakeTally,
     /// The peers with a connection, whether or not they are members.
     pub connected: BTreeSet<ValidatorId>,
     /// Votes for the evaluator. They are forwarded in groups, to wake its thread less often.
@@ -76,6 +78,7 @@ impl EpochCore {
             boundary: Boundary::default(),
             restart_votes: RestartVotes::default(),
             generation_tally: StakeTally::from_validators(epoch.committee(), own_index),
+            block_senders: StakeTally::new(epoch.committee()),
             connected: BTreeSet::new(),
             new_votes,
             new_endorsements: Vec::new(),

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use proofledger_consensus::Consensus;
-use proofledger_types::api::{ConsensusStatus, NodePhase, PeerStatus};
+use proofledger_types::api::{ConsensusStatus, Membership, NodePhase, PeerStatus};
 use proofledger_types::{CheckpointIndex, QueueDelay, ValidatorIndex};
 use tracing::info;
 
@@ -123,7 +123,8 @@ impl<Ticket> Sequencer<Ticket> {
     }
 
     pub(super) fn update_phase(&mut self, now: Duration) {
-        let is_catching_up = self.follower.update_catch_up_target();
+        let is_catching_up =
+            self.follower.update_catch_up_target(self.membership == Membership::Observer);
         let phase_without_proposer = self.get_follower_phase(now);
         let proposer_phase = self.proposer.as_mut().map(|proposer| {
             proposer.update_lag(&self.follower, now);

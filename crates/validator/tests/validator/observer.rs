@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use proofledger_consensus::{Block, BlockEnvelope, Message};
-use proofledger_types::api::LedgerStatus;
+use proofledger_types::api::{LedgerStatus, NodePhase};
 use proofledger_types::*;
 use proofledger_validator::*;
 
@@ -153,4 +153,32 @@ fn slow_observer_delays_no_round() {
         rounds
     };
     assert!(run_cluster(true) == run_cluster(false), "a round started at another time");
+}
+
+/// Its peers' other messages arrive before their blocks, as address records do.
+#[test]
+fn restarted_observer_is_not_ready_before_it_has_caught_up() {
+    let mut cluster = start_cluster();
+    let observer = cluster.start_observer();
+    for erases_disk in [false, true] {
+        cluster.run_until(|cluster| get_status(cluster, observer).commit_round > 20);
+        cluster.stop_validator(observer);
+        if erases_disk {
+            cluster.erase_disk(observer);
+        }
+        let round = get_status(&mut cluster, 0).commit_round + 50;
+        cluster.run_until(|cluster| get_status(cluster, 0).commit_round > round);
+        cluster.start_validator(observer);
+        cluster.get_validator(observer).sequencer.mark_as_observer();
+        let is_ready = |cluster: &mut Cluster| cluster.get_phase(observer) == NodePhase::Ready;
+        let was_ready = cluster.run_with_timeout(1, |cluster| {
+            for packet in cluster.packets.iter_mut().filter(|it| it.to == observer) {
+                packet.message = PeerMessage::AddressRecords(Vec::new());
+            }
+            is_ready(cluster)
+        });
+        assert!(!was_ready, "erases_disk={erases_disk}");
+        cluster.run_until(is_ready);
+        assert!(get_status(&mut cluster, observer).commit_round > round);
+    }
 }

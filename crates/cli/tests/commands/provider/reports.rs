@@ -119,7 +119,9 @@ fn challenge_at_risk_low_collateral_and_a_stale_status_are_reported() {
     agent.wait_for_output("found no file of 21000 bytes");
 
     (0..2).for_each(|index| network.devnet.get_validator(ValidatorId(index)).kill().unwrap());
-    wait_until(|| directory.run_command(STATUS_COMMAND).contains("STALE"));
+    wait_until(|| {
+        directory.run_command(&format!("{STATUS_COMMAND} --allow-stale")).contains("STALE")
+    });
     agent.wait_for_output("the chain has halted");
     assert_eq!(fetch_metric(&agent, "chain_halted"), 1);
     (2..4).for_each(|index| network.devnet.get_validator(ValidatorId(index)).kill().unwrap());
@@ -141,7 +143,9 @@ fn status_of_a_period_that_has_closed_is_stale() {
         status.ledger.period += 1;
         (code, serde_json::to_vec(&status).unwrap())
     });
-    let status = network.directory.query_json(&format!("{STATUS_COMMAND} --genesis proxied.json"));
+    let command = format!("{STATUS_COMMAND} --genesis proxied.json");
+    assert_eq!(network.directory.query_error(&command)["code"], "unavailable");
+    let status = network.directory.query_json(&format!("{command} --allow-stale"));
     assert_contains(status["stale_reason"].as_str().unwrap(), "of period 1 has no certificate yet");
 }
 

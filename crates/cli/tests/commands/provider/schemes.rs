@@ -164,7 +164,7 @@ fn index_fails_if_it_cannot_tell_which_files_have_a_slot_of_the_earlier_scheme()
     directory.run_command("market adopt-compact");
     wait_until(|| directory.run_command("status").contains("new slots are compact"));
     let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
-    proxy.set_rewrite(|request| match request.path.contains("cursor=") {
+    proxy.set_rewrite(|request| match request.path.contains("/slots?") {
         true => (400, Vec::new()),
         false => request.forward(),
     });
