@@ -15,11 +15,13 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A validator that lags behind a key gives a final rejection](api/premature-key-rejection.md)
 - [A ready validator denied verdicts that it had skipped](api/ready-before-history-is-stored.md)
 - [The mempool dropped a timely response as a copy](api/response-dropped-as-copy.md)
+- [A restarted observer was ready with an old or empty ledger](api/restarted-observer-is-ready.md)
 - [SIGTERM cut open requests, and ended streams without an error](api/shutdown-cuts-requests.md)
 - [A restarted daemon asked every validator for the slot of each open challenge](api/slot-queries-after-restart.md)
 
 ## commands
 
+- [After a recovery, commands printed the abandoned history](commands/abandoned-history-as-current.md)
 - [Applying an `assign` file again created every slot twice](commands/assign-file-applied-twice.md)
 - [`market assign` ignored `compact_commitment`](commands/assign-ignores-compact-column.md)
 - [`market assign` misjudged rows with several commitments](commands/assign-misjudges-rows-with-several-commitments.md)
@@ -32,6 +34,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A deposit exited with 1 if only its output failed](commands/deposit-fails-on-its-output.md)
 - [A deposit file that was repeated without the journal paid twice](commands/deposit-repeated-without-journal.md)
 - [A download stored a truncated or zeroed file, and reported success](commands/download-of-a-forged-slot.md)
+- [`provider drain` passed on a stale list of slots](commands/drain-on-a-stale-list.md)
 - [An endless list from one validator hung `fetch_all`](commands/endless-list.md)
 - [The advice for a new network that waits for `operator` kept it halted](commands/founding-advice-loops.md)
 - [One validator hid a slash from `history` and `explain`, or made them fail](commands/history-trusts-absent-slash.md)
@@ -48,6 +51,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A resumed file of releases undid a later command](commands/resumed-file-undoes-later-command.md)
 - [CSV rows were numbered by text line](commands/rows-numbered-by-line.md)
 - [Rows of `market` had no visible result](commands/rows-without-a-result.md)
+- [After `slash_amount` rose, `explain` omitted a slash and `verify` refused it](commands/slash-after-a-raised-amount.md)
 - [Slashes could not be read on a slow downlink](commands/slash-pages-on-slow-downlink.md)
 - [`provider status` could lack the last challenge of a slot that was no longer listed](commands/status-lags-behind-slot-list.md)
 - [A stray quote swallowed CSV rows, and `0,1,000,` deposited 1](commands/stray-quotes-and-split-numbers.md)
@@ -56,6 +60,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Any validator could write 7 GiB an hour, and forged lines, into every daemon's log](commands/validator-text-in-logs.md)
 - [`verify` accepted an evidence file with an altered `version`](commands/verify-ignores-version.md)
 - [`verify` misses some forks, and some forged slashes of protocol version 1 (partly open)](commands/verify-misses-forks-and-forged-slashes.md)
+- [Across a recovery, `--follow` skipped slashes, and waits hung or returned another verdict](commands/waits-across-a-recovery.md)
 
 ## consensus
 
@@ -145,6 +150,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [One validator chose the content that `scrub` checked for a challenged slot](provider/scrub-trusts-one-validator.md)
 - [Slow disks at all validators slash honest providers](provider/slow-disks-throttle-sessions.md)
 - [A mount with a high latency was slashed beside a fast disk](provider/slow-mount-keeps-few-workers.md)
+- [The daemon served a replaced key, and exited with its current one](provider/stale-account-is-trusted.md)
 - [A restart deleted the tree of an accepted offer](provider/tree-of-accepted-offer-deleted.md)
 - [Two files with one salt replaced each other's tree](provider/trees-share-a-salt.md)
 - [Acceptances without collateral blocked the offers, and were sent after their files were gone](provider/undecided-acceptance-blocks-offers.md)
@@ -220,6 +226,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [An acceptance that counted was answered `too_late`](sdk/counted-acceptance-reported-too-late.md)
 - [One validator dripped the list of owed slots, and the daemon proved nothing](sdk/dripped-owed-slots.md)
 - [An extent challenge gave up early on `not_ready`](sdk/extent-filing-ends-on-not-ready.md)
+- [One validator's false identifier made a cheater pass](sdk/false-challenge-identifier.md)
 - [Explanations named a false deadline round after a late close](sdk/false-deadline-round.md)
 - [Copies of the list of owed slots kept it from arriving on a slow link](sdk/hedged-list-on-slow-downlink.md)
 - [Copies of a large certified status filled a sufficient downlink](sdk/hedged-status-on-slow-downlink.md)
@@ -228,6 +235,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The SDK missed a challenge in a window of 2 s](sdk/late-fallback-in-a-short-window.md)
 - [A crash suspended an author for hours, and a short timeout delayed its retries](sdk/long-suspension-and-retry-lead.md)
 - [A session with only the new key accepts a receipt under index 0](sdk/new-key-under-index-0.md)
+- [Python hung in a forked worker, aborted in a signal handler, and crashed at exit](sdk/python-forks-signals-and-exit.md)
 - [A refused acceptance or a shed challenge could still count](sdk/refused-item-counts-later.md)
 - [A challenge with a final rejection was filed](sdk/rejected-challenge-filed.md)
 - [A market operation was reported as rejected, and a later period allowed it](sdk/rejected-operation-valid-in-later-period.md)
@@ -235,6 +243,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A faulty sample could confirm a late certificate](sdk/sample-confirms-late-certificate.md)
 - [A panicking evidence source, a stream of junk, and proofs ahead of responses](sdk/sdk-leads.md)
 - [`submit_proofs` had no limit, and the SDK refused a status that the API serves](sdk/sdk-limits-mismatch.md)
+- [One silent validator slowed a manifest to 23 slots a second](sdk/silent-validator-slows-lookups.md)
 - [A provider that dripped a file was never challenged](sdk/slow-provider-escapes-escalation.md)
 - [A stream of unendorsed openings was never blamed, and filled a slow link](sdk/unendorsed-openings-flood.md)
 - [An acceptance took effect after `unknown_signer`](sdk/unknown-signer-of-acceptance.md)

@@ -58,7 +58,11 @@ class Client:
     def get_challenge_verdict(
         self, challenge: int, *, wait: bool = False, evidence_file: StrPath | None = None
     ) -> documents.Verdict:
-        """Is `get_proof_verdict` for the response to `challenge`."""
+        """Is `get_proof_verdict` for the response to `challenge`.
+
+        A recovery can drop a challenge, and give its identifier to another. If that has happened since this client
+        filed it, or during the wait, the method raises `NotFoundError`.
+        """
 
     def get_market_status(self) -> MarketStatus: ...
     def apply_market_operation(self, operation: documents.MarketOperation, *, key: StrPath) -> int:
