@@ -145,8 +145,7 @@ impl OutageDetector {
         }
     }
 
-    /// Returns the evidence of an outage in `round`. Each sample can show one by itself, because the other
-    /// can have other providers, or none that has been heard.
+    /// Returns the evidence of an outage in `round`.
     fn find_evidence(&self, round: Round) -> Option<&'static str> {
         let sample_size = self.samples.current.len() as u32;
         if sample_size == 0 {
@@ -175,14 +174,15 @@ impl OutageDetector {
         {
             return Some("sampled providers are silent, and the validators' APIs are unreachable");
         }
-        let lost_weights = self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round));
-        let (running_weights, known_weight) =
-            (self.sum_weights(|it| !it.is_stopping), self.find_max_weight(|_| true));
-        // Stopped providers witness nothing, and new members take time to be heard. A small provider must
-        // not become a majority beside either.
-        let is_majority =
-            |(lost, running): (u32, u32)| 2 * lost > running && 4 * lost > known_weight;
-        (lost_weights.into_iter().zip(running_weights).any(is_majority))
+        // New members take time to be heard, and those that are cut off never are. Until most have been, the
+        // previous sample stands for the market.
+        let known_weights = self.sum_weights(|_| true);
+        let index = usize::from(2 * known_weights[0] <= known_weights[1]);
+        let lost_weight =
+            self.sum_weights(|it| !it.is_stopping && !is_recent(it.round, round))[index];
+        let running_weight = self.sum_weights(|it| !it.is_stopping)[index];
+        // Stopped providers witness nothing, but a small one must not become a majority beside them.
+        (2 * lost_weight > running_weight && 4 * lost_weight > known_weights[index])
             .then_some("most sampled providers have become silent")
     }
 

@@ -4,8 +4,10 @@
 
 **Cause.** The rule of the majority added both samples, so a fully served one outweighed the loss of the other. The rule of the probes took the better served one.
 
-**Fix.** Each sample can show an outage by itself. The quarter that a silent weight must exceed is of the better known sample, so the first member of a new sample is no majority.
+**Fix.** Failed probes count if either sample has a silent member. The majority is judged by one sample: the current one once over half as much of it has been heard as of the previous one, which stands in until then.
 
-**Cost.** One sample is noisier than two. If 40% of all slots die at once, a pause has a probability of about 1.5% instead of 0.05% (computed). A provider that has given up most of the market's slots, and is then killed instead of stopped, pauses challenges until the period closes.
+My first fix let each sample show an outage by itself, and I listed its cost as acceptable: a provider that has given up most slots, and is then killed, pauses everybody. The same tester showed that with real daemons minutes later, and proposed the present rule.
 
-**Tests.** `served_sample_hides_no_outage_of_the_other` and `first_member_of_a_new_sample_is_no_majority`, with a mutant that requires both samples.
+**Cost.** One sample is noisier than two. If 40% of all slots die at once, a pause has a probability of about 1% instead of 0.05% (computed).
+
+**Tests.** `served_sample_hides_no_outage_of_the_other`, `first_member_of_a_new_sample_is_no_majority` and `outage_of_70_percent_lasts_when_only_the_spared_members_of_a_new_sample_are_heard`. A mutant judges by the previous sample.

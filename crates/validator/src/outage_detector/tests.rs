@@ -178,7 +178,7 @@ fn sample_rotation_causes_no_pause() {
 fn served_sample_hides_no_outage_of_the_other() {
     for (probe, served, is_outage) in [
         (ProbeSucceeded, 0..140, true),
-        (ProbeSucceeded, 116..256, true),
+        (ProbeSucceeded, 116..256, false),
         (ProbeSucceeded, 0..255, false),
         (ProbeFailed, 0..255, true),
         (ProbeFailed, 1..256, true),
@@ -195,6 +195,14 @@ fn served_sample_hides_no_outage_of_the_other() {
             "{probe:?}, {served:?}"
         );
     }
+}
+
+#[test]
+fn outage_of_70_percent_lasts_when_only_the_spared_members_of_a_new_sample_are_heard() {
+    let mut fixture = Fixture::start_providers(0..128);
+    assert_eq!(fixture.run_rounds(90..128, 100), 100 - TIMEOUT);
+    fixture.detector.set_samples(&build_samples(128..256, 0..128));
+    assert_eq!(fixture.run_rounds(90..128 + 50, 100), 100);
 }
 
 #[test]
