@@ -106,6 +106,10 @@ impl Job for ReadDevice {
 
 /// Creates `directory`, but no parent: a slot directory that has been removed must stay absent.
 pub fn create_copy_directory(directory: &Path) -> Result<()> {
+    // On a frozen file system, `mkdir` blocks even if the directory exists.
+    if directory.is_dir() {
+        return Ok(());
+    }
     match fs::create_dir(directory) {
         Err(error) if error.kind() != ErrorKind::AlreadyExists => {
             Err(error).with_context(|| format!("cannot create {}", directory.display()))
@@ -193,18 +197,19 @@ impl Job for FindNearbyCopies {
     }
 }
 
-/// Its path is that of a deleted file.
+/// Removes the summaries above a deleted file.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct RemoveNearbySummary(pub ContentKey);
+pub struct RemoveNearbySummary(pub WirePath, pub ContentKey);
 
 impl Job for RemoveNearbySummary {
     type Output = ();
 
-    fn run(self, file: &Arc<Path>) -> Result<()> {
+    fn run(self, _: &Arc<Path>) -> Result<()> {
+        let Self(file, key) = self;
         for directory in file.ancestors().skip(1) {
             // Few of the directories have a copy.
             let store = TreeStore::new(&directory.join(COPY_DIRECTORY));
-            let _ = fs::remove_file(store.get_summary_path(self.0));
+            let _ = fs::remove_file(store.get_summary_path(key));
             report_progress();
         }
         Ok(())

@@ -41,7 +41,7 @@ pub use self::summary_copies::{
 use self::summary_copies::{CopyListing, SummaryCopies};
 use crate::TASK_LIMIT_HINT;
 use crate::content_key::ContentKey;
-use crate::disk::{Demand, Job, Scheduler};
+use crate::disk::{Demand, Job, Scheduler, VolumeId};
 use crate::file_index::FileIndex;
 use crate::log_limit::LogLimit;
 use crate::metrics::Metrics;
@@ -76,6 +76,8 @@ pub struct Prover {
     copy_listing: Mutex<CopyListing>,
     /// The directories of copies near files that are being read, or that have hung in this period.
     nearby_directories: Mutex<HashMap<Arc<Path>, Arc<StateDirectory>>>,
+    /// The path under which the scheduler knows the writes near the files of each volume.
+    write_paths: Mutex<HashMap<VolumeId, Arc<Path>>>,
     /// The owed contents whose tuple summary could not be protected at the last attempt.
     unprotected_contents: Mutex<HashSet<(ContentKey, Digest)>>,
     protection_log_limit: LogLimit,
@@ -144,6 +146,7 @@ impl Prover {
             slot_directories,
             copy_listing: Mutex::default(),
             nearby_directories: Mutex::default(),
+            write_paths: Mutex::default(),
             unprotected_contents: Mutex::default(),
             protection_log_limit: LogLimit::default(),
             spare_copy_permits: Semaphore::new(tuple_summaries::MAX_SPARE_COPIES).into(),

@@ -43,12 +43,14 @@ pub struct Demand {
     pub min_timeout: Duration,
     /// Whether the job uses the state directory, which may be inside a slot directory.
     pub is_state: bool,
+    /// Whether at most one such job may have a worker in its path, including a killed one.
+    pub is_exclusive: bool,
 }
 
 impl Demand {
     pub const fn new(class: Class, deadline_round: Round) -> Self {
-        let min_timeout = Duration::ZERO;
-        Self { class, deadline_round, timeout_count: 0, min_timeout, is_state: false }
+        let (min_timeout, is_exclusive) = (Duration::ZERO, matches!(class, Class::Download));
+        Self { class, deadline_round, timeout_count: 0, min_timeout, is_state: false, is_exclusive }
     }
 
     pub const fn with_min_timeout(self, min_timeout: Duration) -> Self {
@@ -79,8 +81,8 @@ struct State {
     mounts: MountTable,
     volumes: Volumes,
     slow_paths: HashMap<Arc<Path>, SlowPath>,
-    /// One permit for each path with a download job. See [`Scheduler::acquire_download_permit`].
-    download_permits: HashMap<(VolumeId, Arc<Path>), Weak<Semaphore>>,
+    /// One permit for each path with an exclusive job. See [`Scheduler::acquire_path_permit`].
+    path_permits: HashMap<(VolumeId, Arc<Path>), Weak<Semaphore>>,
     next_sequence: u64,
     idle_workers: Vec<Worker>,
     worker_count: usize,
@@ -246,7 +248,7 @@ impl Scheduler {
     /// The timeouts of the lease's calls count for `path`. While that holds a worker that cannot exit,
     /// it gets a further one only as a probe.
     pub async fn acquire_worker(self: &Arc<Self>, path: &Arc<Path>, demand: Demand) -> Lease {
-        let download_permit = self.acquire_download_permit(path, demand).await;
+        let path_permit = self.acquire_path_permit(path, demand).await;
         loop {
             let killed_worker = self.state.lock().watch_killed_worker(path);
             let mut lease = match killed_worker {
@@ -262,26 +264,26 @@ impl Scheduler {
             };
             let is_free = || self.state.lock().watch_killed_worker(path).is_none();
             if lease.worker.is_some() && (lease.lane == Lane::Probe || is_free()) {
-                lease.download_permit = download_permit;
+                lease.path_permit = path_permit;
                 return lease;
             }
         }
     }
 
-    /// A download job holds the only permit of its slot file until its worker is idle or has exited. So
+    /// An exclusive job holds the only permit of its path until its worker is idle or has exited. So
     /// however many requests customers send, a hung file costs one worker, as its proof would.
-    async fn acquire_download_permit(
+    async fn acquire_path_permit(
         &self,
         path: &Arc<Path>,
         demand: Demand,
     ) -> Option<OwnedSemaphorePermit> {
-        if demand.class != Class::Download || demand.is_state {
+        if !demand.is_exclusive || demand.is_state {
             return None;
         }
         let semaphore = {
             let mut state = self.state.lock();
             let key = (state.find_volume(path, false), path.clone());
-            let entry = state.download_permits.entry(key).or_default();
+            let entry = state.path_permits.entry(key).or_default();
             let semaphore = entry.upgrade().unwrap_or_else(|| Semaphore::new(1).into());
             *entry = Arc::downgrade(&semaphore);
             semaphore
@@ -323,7 +325,7 @@ impl Scheduler {
             rank,
             receiver,
             worker: None,
-            download_permit: None,
+            path_permit: None,
         };
         lease.worker = (&mut lease.receiver).await.ok();
         lease
@@ -434,7 +436,7 @@ impl Scheduler {
         self.refresh_mounts();
         let mut state = self.state.lock();
         state.slow_paths.retain(|_, slow| take(&mut slow.is_used) || slow.killed_worker.is_some());
-        state.download_permits.retain(|_, semaphore| semaphore.strong_count() > 0);
+        state.path_permits.retain(|_, semaphore| semaphore.strong_count() > 0);
         state.volumes.remove_unused();
     }
 
@@ -475,7 +477,7 @@ pub struct Lease {
     rank: Rank,
     receiver: oneshot::Receiver<Worker>,
     worker: Option<Worker>,
-    download_permit: Option<OwnedSemaphorePermit>,
+    path_permit: Option<OwnedSemaphorePermit>,
 }
 
 impl Lease {
@@ -563,7 +565,7 @@ impl Drop for Lease {
         });
         let Some((worker, latency, exit)) = killed else { return };
         let (scheduler, path) = (self.scheduler.clone(), self.path.clone());
-        let download_permit = self.download_permit.take();
+        let path_permit = self.path_permit.take();
         scheduler.worker_killed.notify_one();
         tokio::spawn(async move {
             let killed_at = Instant::now();
@@ -581,7 +583,7 @@ impl Drop for Lease {
                     state.slow_paths.entry(path).and_modify(|slow| slow.killed_worker = None);
                 }
             });
-            drop(download_permit);
+            drop(path_permit);
         });
     }
 }

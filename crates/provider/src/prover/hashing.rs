@@ -40,10 +40,11 @@ struct HashEntry {
     /// When the last hash ended or `version` was first seen, whichever is later.
     unchanged_since: Instant,
     delay: Duration,
+    /// The `delay` of the next version. Only the first hash of a version raises it, so a wrong file that
+    /// has stayed unchanged for long is hashed soon after its correction.
+    next_version_delay: Duration,
     /// The delay before the search doubts the last hash. It grows without a limit.
     rehash_delay: Duration,
-    /// Whether the last hash yielded needed content. Then the next version is hashed at once.
-    is_useful: bool,
     error: Option<String>,
 }
 
@@ -117,16 +118,13 @@ impl HashHistory {
             version,
             unchanged_since,
             delay,
+            next_version_delay: delay,
             rehash_delay: delay,
-            is_useful: false,
             error: None,
         };
         let entry = self.0.entry(path.clone()).or_insert(new);
         if std::mem::replace(&mut entry.version, version) != version {
-            entry.unchanged_since = now;
-            if std::mem::take(&mut entry.is_useful) {
-                entry.delay = Duration::ZERO;
-            }
+            (entry.unchanged_since, entry.delay) = (now, entry.next_version_delay);
         }
         now >= entry.unchanged_since + entry.delay
             && !std::mem::replace(&mut entry.is_running, true)
@@ -211,6 +209,11 @@ impl Prover {
                 (previous.max(duration) * DELAY_FACTOR).max(MIN_REHASH_DELAY).min(max_delay);
             let version = result.as_ref().ok().map(|hashed| hashed.record.version);
             let is_repeated = std::mem::replace(&mut entry.hashed_version, version) == version;
+            if is_useful {
+                entry.next_version_delay = Duration::ZERO;
+            } else if !is_repeated || version.is_none() {
+                entry.next_version_delay = entry.delay;
+            }
             // A hash without the tuple tree must not cause that to be built again.
             if !(is_repeated && entry.commitments.starts_with(&commitments)) {
                 entry.commitments = commitments;
@@ -222,7 +225,7 @@ impl Prover {
             // A wrong read yields neither needed content nor the previous digest.
             let min_delay = if is_useful || is_confirmed { period } else { entry.delay };
             entry.rehash_delay = previous.saturating_mul(DELAY_FACTOR).max(min_delay);
-            (entry.is_running, entry.is_useful) = (false, is_useful);
+            entry.is_running = false;
             entry.unchanged_since = Instant::now();
             entry.error = result.as_ref().err().map(io::Error::to_string);
         }

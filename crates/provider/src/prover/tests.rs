@@ -546,6 +546,33 @@ async fn damaged_file_is_hashed_only_after_the_search_for_a_copy() {
     assert!(result.unwrap_err().contains("the file has digest"));
 }
 
+#[tokio::test]
+async fn repeated_hashes_of_a_wrong_file_do_not_delay_the_hash_of_its_correction() {
+    let fixture = Fixture::new(ProofScheme::Compact, 50_000);
+    let (prover, path) = (&fixture.prover, Arc::<Path>::from(fixture.get_path("slots/copy")));
+    let write_version = |contents: &[u8]| {
+        fs::write(fixture.get_path("new"), contents).unwrap();
+        fs::rename(fixture.get_path("new"), &path).unwrap();
+        FileVersion::from(&path.metadata().unwrap())
+    };
+    let (version, mut now) = (write_version(&[0; 50_000]), std::time::Instant::now());
+    for _ in 0..6 {
+        now += std::time::Duration::from_secs(3600);
+        assert!(prover.hashes.lock().try_start(&path, version, now));
+        let job = (crate::jobs::HashFile(ProofScheme::Compact, CommitmentKind::Keyed), 50_000);
+        prover
+            .hash_file(&path, job, Demand::new(Class::Background, Round::MAX), None, || true)
+            .await;
+    }
+    let version = write_version(&fixture.contents);
+    assert!(!prover.hashes.lock().try_start(&path, version, now));
+    assert!(prover.hashes.lock().try_start(
+        &path,
+        version,
+        now + std::time::Duration::from_secs(60)
+    ));
+}
+
 /// The intact copy has timed out too, as it does while its disk spins up.
 #[tokio::test]
 async fn worker_that_cannot_be_killed_in_one_copy_blocks_no_other_copy() {

@@ -43,10 +43,15 @@ impl Request {
 
 impl Prover {
     /// Makes one attempt, because a disk that hangs must not hold up the summaries of other files.
-    async fn attempt_job<J: Job>(&self, path: &Arc<Path>, job: J) -> Result<J::Output> {
+    async fn attempt_job<J: Job>(
+        &self,
+        path: &Arc<Path>,
+        demand: Demand,
+        job: J,
+    ) -> Result<J::Output> {
         let mut lease = tokio::select! {
             biased;
-            lease = self.scheduler.acquire_worker(path, SYNC_DEMAND) => lease,
+            lease = self.scheduler.acquire_worker(path, demand) => lease,
             () = async {
                 self.scheduler.wait_until_blocked(path).await;
                 tokio::time::sleep(SYNC_DEMAND.min_timeout).await;
@@ -55,9 +60,23 @@ impl Prover {
         Ok(lease.call(path, &job).await?)
     }
 
+    /// Writes near `file`. All such jobs of a volume share one path and one worker, so a disk that blocks
+    /// writes and serves reads keeps its workers for proofs. No file counts as hung for a slow sync.
+    pub(super) async fn attempt_write<J: Job>(
+        &self,
+        file: &Arc<Path>,
+        job: J,
+    ) -> Result<J::Output> {
+        let (volume_id, mut demand) = (self.scheduler.find_volume(file), SYNC_DEMAND);
+        let create_path = || file.join(COPY_DIRECTORY).into();
+        let path = self.write_paths.lock().entry(volume_id).or_insert_with(create_path).clone();
+        demand.is_exclusive = true;
+        self.attempt_job(&path, demand, job).await.context("cannot write to its disk")
+    }
+
     async fn protect_summary(&self, file: &Arc<Path>, summary: &Arc<Summary>) -> Result<()> {
         let own_index = find_directory_index(&self.slot_directories, file);
-        let device = self.attempt_job(file, ReadDevice).await?;
+        let device = self.attempt_job(file, SYNC_DEMAND, ReadDevice).await?;
         let mut protection = Protection::new(device, own_index, self.slot_directories.len());
         while let Some(location) = protection.take_location() {
             let job = StoreSyncedSummary(summary.clone());
@@ -73,8 +92,7 @@ impl Prover {
                         slot_directory: root.map(|root| WirePath(root.as_path().into())),
                         summary: job.0,
                     };
-                    // A slow sync must not mark the file itself as hung.
-                    self.attempt_job(&file.with_file_name(COPY_DIRECTORY).into(), job).await
+                    self.attempt_write(file, job).await
                 }
                 Location::State => {
                     self.state_directory.query_cache(WRITE_PART, SYNC_DEMAND, job).await
@@ -236,7 +254,11 @@ impl Prover {
         tokio::spawn(async move {
             for (path, key) in jobs {
                 // A copy that stays costs only space.
-                drop(prover.attempt_job(&path, RemoveNearbySummary(key)).await);
+                drop(
+                    prover
+                        .attempt_write(&path, RemoveNearbySummary(WirePath(path.clone()), key))
+                        .await,
+                );
             }
         });
     }

@@ -131,3 +131,20 @@ async fn hung_summary_beside_a_file_hides_no_intact_one_above_it() {
         assert!(hashed_bytes <= max_pass_count * LARGE_BYTES as u64, "{link_name}: {hashed_bytes}");
     }
 }
+
+#[tokio::test]
+async fn blocked_writes_in_many_directories_of_a_volume_take_one_worker() {
+    let (fixture, outage) =
+        (Fixture::new(TUPLES, LARGE_BYTES), tempfile::NamedTempFile::new().unwrap());
+    let (prover, control_file) = (&fixture.prover, outage.path().display().to_string());
+    let attempt_write = async |index| {
+        let file = fixture.get_path(&format!("slots/{index}/file")).into();
+        prover.attempt_write(&file, crate::test_support::WaitForRemoval(control_file.clone())).await
+    };
+    let queued_count = prover.scheduler.count_queued_jobs();
+    let mut writes = std::pin::pin!(futures::future::join_all((0..8).map(attempt_write)));
+    assert!(futures::poll!(&mut writes).is_pending());
+    assert_eq!(prover.scheduler.count_queued_jobs(), queued_count + 1);
+    drop(outage);
+    assert!(writes.await.iter().all(Result::is_ok));
+}

@@ -1,0 +1,11 @@
+# A small file that was corrected after a wrong restore was ignored for minutes
+
+**Found by** a model that wrote none of the product. A lost file came back with wrong bytes under a new name, and was corrected 100 s later. A challenge 5 s after that was slashed, while `scrub` found the file intact.
+
+**Cause.** Each hash of the unchanged wrong file multiplied its delay by 4, up to 450 s, and the new version inherited that delay.
+
+**Fix.** The delay of the next version grows only with the first hash of each version. A file that keeps changing backs off as before.
+
+**Cost.** None measured.
+
+**Test.** `repeated_hashes_of_a_wrong_file_do_not_delay_the_hash_of_its_correction`.
