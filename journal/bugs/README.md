@@ -111,6 +111,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [`commitment` printed the commitment of no file](provider/commitment-of-a-changing-file.md)
 - [The daemon never repeated a failed write of its committee file](provider/committee-file-not-repeated.md)
 - [Every user could read the masking keys of `compact` files](provider/compact-trees-world-readable.md)
+- [A small file that was corrected after a wrong restore was ignored for minutes](provider/corrected-small-file-ignored.md)
 - [The daemon could not exit while a mount hung, and its successor was refused](provider/daemon-cannot-exit-on-hung-mount.md)
 - [The daemon's slash metrics stayed wrong](provider/daemon-slash-metrics-stay-wrong.md)
 - [The daemon wrote to whichever directory had the path of its state](provider/daemon-writes-by-path.md)
@@ -123,6 +124,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [One download of four hung files got all intact slots slashed](provider/downloads-of-hung-files.md)
 - [Files with an equal fingerprint displaced the path of an intact file](provider/equal-fingerprints-displace-path.md)
 - [A restart forgot where the daemon had found its files](provider/found-copy-forgotten-at-restart.md)
+- [A disk that blocked writes got its readable tuple slots slashed](provider/frozen-disk-exhausts-workers.md)
 - [Files that were restored at the paths of a hung mount were never used](provider/hang-belongs-to-a-path.md)
 - [A hung copy of a summary blocked the proof of an intact file](provider/hung-copy-blocks-a-proof.md)
 - [Hung files cost the intact slots of another directory when the CPU was short](provider/hung-files-drain-the-workers.md)
@@ -224,6 +226,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Challenges beyond a limit were retried until the timeout](sdk/challenge-retry-storm.md)
 - [The final `Confirmed` of a response rested on one validator's terms](sdk/confirmed-on-streamed-terms.md)
 - [An acceptance that counted was answered `too_late`](sdk/counted-acceptance-reported-too-late.md)
+- [A download judged its provider by single requests and files](sdk/download-progress-per-request.md)
 - [One validator dripped the list of owed slots, and the daemon proved nothing](sdk/dripped-owed-slots.md)
 - [An extent challenge gave up early on `not_ready`](sdk/extent-filing-ends-on-not-ready.md)
 - [One validator's false identifier made a cheater pass](sdk/false-challenge-identifier.md)

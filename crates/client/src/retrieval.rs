@@ -4,15 +4,16 @@ mod error;
 mod escalation;
 mod extent_set;
 mod partial_file;
+mod progress;
 mod queries;
 mod source;
-mod speed;
 mod transfer;
 
 use std::collections::HashMap;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,7 +39,7 @@ pub struct RetrievalConfig {
     /// Whether each extent that the provider does not deliver becomes a challenge. So do the remaining
     /// ones once it has delivered, for `timeout`, at less than a quarter of the rate of challenges.
     pub escalate: bool,
-    /// The limit for one request. A provider that delivers nothing for this long withholds the rest.
+    /// A provider that delivers less than one extent, over all files, in this time withholds the rest.
     pub timeout: Duration,
     /// Replaces the URL that the provider has published, and may have a private address.
     pub url: Option<String>,
@@ -153,6 +154,7 @@ pub struct Retriever {
     request_permits: Semaphore,
     idle_buffers: Mutex<Vec<Vec<u8>>>,
     challenge_permits: Semaphore,
+    filed_challenge_count: AtomicU64,
 }
 
 impl Retriever {
@@ -167,6 +169,7 @@ impl Retriever {
             request_permits: Semaphore::new(MAX_REQUESTS),
             idle_buffers: Mutex::default(),
             challenge_permits: Semaphore::new(escalation::count_challenge_permits(client)),
+            filed_challenge_count: 0.into(),
         }
     }
 
@@ -278,7 +281,13 @@ impl Retriever {
         let create_source = |url| {
             let must_be_public = self.config.url.is_none()
                 && !self.client.chain().address_book().allows_private_addresses();
-            Arc::new(ProviderSource::new(&self.client, provider, url, must_be_public))
+            Arc::new(ProviderSource::new(
+                &self.client,
+                provider,
+                url,
+                must_be_public,
+                self.config.timeout,
+            ))
         };
         let cell = self.sources.lock().entry(provider).or_default().clone();
         let source = cell.get_or_try_init(async || fetch_url().await.map(create_source)).await?;

@@ -1,6 +1,7 @@
 //! Demands the extents that a provider withholds through the validators.
 
 use std::sync::OnceLock;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -89,16 +90,21 @@ impl Transfer<'_> {
         if cause.get().is_some() {
             return Ok(Outcome::NotFiled);
         }
-        let challenge = match client
-            .file_extent_challenge(customer, &retriever.key, slot, extent_index)
-            .await
-        {
-            Ok(challenge) => challenge,
-            Err(error) => {
-                let _ = cause.set(describe_refusal(customer, error));
-                return Ok(Outcome::NotFiled);
+        let challenge = loop {
+            let filed_count = retriever.filed_challenge_count.load(Relaxed);
+            match client.file_extent_challenge(customer, &retriever.key, slot, extent_index).await {
+                Ok(challenge) => break challenge,
+                // Other customers share the provider's limit, so a filing can wait for many windows.
+                Err(ClientError::UnknownResult { .. })
+                    if cause.get().is_none()
+                        && retriever.filed_challenge_count.load(Relaxed) > filed_count => {}
+                Err(error) => {
+                    let _ = cause.set(describe_refusal(customer, error));
+                    return Ok(Outcome::NotFiled);
+                }
             }
         };
+        retriever.filed_challenge_count.fetch_add(1, Relaxed);
         let report_result = |result| {
             let challenge = ExtentChallenge { challenge, extent_index, result };
             handle_event(RetrievalEvent::Challenge(challenge));

@@ -3,32 +3,32 @@
 //! No redirect is followed, every answer has a limit, and a published URL reaches only public
 //! addresses unless the network itself is private.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use http_body_util::BodyExt;
 use hyper::StatusCode;
 use parking_lot::Mutex;
 use proofledger_types::api::ErrorBody;
-use proofledger_types::compact::MAX_RUN_EXTENTS;
+use proofledger_types::compact::{EXTENT_BYTES, MAX_RUN_EXTENTS};
 use proofledger_types::{ProviderId, SignedRetrievalRequest, retrieval_codes};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout};
 
+use super::progress::ProgressMeter;
 use crate::connection::{ProviderConnection, ProviderTarget};
 use crate::{Client, escape_foreign_text};
 
 const MAX_ERROR_BYTES: usize = 4096;
+const SILENCE_MESSAGE: &str = "no answer within the timeout";
 /// Runs grow while they take less than this part of the timeout, and shrink above the second one.
 const GROWTH_DIVISOR: u32 = 32;
-const SHRINK_DIVISOR: u32 = 8;
+pub(super) const SHRINK_DIVISOR: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum FailureKind {
-    /// No connection came about.
-    Unreachable,
     /// The server's TLS certificate is not accepted, which no retry changes.
     Untrusted,
-    /// The provider serves other requests first.
+    /// The provider, a proxy or the link serves other requests first.
     Busy,
     Expired,
     /// The provider cannot prove the run's first extent.
@@ -48,6 +48,10 @@ impl Failure {
     }
 }
 
+/// The provider has delivered only this many bytes per second, for a whole timeout.
+#[derive(Clone, Copy)]
+pub(super) struct Stall(f64);
+
 pub(super) struct ProviderSource {
     pub provider: ProviderId,
     pub url: Option<String>,
@@ -55,11 +59,11 @@ pub(super) struct ProviderSource {
     idle_connections: Mutex<Vec<ProviderConnection>>,
     /// The length of the next runs. It keeps requests far below the timeout on any link.
     max_run_extents: AtomicU64,
-    pub delivered_at: Mutex<Option<Instant>>,
-    /// The verified bytes of all files.
-    pub delivered_bytes: AtomicU64,
-    /// Until when files fail without an attempt, and why.
-    outage: Mutex<Option<(Instant, String)>>,
+    timeout: Duration,
+    meter: Mutex<ProgressMeter>,
+    /// The message of the last failure of any file, unless an extent has arrived since.
+    last_failure: Mutex<Option<String>>,
+    has_delivered: AtomicBool,
 }
 
 impl ProviderSource {
@@ -68,6 +72,7 @@ impl ProviderSource {
         provider: ProviderId,
         url: Option<String>,
         must_be_public: bool,
+        timeout: Duration,
     ) -> Self {
         let settings = &client.shared.connection_settings;
         Self {
@@ -76,9 +81,10 @@ impl ProviderSource {
             url,
             idle_connections: Mutex::default(),
             max_run_extents: 1.into(),
-            delivered_at: Mutex::default(),
-            delivered_bytes: 0.into(),
-            outage: Mutex::default(),
+            timeout,
+            meter: ProgressMeter::new(timeout, Instant::now()).into(),
+            last_failure: Mutex::default(),
+            has_delivered: false.into(),
         }
     }
 
@@ -87,21 +93,70 @@ impl ProviderSource {
     }
 
     /// Returns why a download should not even start.
-    pub async fn find_obstacle(&self, timeout: Duration) -> Option<String> {
+    pub async fn find_obstacle(&self) -> Option<String> {
         let Some(target) = &self.target else {
             return Some(format!("provider {} has published no URL", self.provider));
         };
-        let outage = self.outage.lock().clone().filter(|(end, _)| Instant::now() < *end);
-        if outage.is_some() || self.delivered_at.lock().is_some() {
-            return outage.map(|(_, cause)| cause);
+        if self.has_delivered.load(Relaxed) {
+            return None;
         }
-        let cause = tokio::time::timeout(timeout, target.find_defect()).await.ok()??;
+        let cause = timeout(self.timeout, target.find_defect()).await.ok()??;
         Some(self.describe_failure(&escape_foreign_text(cause)))
     }
 
-    /// Keeps each further file of a manifest from waiting for a provider that is down.
-    pub fn record_outage(&self, duration: Duration, cause: String) {
-        *self.outage.lock() = Some((Instant::now() + duration, cause));
+    /// Returns the time for which this process has waited for the provider. All its timeouts use this clock.
+    pub fn get_waited_duration(&self) -> Duration {
+        self.meter.lock().get_waited_duration()
+    }
+
+    /// Returns the rate of one extent per timeout, below which a provider delivers nothing.
+    fn get_silent_rate(&self) -> f64 {
+        EXTENT_BYTES as f64 / self.timeout.as_secs_f64()
+    }
+
+    /// Fails if the provider is silent, or delivers fewer bytes per second than `min_rate`.
+    pub fn check_progress(&self, min_rate: f64) -> Result<(), Stall> {
+        let rate = self.meter.lock().measure_rate(Instant::now());
+        rate.filter(|&rate| rate < min_rate.max(self.get_silent_rate()))
+            .map_or(Ok(()), |it| Err(Stall(it)))
+    }
+
+    /// Returns the cause of `stall`, and whether the provider still delivers.
+    pub fn describe_stall(&self, Stall(rate): Stall) -> (String, bool) {
+        let is_slow = rate >= self.get_silent_rate();
+        let message = match self.last_failure.lock().clone() {
+            _ if is_slow => format!("it delivers only {rate:.0} bytes a second"),
+            message => message.unwrap_or_else(|| SILENCE_MESSAGE.into()),
+        };
+        (self.describe_failure(&message), is_slow)
+    }
+
+    /// Runs `future` as a wait for the provider, until it ends or `check` fails.
+    pub async fn wait_for<T, E>(
+        &self,
+        future: impl Future<Output = T>,
+        check: impl Fn() -> Result<(), E>,
+    ) -> Result<T, E> {
+        let (mut future, tick) = (std::pin::pin!(future), self.meter.lock().get_tick());
+        loop {
+            check()?;
+            let started_at = Instant::now();
+            let output = timeout(tick, &mut future).await;
+            self.meter.lock().record_wait(started_at, Instant::now());
+            if let Ok(output) = output {
+                return Ok(output);
+            }
+        }
+    }
+
+    /// Records the result of a request whose body had `body_bytes`. A short extent counts as a whole one,
+    /// because it would take a whole challenge.
+    pub fn record_result(&self, body_bytes: usize, failure: Option<&Failure>) {
+        *self.last_failure.lock() = failure.map(|failure| failure.message.clone());
+        if failure.is_none() {
+            self.has_delivered.store(true, Relaxed);
+            self.meter.lock().record_bytes(EXTENT_BYTES.saturating_sub(body_bytes as u64));
+        }
     }
 
     pub fn describe_failure(&self, message: &str) -> String {
@@ -109,30 +164,48 @@ impl ProviderSource {
         format!("provider {} at {url}: {message}", self.provider)
     }
 
-    /// Fills `body` with at most `max_bytes`. After a failure, it has the start of the run's body.
+    /// Fills `body` with at most `max_bytes`. After a failure, it has the start of the run's body. The request
+    /// has no limit of its own while bytes arrive, because it may share a slow link.
     pub async fn fetch_run(
         &self,
         signed: &SignedRetrievalRequest,
         max_bytes: usize,
-        timeout: Duration,
+        min_rate: f64,
         body: &mut Vec<u8>,
-    ) -> Result<(), Failure> {
-        let started_at = Instant::now();
-        let result = self.exchange(signed, max_bytes, started_at + timeout, body).await;
-        let (extent_count, elapsed) = (signed.request.run.extent_count, started_at.elapsed());
+    ) -> Result<Result<(), Failure>, Stall> {
+        let (timeout, started_at) = (self.timeout, self.get_waited_duration());
+        let received_at = Mutex::new(started_at);
+        let record_bytes = |byte_count: usize| {
+            self.meter.lock().record_bytes(byte_count as u64);
+            *received_at.lock() = self.get_waited_duration();
+        };
+        let check = || match self.check_progress(min_rate) {
+            Ok(()) if self.get_waited_duration() - *received_at.lock() >= timeout => Err(None),
+            result => result.map_err(Some),
+        };
+        let result = match self
+            .wait_for(self.exchange(signed, max_bytes, record_bytes, body), check)
+            .await
+        {
+            Ok(result) => result,
+            Err(Some(stall)) => return Err(stall),
+            Err(None) => Err(Failure::new(FailureKind::Busy, SILENCE_MESSAGE)),
+        };
+        let (extent_count, elapsed) =
+            (signed.request.run.extent_count, self.get_waited_duration() - started_at);
         if elapsed > timeout / SHRINK_DIVISOR {
             self.max_run_extents.fetch_min(extent_count.div_ceil(2), Relaxed);
         } else if elapsed < timeout / GROWTH_DIVISOR && result.is_ok() {
             self.max_run_extents.fetch_max(MAX_RUN_EXTENTS.min(2 * extent_count), Relaxed);
         }
-        result
+        Ok(result)
     }
 
     async fn exchange(
         &self,
         signed: &SignedRetrievalRequest,
         max_bytes: usize,
-        deadline: Instant,
+        record_bytes: impl Fn(usize),
         body: &mut Vec<u8>,
     ) -> Result<(), Failure> {
         let to_failure = |error: &dyn std::fmt::Display| Failure::new(FailureKind::Other, error);
@@ -141,8 +214,7 @@ impl ProviderSource {
             std::iter::from_fn(|| self.idle_connections.lock().pop()).find(|it| it.is_open());
         let mut connection = match idle {
             Some(connection) => connection,
-            None => (timeout_at(deadline, target.connect()).await)
-                .unwrap_or_else(|_| Err("no connection within the timeout".into()))
+            None => (target.connect().await)
                 .map_err(|error| Failure::new(classify_connect_error(&*error), error))?,
         };
         let (mut status, mut error_body) = (StatusCode::OK, Vec::new());
@@ -162,11 +234,13 @@ impl ProviderSource {
                     return Err(to_failure(&format!("its answer exceeds {max_bytes} bytes")));
                 }
                 buffer.extend_from_slice(&data);
+                if status == StatusCode::OK {
+                    record_bytes(data.len());
+                }
             }
             Ok(())
         };
-        let result = timeout_at(deadline, receive).await;
-        let result = result.unwrap_or_else(|_| Err(to_failure(&"no answer within the timeout")));
+        let result = receive.await;
         if result.is_ok() {
             self.idle_connections.lock().push(connection);
         }
@@ -178,16 +252,20 @@ fn classify_connect_error(error: &(dyn std::error::Error + 'static)) -> FailureK
     let cause = error.downcast_ref().and_then(std::io::Error::get_ref);
     match cause.and_then(|cause| cause.downcast_ref()) {
         Some(rustls::Error::InvalidCertificate(_)) => FailureKind::Untrusted,
-        _ => FailureKind::Unreachable,
+        _ => FailureKind::Other,
     }
 }
 
 fn parse_refusal(status: StatusCode, body: &[u8]) -> Failure {
     let Ok(ErrorBody { code, message }) = serde_json::from_slice(body) else {
-        return Failure::new(FailureKind::Other, format!("it answered {status}"));
+        let is_busy =
+            matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE);
+        let kind = if is_busy { FailureKind::Busy } else { FailureKind::Other };
+        return Failure::new(kind, format!("it answered {status}"));
     };
     let kind = match code.as_str() {
         retrieval_codes::BUSY => FailureKind::Busy,
+        _ if status == StatusCode::TOO_MANY_REQUESTS => FailureKind::Busy,
         retrieval_codes::EXPIRED => FailureKind::Expired,
         retrieval_codes::UNREADABLE => FailureKind::Withheld,
         _ => FailureKind::Other,

@@ -1,20 +1,19 @@
 //! Fetches the extents of one file from its provider, and verifies them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use proofledger_types::compact::ExtentRun;
 use proofledger_types::{Account, Requester, RetrievalRequest, Round, SlotContent, SlotId};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::error::PermissionFault;
 use super::extent_set::ExtentSet;
 use super::partial_file::PartialFile;
-use super::source::{Failure, FailureKind, ProviderSource};
-use super::speed::{SpeedMeter, compute_min_rate};
+use super::progress::compute_min_rate;
+use super::source::{Failure, FailureKind, ProviderSource, SHRINK_DIVISOR, Stall};
 use super::{
     ChallengeResult, EventHandler, MAX_REQUESTS, RetrievalError, RetrievalEvent, RetrievalReport,
     Retriever, SlotTerms, run_blocking,
@@ -41,9 +40,8 @@ pub(super) struct Transfer<'a> {
 /// The result of one request.
 struct Attempt {
     run: ExtentRun,
-    /// The backoff before `started_at`.
-    delay: Duration,
-    started_at: Instant,
+    /// By the clock of [`ProviderSource::get_waited_duration`].
+    duration: Duration,
     stored_runs: Vec<ExtentRun>,
     stored_bytes: u64,
     /// Present if nothing was stored.
@@ -62,7 +60,8 @@ impl Transfer<'_> {
         let can_escalate =
             retriever.config.escalate && matches!(self.requester, Requester::Customer(_));
         let min_rate = compute_min_rate(retriever.client.chain().latest_epoch().parameters());
-        let mut cause = self.download_directly(terms, can_escalate.then_some(min_rate)).await?;
+        let mut cause =
+            self.download_directly(terms, if can_escalate { min_rate } else { 0.0 }).await?;
         if let Requester::Customer(customer) = self.requester
             && escalate
             && !self.pending.is_empty()
@@ -75,7 +74,7 @@ impl Transfer<'_> {
                 self.report.challenges.iter().any(|it| it.result == ChallengeResult::Missing);
             if self.is_slow && !is_missed && !self.pending.is_empty() {
                 let terms = retriever.client.get_slot_terms(slot).await?;
-                self.download_directly(terms, None).await?;
+                self.download_directly(terms, 0.0).await?;
             }
         }
         if self.pending.is_empty() {
@@ -92,7 +91,7 @@ impl Transfer<'_> {
     async fn download_directly(
         &mut self,
         mut terms: SlotTerms,
-        min_rate: Option<f64>,
+        min_rate: f64,
     ) -> Result<String, RetrievalError> {
         let (retriever, slot, mut failed) = (self.retriever, self.slot, None);
         let mut cause = String::new();
@@ -110,7 +109,7 @@ impl Transfer<'_> {
                 break;
             }
             self.is_slow = false;
-            cause = match source.find_obstacle(retriever.config.timeout).await {
+            cause = match source.find_obstacle().await {
                 Some(obstacle) => obstacle,
                 None => self.download_extents(&source, min_rate).await?,
             };
@@ -140,58 +139,47 @@ impl Transfer<'_> {
         Err(RetrievalError::InvalidPermission { slot, cause })
     }
 
-    /// Requests the pending extents until the provider has delivered or refused each, or has delivered
-    /// nothing, or less than `min_rate`, for the timeout. Returns its last failure.
+    /// Requests the pending extents until the provider has delivered or refused each, has stalled, or has
+    /// failed every request of this file for the timeout. Returns its last failure.
     async fn download_extents(
         &mut self,
         source: &ProviderSource,
-        min_rate: Option<f64>,
+        min_rate: f64,
     ) -> Result<String, RetrievalError> {
         let timeout = self.retriever.config.timeout;
         let initial_backoff = Backoff::new(MIN_RETRY_DELAY.min(timeout / 8), timeout / 8);
         let (mut unsent, mut attempts) = (self.pending.clone(), FuturesUnordered::new());
         let (mut backoff, mut delay) = (initial_backoff, Duration::ZERO);
-        // The start of the time without a delivery, and the failure that has ended it so far.
-        let (mut stalled_at, mut last_failure) = (None::<Instant>, None::<Failure>);
-        let mut delivered_at = Instant::now();
-        let mut meter =
-            SpeedMeter::new(timeout, source.delivered_bytes.load(Relaxed), delivered_at);
-        let mut low_rate = None;
+        // The first failure since the last delivery, and the newest failure.
+        let (mut failing_since, mut last_failure) = (None::<Duration>, None::<Failure>);
+        // A file gets further requests only once one is answered quickly. So they do not divide a slow
+        // link, and a file that hangs at the provider leaves the permits to the other files.
+        let (mut max_attempts, mut stall) = (1, None);
         loop {
-            while attempts.len() < MAX_REQUESTS
-                && low_rate.is_none()
-                && stalled_at.is_none_or(|it| it.elapsed() < timeout)
-            {
+            while attempts.len() < max_attempts && stall.is_none() {
                 // Random extents keep a damaged part of the file from using up the timeout.
-                let is_random = stalled_at.and(last_failure.as_ref()).is_some_and(|failure| {
-                    matches!(failure.kind, FailureKind::Withheld | FailureKind::Other)
-                });
-                let position = if is_random {
-                    rand::random_range(0..unsent.count_extents().max(1))
-                } else {
-                    0
+                let position = match failing_since {
+                    Some(_) => rand::random_range(0..unsent.count_extents().max(1)),
+                    None => 0,
                 };
                 let max_count = source.get_max_run_extents();
                 let Some(run) = unsent.take_run(position, self.content.size_bytes, max_count)
                 else {
                     break;
                 };
-                attempts.push(self.attempt_run(source, run, delay));
+                attempts.push(self.attempt_run(source, run, delay, min_rate));
             }
-            let Some(attempt) = attempts.next().await else { break };
-            let Attempt {
-                run,
-                delay: backoff_delay,
-                started_at,
-                stored_runs,
-                stored_bytes,
-                failure,
-            } = attempt?;
-            let total_bytes =
-                source.delivered_bytes.fetch_add(stored_bytes, Relaxed) + stored_bytes;
-            let rate = meter.record_wait(started_at - backoff_delay, Instant::now(), total_bytes);
-            // A provider that delivers nothing ends the download below, with the cause of its failure.
-            low_rate = low_rate.or(rate.filter(|&rate| rate > 0.0 && Some(rate) < min_rate));
+            let Attempt { run, duration, stored_runs, stored_bytes, failure } =
+                match attempts.next().await {
+                    Some(result) => match result? {
+                        Ok(attempt) => attempt,
+                        Err(new_stall) => {
+                            stall = Some(new_stall);
+                            continue;
+                        }
+                    },
+                    None => break,
+                };
             unsent.insert(run.get_extents());
             for stored in stored_runs {
                 unsent.remove(stored.get_extents());
@@ -200,34 +188,33 @@ impl Transfer<'_> {
             let Some(failure) = failure else {
                 self.report.downloaded_bytes += stored_bytes;
                 (self.handle_event)(RetrievalEvent::Verified { byte_count: stored_bytes });
-                (backoff, delay, stalled_at) = (initial_backoff, Duration::ZERO, None);
-                delivered_at = Instant::now();
-                *source.delivered_at.lock() = Some(delivered_at);
+                (backoff, delay, failing_since) = (initial_backoff, Duration::ZERO, None);
+                max_attempts = if duration < timeout / SHRINK_DIVISOR { MAX_REQUESTS } else { 1 };
                 continue;
             };
-            let stalled_at = stalled_at.get_or_insert(started_at.max(delivered_at));
             match failure.kind {
-                FailureKind::Withheld => unsent.remove(run.first_extent..run.first_extent + 1),
+                FailureKind::Withheld => {
+                    unsent.remove(run.first_extent..run.first_extent + 1);
+                    max_attempts = MAX_REQUESTS;
+                }
                 FailureKind::Untrusted => unsent.clear(),
-                _ => delay = backoff.take_delay(),
+                _ => (delay, max_attempts) = (backoff.take_delay(), 1),
             }
-            // The other files of this retriever may have all the connections that the provider allows.
-            if failure.kind == FailureKind::Busy {
-                *stalled_at = source.delivered_at.lock().unwrap_or(*stalled_at).max(*stalled_at);
+            // A busy provider may be delivering other files, so only its stall ends the wait.
+            let now = source.get_waited_duration();
+            if failure.kind != FailureKind::Busy
+                && now - *failing_since.get_or_insert(now) >= timeout
+            {
+                max_attempts = 0;
             }
             last_failure = Some(failure);
         }
-        if let Some(rate) = low_rate {
-            self.is_slow = true;
-            return Ok(
-                source.describe_failure(&format!("it delivers only {rate:.0} bytes a second"))
-            );
-        }
-        let Some(Failure { kind, message }) = last_failure else { return Ok(String::new()) };
-        let cause = source.describe_failure(&message);
-        if kind == FailureKind::Unreachable && !self.pending.is_empty() {
-            source.record_outage(timeout, cause.clone());
-        }
+        let cause;
+        (cause, self.is_slow) = match (stall, last_failure) {
+            (Some(stall), _) => source.describe_stall(stall),
+            (None, Some(failure)) => (source.describe_failure(&failure.message), false),
+            (None, None) => Default::default(),
+        };
         Ok(cause)
     }
 }
@@ -239,11 +226,15 @@ impl<'a> Transfer<'a> {
         source: &'b ProviderSource,
         run: ExtentRun,
         delay: Duration,
-    ) -> impl Future<Output = Result<Attempt, RetrievalError>> + use<'a, 'b> {
+        min_rate: f64,
+    ) -> impl Future<Output = Result<Result<Attempt, Stall>, RetrievalError>> + use<'a, 'b> {
         let (&Self { retriever, requester, slot, content, .. }, file) = (self, self.file.clone());
         async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
+            if !delay.is_zero()
+                && let Err(stall) =
+                    source.wait_for(sleep(delay), || source.check_progress(min_rate)).await
+            {
+                return Ok(Err(stall));
             }
             let (client, _permit) = (&retriever.client, retriever.request_permits.acquire().await);
             let round = client.get_recent_round(Round(0)).await?;
@@ -262,10 +253,10 @@ impl<'a> Transfer<'a> {
             let signed = request.sign(client.chain().identity(), &retriever.key);
             let mut body = retriever.take_buffer();
             let (max_bytes, started_at) =
-                (run.compute_max_body_bytes(content.size_bytes), Instant::now());
-            let fetched =
-                source.fetch_run(&signed, max_bytes, retriever.config.timeout, &mut body).await;
-            if fetched.as_ref().is_err_and(|failure| failure.kind == FailureKind::Expired) {
+                (run.compute_max_body_bytes(content.size_bytes), source.get_waited_duration());
+            let fetched = source.fetch_run(&signed, max_bytes, min_rate, &mut body).await;
+            let (duration, body_bytes) = (source.get_waited_duration() - started_at, body.len());
+            if matches!(&fetched, Ok(Err(failure)) if failure.kind == FailureKind::Expired) {
                 client.shared.request_sync();
             }
             let (result, mut body) =
@@ -273,11 +264,18 @@ impl<'a> Transfer<'a> {
             body.clear();
             retriever.idle_buffers.lock().push(body);
             let (stored_runs, stored_bytes) = result?;
-            let failure = stored_runs.is_empty().then(|| {
-                let message = format!("extent {} does not match the commitment", run.first_extent);
-                fetched.err().unwrap_or(Failure::new(FailureKind::Withheld, message))
-            });
-            Ok(Attempt { run, delay, started_at, stored_runs, stored_bytes, failure })
+            let failure = match fetched {
+                _ if !stored_runs.is_empty() => None,
+                Err(stall) => return Ok(Err(stall)),
+                Ok(Err(failure)) => Some(failure),
+                Ok(Ok(())) => {
+                    let message =
+                        format!("extent {} does not match the commitment", run.first_extent);
+                    Some(Failure::new(FailureKind::Withheld, message))
+                }
+            };
+            source.record_result(body_bytes, failure.as_ref());
+            Ok(Ok(Attempt { run, duration, stored_runs, stored_bytes, failure }))
         }
     }
 }

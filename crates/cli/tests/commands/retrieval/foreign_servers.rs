@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use proofledger_client::{FileRequest, NameService, RetrievalConfig, Retriever};
@@ -152,4 +153,43 @@ fn published_url_does_not_reach_a_private_address_on_a_public_network() {
         });
     }
     assert_eq!(retrieve_file(Some(format!("http://{address}"))).unwrap().downloaded_bytes, 10);
+}
+
+#[test]
+fn silent_provider_gets_no_request_after_one_timeout() {
+    let market = Market::start(&[10 * EXTENT; 24], 0, |_| {});
+    market.wait_for_customer();
+    static REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let url = start_mock(|_, mut stream| {
+        REQUEST_COUNT.fetch_add(1, Relaxed);
+        std::io::copy(&mut stream, &mut std::io::sink()).map(drop)
+    });
+    let (_, rows, errors) = market.retrieve_files(&format!(
+        "--manifest commitments.csv --output-directory all --url {url} --timeout 10s"
+    ));
+    let is_silent = |row: &Value| row["error"].to_string().contains("no answer within the timeout");
+    assert!(rows.len() == 24 && rows.iter().all(is_silent), "{rows:?} {errors}");
+    assert!((1..=8).contains(&REQUEST_COUNT.load(Relaxed)), "{REQUEST_COUNT:?} requests");
+}
+
+/// Slot 1 gets only 429 for two timeouts, in which slot 0 arrives slowly.
+#[test]
+fn refusals_of_a_proxy_fail_no_file_while_others_arrive() {
+    let market = Market::start(&[24 * EXTENT, 1], 0, |_| {});
+    let (_daemon, address) = market.start_server(FAST_SERVER);
+    static EXTENT_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let url = start_proxy(address, |head, response| {
+        static LINK: std::sync::Mutex<()> = std::sync::Mutex::new(());
+        if head.contains("/slots/0/") {
+            let (_link, extent_count) = (LINK.lock().unwrap(), response.len() / EXTENT);
+            std::thread::sleep(Duration::from_millis(800) * extent_count as u32);
+            EXTENT_COUNT.fetch_add(extent_count, Relaxed);
+        } else if EXTENT_COUNT.load(Relaxed) < 20 {
+            *response = b"HTTP/1.1 429 Too Many Requests\r\ncontent-length: 0\r\n\r\n".into();
+        }
+    });
+    let (is_success, rows, errors) = market.retrieve_files(&format!(
+        "--manifest commitments.csv --output-directory all --url {url} --timeout 8s"
+    ));
+    assert!(is_success, "{rows:?} {errors}");
 }

@@ -1,0 +1,27 @@
+# A download judged its provider by single requests and files
+
+**Found by** three models that wrote none of the product, with real daemons.
+
+| Symptom | Cause |
+| --- | --- |
+| A silent provider cost one timeout per file, or 8 hours for 1,000 | Only a refused connection was remembered |
+| A link of 96 kbit/s stored nothing, and `--timeout 1s` challenged an honest provider | Eight requests shared the link, and each had a deadline for its whole answer |
+| A suspended command challenged the rest of its file | Its own pause counted as the provider's silence |
+| A proxy's 429 failed a third of the files | Only the daemon's own JSON meant `busy` |
+| With 32 files, a provider at 9 KB/s was never challenged | Each file divided the provider's bytes by only its own waiting time |
+| Concurrent escalations all gave up | A filing waited for two windows, whatever the others achieved |
+
+**Fix.** Each provider has one meter: the bytes of the last timeout, on a clock that runs only while this process waits for that provider. Waits are cut into ticks, and a tick that took too long counts as two, which is how a suspension disappears.
+Below one extent per timeout every file gives up, and below the rate of escalation it is challenged. That replaces the deadline per request, the record of an outage, the time of the last delivery and the meter per file.
+
+**Designs that failed on paper.**
+
+| Design | Why |
+| --- | --- |
+| Take back the bytes of an answer that proves invalid | One damaged run of 2 MiB would make a healthy provider's rate negative. Invalid answers end their own file instead, and runs shrink when they are slow |
+| A limit on requests per provider, starting at one | Two hung files in a row would condemn the provider and all of its intact files. The limit is per file, so the first eight requests are for eight files |
+| Drop the running requests at a stall | A store that is still running could append its record after the file was finished. Each request ends by itself |
+
+**Cost.** A file's first extent travels alone, which adds one round trip. A filing that is repeated after an unknown result can use the quota twice.
+
+**Tests.** `rate_is_that_of_the_last_timeout_whatever_the_number_of_requests`, `suspension_is_no_silence_of_the_provider`, `silent_provider_gets_no_request_after_one_timeout` and `refusals_of_a_proxy_fail_no_file_while_others_arrive`. Only its reproducer covers the concurrent escalations.
