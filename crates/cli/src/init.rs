@@ -37,7 +37,7 @@ impl InitArguments {
                 print_diagnostic!(
                     "warning: {directory} was not initialized, because {} shows that this key may \
                      have signed on this chain. `proofledger node --config {config_file}` recovers \
-                     from the other validators. Delete that file only to discard the whole chain.",
+                     from the other validators. Delete the key's records only to discard the whole chain.",
                     marker_file.display()
                 );
             }

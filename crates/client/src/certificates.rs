@@ -82,6 +82,14 @@ impl Shared {
             view.observe_checkpoint(self.get_time(), checkpoint);
             (previous, view.clock)
         });
+        let position = CheckpointPosition::from(checkpoint);
+        if position.contradicts(&previous.head) {
+            tracing::error!(
+                index = %position.index,
+                known_index = %previous.head.index,
+                "FORK: the validators have certified two histories in one generation; tell their operators"
+            );
+        }
         // The first head can be that of a halted chain.
         if previous.is_synced() && clock.head.commit_time_ms > previous.head.commit_time_ms {
             self.network_time.record_advance(clock.head.commit_time_ms);

@@ -1,4 +1,4 @@
-//! An exclusive lock on a directory, through which its files are reached.
+//! A lock on a directory, through which its files are reached.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -23,6 +23,11 @@ impl LockedDirectory {
     /// Locks the directory at `location`. Fails with [`ErrorKind::WouldBlock`] if it is locked.
     pub fn try_lock(location: &Path) -> io::Result<Self> {
         Self::open(location, |file| Ok(file.try_lock()?))
+    }
+
+    /// Like [`Self::try_lock`], for a process that only reads. Any number of those share the lock.
+    pub fn try_lock_shared(location: &Path) -> io::Result<Self> {
+        Self::open(location, |file| Ok(file.try_lock_shared()?))
     }
 
     /// Waits for the lock on the directory at `location`.

@@ -12,7 +12,9 @@ use proofledger_types::{
 
 use crate::error::Result;
 use crate::replayer::FragmentPool;
-use crate::{Base, Export, Network, PeriodPosition, ReplayedLog, RestartError, VotedPeriod};
+use crate::{
+    Base, ChainKnowledge, Export, Network, PeriodPosition, ReplayedLog, RestartError, VotedPeriod,
+};
 
 /// Everything from which a validator derives the manifest. Nothing in it is trusted.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -48,7 +50,7 @@ pub struct RestartRequest {
     pub incarnation_id: Digest,
     /// The default is the next after `known_generation` and all that the directory and the exports know.
     pub generation: Option<u32>,
-    /// The highest generation that the operator knows of.
+    /// The highest generation that the operator knows of, beyond what the builder is given.
     pub known_generation: u32,
     /// The default is unlimited if a period may be lost. Otherwise it is 24 periods if the protocol
     /// version changes, or else one response window, in which clients reconnect.
@@ -61,8 +63,6 @@ pub struct RestartRequest {
 #[derive(Clone, Default)]
 pub struct PeriodEvidence {
     pub statements: Vec<VotedPeriod>,
-    /// The last period of a certified checkpoint that the operator holds.
-    pub certified: PeriodPosition,
     /// Assume a lost period, whatever the statements say.
     pub is_lost: bool,
 }
@@ -80,7 +80,7 @@ pub struct BundleBuilder {
     certified: Vec<(ValidatorId, CertifiedCheckpoint)>,
     /// The last commit that each exporting validator claims.
     claimed_commits: BTreeMap<ValidatorId, CommitIndex>,
-    known_generation: u32,
+    known: ChainKnowledge,
 }
 
 impl BundleBuilder {
@@ -96,7 +96,7 @@ impl BundleBuilder {
             submission_digests: BTreeSet::new(),
             certified: Vec::new(),
             claimed_commits: BTreeMap::new(),
-            known_generation: log.generation,
+            known: ChainKnowledge { generation: log.generation, ..ChainKnowledge::default() },
             log,
         };
         builder.add_export(export).map(|()| builder)
@@ -111,7 +111,7 @@ impl BundleBuilder {
             certified.verify(&chain)?;
             self.certified.push((export.validator, certified.clone()));
         }
-        self.known_generation = self.known_generation.max(epoch.epoch_identity().generation);
+        self.known.generation = self.known.generation.max(epoch.epoch_identity().generation);
         self.claimed_commits.insert(export.validator, export.commit_index);
         for submission in export.list_submissions(epoch.config()) {
             if self.submission_digests.insert(Digest::hash_bytes(&encode(&submission))) {
@@ -144,14 +144,30 @@ impl BundleBuilder {
         Ok(())
     }
 
+    /// Returns the longest list of handovers that continues the directory's.
+    pub fn handovers(&self) -> &[Handover] {
+        &self.handovers
+    }
+
+    /// Takes what the preparing machine knows. Call it after the last export.
+    pub fn set_knowledge(&mut self, known: ChainKnowledge) {
+        let generation = known.generation.max(self.known.generation);
+        self.known = ChainKnowledge { generation, ..known };
+    }
+
     /// Returns the last commit that each exporting validator claims to hold.
     pub fn claimed_commits(&self) -> &BTreeMap<ValidatorId, CommitIndex> {
         &self.claimed_commits
     }
 
     /// Returns the bundle, without the inputs that have no effect, and its base.
-    pub fn finish(self, request: RestartRequest) -> Result<(Bundle, Base)> {
-        let known = self.known_generation.max(request.known_generation);
+    pub fn finish(mut self, request: RestartRequest) -> Result<(Bundle, Base)> {
+        let PeriodEvidence { mut statements, is_lost } = request.periods;
+        let chain = self.network.build_chain(&self.handovers)?;
+        let is_authentic =
+            |it: &&VotedPeriod| chain.iter_epochs().any(|epoch| it.find_signer(epoch).is_some());
+        statements.iter().filter(is_authentic).for_each(|it| self.known.add_position(it.position));
+        let known = self.known.generation.max(request.known_generation);
         let generation = request.generation.unwrap_or(known.saturating_add(1));
         if generation <= known {
             return Err(RestartError::UsedGeneration { actual: generation, known });
@@ -198,10 +214,12 @@ impl BundleBuilder {
             }
         }
 
-        let PeriodEvidence { mut statements, certified: held, is_lost } = request.periods;
-        statements.retain(|statement| statement.find_signer(base.epoch()).is_some());
-        let last_known = statements.iter().map(|each| each.position).fold(held, Ord::max);
-        if request.kind == RestartKind::Recovery && !is_lost && last_known <= base.get_position() {
+        let is_lost = is_lost
+            || self.known.period > base.get_position()
+            || self.known.last_bare_index > base.get_checkpoint_index();
+        if request.kind == RestartKind::Migration {
+            base.check_latest_state(&self.known)?;
+        } else if !is_lost {
             // An image of a whole volume keeps a record's inode, so one that ends early is suspect.
             let last = bundle.certified.as_ref().map(|certified| &certified.checkpoint);
             let min_position = last.map(PeriodPosition::from_checkpoint).unwrap_or_default();

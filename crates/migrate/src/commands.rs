@@ -8,21 +8,22 @@ use proofledger_directory::{create_directory, replace_file};
 use proofledger_ledger::Shortfall;
 use proofledger_storage::{HistoryError, Replacement, StoppedDirectory, StorageError};
 use proofledger_types::{
-    Certificate, CheckpointIndex, CommitIndex, Digest, RestartKind, ValidatorId, files,
+    Certificate, CheckpointIndex, CommitIndex, Digest, Handover, RestartKind, Roster, ValidatorId,
+    files,
 };
 use proofledger_validator::ArchiveCommand;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{import_history, list_gaps, write_history};
 use crate::record_stream::{BUNDLE, EXPORT, RecordReader, RecordWriter};
-use crate::voted_period::read_voted_epoch;
 use crate::{
-    Base, BaseSummary, Bundle, BundleBuilder, Confirmation, Export, Manifest, Network, ReplayedLog,
-    RestartError, RestartRequest, VotedPeriod, read_voted_period,
+    Base, BaseSummary, Bundle, BundleBuilder, ChainKnowledge, Confirmation, Export, HeldEvidence,
+    Manifest, Network, ReplayedLog, RestartError, RestartRequest, SyncedPosition, VotedPeriod,
+    read_voted_period,
 };
 
 /// How far a data directory reaches.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct ExportSummary {
     pub validator: ValidatorId,
     pub protocol_version: u32,
@@ -30,6 +31,8 @@ pub struct ExportSummary {
     pub generation: u32,
     pub certified_index: CheckpointIndex,
     pub commit_index: CommitIndex,
+    /// Why parts of the directory were left out.
+    pub damage: Vec<String>,
 }
 
 /// Opens the directory at `path`, and replays it. Returns `None` if it is missing or empty.
@@ -79,6 +82,7 @@ pub fn export_directory(
         generation: log.generation,
         certified_index: certified.map(|certified| certified.checkpoint.index).unwrap_or_default(),
         commit_index,
+        damage: log.damage,
     }))
 }
 
@@ -86,8 +90,10 @@ pub fn export_directory(
 pub struct BundleSources<'a> {
     pub data_directory: &'a Path,
     pub export_files: &'a [PathBuf],
-    /// They can authenticate commits of `data_directory` that no export decides.
-    pub certificates: &'a [Certificate],
+    /// Its certificates can authenticate commits of `data_directory` that no export decides.
+    pub held: &'a HeldEvidence,
+    /// The validators whose key records are on this machine.
+    pub validators: &'a [ValidatorFiles],
 }
 
 pub struct PreparedBundle {
@@ -98,6 +104,10 @@ pub struct PreparedBundle {
     pub claimed_commits: Vec<(ValidatorId, CommitIndex)>,
     /// Those validators have more than 2/3 of stake.
     pub has_quorum: bool,
+    /// The committee that must certify the manifest.
+    pub roster: Roster,
+    /// Why parts of the directory were left out.
+    pub damage: Vec<String>,
     /// The checkpoints whose records the bundle of a recovery lacks.
     pub lost_ranges: Vec<RangeInclusive<CheckpointIndex>>,
 }
@@ -116,10 +126,10 @@ pub fn prepare_bundle(
     );
     let mut writer = RecordWriter::create(output_file, BUNDLE)?;
     let scratch_directory = tempfile::tempdir_in(output_file.with_file_name("."))?;
-    let (mut history, mut abandoned_path) = (None, None);
+    let (mut history, mut kept_paths) = (None, Vec::new());
     let log = replay_directory(network, sources.data_directory, |directory| {
-        abandoned_path = directory.list_abandoned_paths()?.pop();
-        let mut certificates = sources.certificates.to_vec();
+        kept_paths = directory.list_abandoned_paths()?;
+        let mut certificates = sources.held.certificates.clone();
         if request.kind == RestartKind::Recovery {
             let copy = history.insert(directory.open_history_copy(scratch_directory.path())?);
             certificates.extend(copy.list_last_certificates()?);
@@ -127,15 +137,15 @@ pub fn prepare_bundle(
         Ok(certificates)
     })?;
     let log = log.with_context(|| format!("{} holds no data", sources.data_directory.display()))?;
-    if let Some(path) = abandoned_path.filter(|_| log.export.commit_index == CommitIndex::default())
-    {
+    if !kept_paths.is_empty() && log.export.commit_index == CommitIndex::default() {
         bail!(
             "{} holds no commit, because its node has moved the data of an abandoned history. If no \
-             validator has a later one, prepare with --from {}",
+             validator has a later one, prepare with --from and the newest of {}",
             sources.data_directory.display(),
-            path.display()
+            Vec::from_iter(kept_paths.iter().map(|path| path.to_string_lossy())).join(", ")
         );
     }
+    let damage = log.damage.clone();
     let mut builder = BundleBuilder::new(network.clone(), log)?;
     for path in sources.export_files {
         let (statement, export): (Option<VotedPeriod>, Option<Export>) =
@@ -144,6 +154,10 @@ pub fn prepare_bundle(
         let Some(export) = export else { continue };
         builder.add_export(export).with_context(|| format!("cannot use {}", path.display()))?;
     }
+    let handovers = [&network.chain.genesis().handovers[..], builder.handovers()];
+    let known =
+        ChainKnowledge::collect(&network.chain, sources.validators, &handovers, sources.held)?;
+    builder.set_knowledge(known);
     let claimed_commits = Vec::from_iter(builder.claimed_commits().clone());
     let (bundle, base) = builder.finish(request)?;
     let epoch = base.epoch();
@@ -151,6 +165,7 @@ pub fn prepare_bundle(
         claimed_commits.iter().filter_map(|&(id, _)| epoch.find_member(|member| member.id == id));
     let stake = exporters.map(|index| epoch.committee().get_stake(index)).sum();
     let (has_quorum, summary) = (epoch.committee().is_quorum(stake), base.summarize());
+    let roster = epoch.roster().clone();
     let manifest = base.close_epoch();
     let manifest_digest = manifest.compute_digest();
 
@@ -172,6 +187,8 @@ pub fn prepare_bundle(
         shortfalls,
         claimed_commits,
         has_quorum,
+        roster,
+        damage,
         lost_ranges,
     })
 }
@@ -199,6 +216,16 @@ impl ValidatorFiles {
     /// Returns the path of the [`VotedPeriod`] record, which is beside the key too.
     pub fn get_period_file(&self) -> PathBuf {
         self.record_file.with_extension("period")
+    }
+
+    /// Returns the path of the [`SyncedPosition`] record, which is beside the key too.
+    pub fn get_position_file(&self) -> PathBuf {
+        self.record_file.with_extension("position")
+    }
+
+    /// Returns whether the validator has synced more than a directory that ends at `position`.
+    pub fn is_stale_position(&self, position: SyncedPosition) -> bool {
+        SyncedPosition::read_record(&self.get_position_file(), self.id) > Some(position)
     }
 
     pub fn read_voted_period(&self) -> Option<VotedPeriod> {
@@ -234,7 +261,15 @@ pub struct OpenBundle<'a> {
     directory: StoppedDirectory,
     log: ReplayedLog,
     base: Base,
+    /// Those of the bundle, which can continue beyond the base.
+    handovers: Vec<Handover>,
     stated_digest: Digest,
+}
+
+/// Returns the unverified handovers of the bundle at `path`.
+pub fn read_bundle_handovers(path: &Path) -> Result<Vec<Handover>> {
+    let (bundle, _): (Bundle, Digest) = RecordReader::open(path, BUNDLE)?.read_record()?;
+    Ok(bundle.handovers)
 }
 
 impl<'a> OpenBundle<'a> {
@@ -260,7 +295,13 @@ impl<'a> OpenBundle<'a> {
                 validator.id,
             );
             ensure!(owner == id, "it belongs to validator {owner}, but this is validator {id}");
-            let log = ReplayedLog::new(network, directory.read_contents(&network.chain)?, &[])?;
+            let contents = directory.read_contents(&network.chain)?;
+            let position = contents.log_position;
+            let mut log = ReplayedLog::new(network, contents, &[])?;
+            log.is_intact &= position.is_none_or(|position| {
+                let position = SyncedPosition { generation: log.generation, log: position };
+                !validator.is_stale_position(position)
+            });
             Ok((directory, log))
         };
         let (directory, log) = open_directory().with_context(|| {
@@ -268,7 +309,8 @@ impl<'a> OpenBundle<'a> {
         })?;
         let base = Base::new(network, &bundle)
             .with_context(|| format!("cannot use {}", path.display()))?;
-        Ok(Self { validator, network, reader, directory, log, base, stated_digest })
+        let handovers = bundle.handovers;
+        Ok(Self { validator, network, reader, directory, log, base, handovers, stated_digest })
     }
 
     pub fn summarize_base(&self) -> BaseSummary {
@@ -299,13 +341,16 @@ impl<'a> OpenBundle<'a> {
             let known = record.generation.max(self.log.generation);
             ensure!(actual > known, RestartError::UsedGeneration { actual, known });
         }
-        for certificate in &confirmation.certificates {
-            let index = certificate.index;
-            (certificate.verify(&self.base.replayer.chain))
-                .with_context(|| format!("the certificate for checkpoint {index} is invalid"))?;
-        }
-        let mut confirmation = confirmation.clone();
-        confirmation.known_epochs.extend(read_voted_epoch(&self.validator.get_period_file()));
+        // A validator that is late can have a genesis file with this very manifest.
+        let listed = &self.network.chain.genesis().handovers;
+        let is_other = |handover: &&Handover| {
+            handover.certified.checkpoint.compute_digest() != self.stated_digest
+        };
+        let listed = &listed[..listed.iter().take_while(is_other).count()];
+        let handovers = [listed, &self.log.export.handovers, &self.handovers];
+        let (chain, validators) = (&self.network.chain, std::slice::from_ref(self.validator));
+        let known = ChainKnowledge::collect(chain, validators, &handovers, &confirmation.held)?;
+        let confirmation = Confirmation { known, ..confirmation.clone() };
         self.base.check_log(&self.log, &confirmation)?;
         self.base.check_voted_period(self.validator.id, self.validator.read_voted_period())?;
         Ok(false)
@@ -331,8 +376,16 @@ impl<'a> OpenBundle<'a> {
     }
 
     fn replace_data(self, confirmation: &Confirmation, is_disk_lost: bool) -> Result<Installation> {
-        let Self { validator, network, mut reader, directory, log, base, stated_digest: stated } =
-            self;
+        let Self {
+            validator,
+            network,
+            mut reader,
+            directory,
+            log,
+            base,
+            stated_digest: stated,
+            ..
+        } = self;
         let (last_index, kind) = (base.get_checkpoint_index(), base.summarize().restart.kind);
         let mut manifest = base.close_epoch();
         let derived = manifest.compute_digest();
@@ -392,7 +445,7 @@ fn check_history(
         ensure!(kind == RestartKind::Recovery, RestartError::OmittedCheckpoint { index, base });
         confirmation.check_abandonment(index, base)?;
     }
-    for certificate in &confirmation.certificates {
+    for certificate in &confirmation.held.certificates {
         let stored = replacement.storage().history().read_checkpoint(certificate.index)?;
         if stored.is_none_or(|(checkpoint, _)| checkpoint.compute_digest() != certificate.digest) {
             confirmation.check_abandonment(certificate.index, base)?;

@@ -66,11 +66,18 @@ pub enum RestartError {
     DistantGeneration { actual: u32, limit: u32 },
 
     #[error(
-        "the data directory is empty or stale, so it cannot show that the bundle omits nothing. Start \
+        "the data directory is damaged, a copy, empty or stale, so it cannot show that the bundle omits nothing. Start \
          the node on an empty directory once the others have migrated. If they are no quorum, use \
          `proofledger recover`"
     )]
     LostDisk,
+    #[error(
+        "a key record or the genesis file shows that the chain has reached {0}, so the data directory or \
+         the bundle is from a backup, and a migration would discard what followed it. If validators with \
+         more than 2/3 of stake have intact disks, start this node on an empty directory. Otherwise use \
+         `proofledger recover`"
+    )]
+    StaleBase(String),
     #[error(
         "this validator holds commit {own}, but the bundle ends at commit {base}; prepare it again \
          with the exports of all validators"
@@ -103,6 +110,12 @@ pub enum RestartError {
     )]
     AbandonedCheckpoint { index: CheckpointIndex, base: CheckpointIndex },
     #[error(
+        "a known handover starts epoch {epoch} of generation {generation} after checkpoint {index}, but \
+         the bundle's history lacks it. Prepare from a directory that holds it, or give it up with \
+         --abandon-checkpoint {index}"
+    )]
+    AbandonedHandover { epoch: EpochIndex, generation: u32, index: CheckpointIndex },
+    #[error(
         "epoch {epoch} has another committee than checkpoint {base}, where the bundle ends, so clients \
          that know that epoch would refuse the restart. Prepare from a newer directory. If there is \
          none, follow docs/guides/committee.md: prepare without --grace-rounds, and apply with \
@@ -116,6 +129,11 @@ pub enum RestartError {
         base.period, base.generation, known.period, known.generation
     )]
     LostPeriod { known: PeriodPosition, base: PeriodPosition },
+    #[error(
+        "the bundle states that no period is lost, but the certificate for checkpoint {0} is beyond its \
+         base and shows no period; prepare it again with the same --certificate files"
+    )]
+    UnknownPeriod(CheckpointIndex),
     #[error(
         "the bundle has this validator's statement that no period is lost, but the record of its last \
          vote beside the key is missing or a copy; prepare it again with a current export of this validator"

@@ -7,13 +7,13 @@
 use std::collections::BTreeSet;
 
 use proofledger_types::{
-    Certificate, CheckpointIndex, EpochIdentity, Handover, OrderedSubmission, RestartKind,
-    is_unlimited_grace,
+    CheckpointIndex, EpochIdentity, Handover, OrderedSubmission, RestartKind, is_unlimited_grace,
 };
 
 use crate::error::Result;
+use crate::knowledge::get_epoch_order;
 use crate::unordered::{describe_submission, get_sequence, hash_operation};
-use crate::{Base, PeriodPosition, ReplayedLog, RestartError};
+use crate::{Base, ChainKnowledge, HeldEvidence, PeriodPosition, ReplayedLog, RestartError};
 
 /// What the operator of one validator states about a recovery.
 #[derive(Clone, Default)]
@@ -22,14 +22,10 @@ pub struct Confirmation {
     pub checkpoint: Option<CheckpointIndex>,
     /// The newest signed checkpoint that the operator gives up.
     pub abandoned_checkpoint: Option<CheckpointIndex>,
-    /// Authentic certificates that the continued history must contain.
-    pub certificates: Vec<Certificate>,
-    /// The highest generation of the checkpoints that those certify.
-    pub known_generation: u32,
-    /// The last period of those checkpoints.
-    pub known_period: PeriodPosition,
-    /// The latest epoch in the operator's genesis file, and that in the record beside the key.
-    pub known_epochs: Vec<EpochIdentity>,
+    /// Its certificates must be of the continued history.
+    pub held: HeldEvidence,
+    /// What the validator's machine shows, with `held`. [`crate::commands::OpenBundle`] collects it.
+    pub known: ChainKnowledge,
     /// The operator gives up the committee changes after the base.
     pub abandons_committee: bool,
 }
@@ -56,13 +52,13 @@ impl Base {
     /// that needs the history.
     pub fn check_log(&self, log: &ReplayedLog, confirmation: &Confirmation) -> Result<()> {
         let actual = self.restart.incarnation.generation;
-        let known = log.generation.max(confirmation.known_generation);
+        let known = log.generation.max(confirmation.known.generation);
         if actual <= known {
             return Err(RestartError::UsedGeneration { actual, known });
         }
         self.check_same_history(log)?;
         match self.restart.kind {
-            RestartKind::Migration => self.check_migration(log)?,
+            RestartKind::Migration => self.check_migration(log, &confirmation.known)?,
             RestartKind::Recovery => self.check_recovery(log, confirmation)?,
         }
         self.check_submissions(log)
@@ -100,7 +96,31 @@ impl Base {
         Ok(())
     }
 
-    fn check_migration(&self, log: &ReplayedLog) -> Result<()> {
+    /// Fails if `known` shows that the chain has continued beyond the base of a migration.
+    pub(crate) fn check_latest_state(&self, known: &ChainKnowledge) -> Result<()> {
+        let own = self.epoch().epoch_identity();
+        // A vote for a manifest with the same committee shows nothing, because the votes may be split.
+        let is_entered = |epoch: &&EpochIdentity| {
+            epoch.generation == own.generation || epoch.committee_digest != own.committee_digest
+        };
+        let certified = known.last_handover.iter().map(|(epoch, _)| epoch);
+        let mut epochs = known.epochs.iter().filter(is_entered).chain(certified);
+        if let Some(later) = epochs.find(|epoch| get_epoch_order(epoch) > get_epoch_order(&own)) {
+            let (epoch, generation) = (later.epoch, later.generation);
+            return Err(RestartError::StaleBase(format!(
+                "epoch {epoch} of generation {generation}"
+            )));
+        }
+        let PeriodPosition { generation, period } = known.period;
+        if known.period > self.get_position() {
+            return Err(RestartError::StaleBase(format!(
+                "period {period} of generation {generation}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn check_migration(&self, log: &ReplayedLog, known: &ChainKnowledge) -> Result<()> {
         if !log.is_intact {
             return Err(RestartError::LostDisk);
         }
@@ -112,6 +132,11 @@ impl Base {
         if index > base {
             return Err(RestartError::OmittedCheckpoint { index, base });
         }
+        self.check_latest_state(known)?;
+        // After split votes, the directory itself has the manifest that the key has applied.
+        if known.generation > log.generation {
+            return Err(RestartError::StaleBase(format!("generation {}", known.generation)));
+        }
         Ok(())
     }
 
@@ -119,11 +144,11 @@ impl Base {
         let base = self.get_checkpoint_index();
         // Clients that know a later committee accept no manifest of the base's.
         let own = self.epoch().epoch_identity();
+        let is_later = |known: &EpochIdentity| get_epoch_order(known) > get_epoch_order(&own);
         let is_later_committee = |known: &EpochIdentity| {
-            (known.generation, known.epoch) > (own.generation, own.epoch)
-                && known.committee_digest != own.committee_digest
+            is_later(known) && known.committee_digest != own.committee_digest
         };
-        let known = confirmation.known_epochs.iter().copied();
+        let known = confirmation.known.epochs.iter().copied();
         let mut known = known.chain([log.chain.latest_epoch().epoch_identity()]);
         if let Some(known) = known.find(is_later_committee)
             && !(confirmation.abandons_committee && is_unlimited_grace(self.grace_rounds))
@@ -131,12 +156,20 @@ impl Base {
             return Err(RestartError::AbandonedCommittee { epoch: known.epoch, base });
         }
         let first_index = self.replayer.checkpoints.keys().next().copied().unwrap_or_default();
-        let absent = confirmation.certificates.iter().filter(|certificate| {
+        let absent = confirmation.held.certificates.iter().filter(|certificate| {
             certificate.index >= first_index && self.replayer.find_checkpoint(certificate).is_none()
         });
         let own_index = Some(get_last_signed_index(log)).filter(|&index| index > base);
         if let Some(index) = absent.map(|certificate| certificate.index).chain(own_index).max() {
             confirmation.check_abandonment(index, base)?;
+        }
+        if let Some((known, index)) = confirmation.known.last_handover
+            && is_later(&known)
+            && !(confirmation.abandons_committee && is_later_committee(&known))
+            && confirmation.abandoned_checkpoint < Some(index)
+        {
+            let (epoch, generation) = (known.epoch, known.generation);
+            return Err(RestartError::AbandonedHandover { epoch, generation, index });
         }
         if confirmation.checkpoint != Some(base) {
             return Err(RestartError::UnconfirmedBase(base));
@@ -144,7 +177,12 @@ impl Base {
         let handovers = log.export.handovers.iter().map(|handover| &handover.certified.checkpoint);
         let checkpoints = log.replayer.checkpoints.values().chain(handovers);
         let positions = checkpoints.map(PeriodPosition::from_checkpoint);
-        self.check_known_period(positions.fold(confirmation.known_period, Ord::max))
+        self.check_known_period(positions.fold(confirmation.known.period, Ord::max))?;
+        let index = confirmation.known.last_bare_index;
+        if index > base && !self.may_have_lost_period() {
+            return Err(RestartError::UnknownPeriod(index));
+        }
+        Ok(())
     }
 
     /// Fails if `log` holds a submission that would change the base, or an operation that competes for
@@ -175,5 +213,5 @@ impl Base {
 /// Returns the last checkpoint that the validator can have voted for, or knows as certified.
 fn get_last_signed_index(log: &ReplayedLog) -> CheckpointIndex {
     let handover = log.export.handovers.last().map(|handover| handover.certified.checkpoint.index);
-    handover.unwrap_or_default().max(log.get_checkpoint_index())
+    handover.unwrap_or_default().max(log.get_checkpoint_index()).max(log.shown_index)
 }

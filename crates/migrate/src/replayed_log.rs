@@ -41,6 +41,9 @@ pub struct ReplayedLog {
     pub export: Export,
     /// False for a directory that is empty, or known to be stale.
     pub(crate) is_intact: bool,
+    pub(crate) damage: Vec<String>,
+    /// The last checkpoint that an intact block of a damaged log shows to be certified, or 0.
+    pub(crate) shown_index: CheckpointIndex,
     /// The highest generation of a handover or an applied manifest.
     pub(crate) generation: u32,
     /// It knows every stored handover, even one that the log does not reach.
@@ -84,6 +87,17 @@ impl ReplayedLog {
             replayer.add_certified(certified)?;
         }
 
+        let (mut damage, mut shown_index) = (contents.damage.clone(), CheckpointIndex(0));
+        if !damage.is_empty() {
+            let carried = iter_carried_certificates(&blocks, chain.latest_epoch().config());
+            let later = carried.filter(|it| it.index > replayer.get_checkpoint_index());
+            let authentic = later.filter(|certificate| certificate.verify(&chain).is_ok());
+            if let Some(index) = authentic.map(|certificate| certificate.index).max() {
+                damage.push(format!("checkpoint {index} is certified, but damage precedes it"));
+                shown_index = index;
+            }
+        }
+
         let (certified_commit, certified_round) =
             certified.as_ref().map_or_else(Default::default, |certified| {
                 (certified.checkpoint.commit_index, certified.checkpoint.commit_round)
@@ -121,6 +135,8 @@ impl ReplayedLog {
         Ok(Self {
             export,
             is_intact: contents.is_intact,
+            damage,
+            shown_index,
             generation: (chain.latest_epoch().epoch_identity().generation)
                 .max(contents.applied_generation),
             chain,
@@ -139,6 +155,13 @@ impl ReplayedLog {
     }
 }
 
+fn iter_carried_certificates(
+    blocks: &[BlockEnvelope],
+    config: &ProtocolConfig,
+) -> impl Iterator<Item = Certificate> {
+    blocks.iter().filter_map(|it| split_payload(it.block.payload(), config)?.0.certificate)
+}
+
 /// Returns the newest replayed checkpoint that a valid certificate signs.
 fn find_newest_certified(
     replayer: &Replayer,
@@ -149,9 +172,7 @@ fn find_newest_certified(
         ArchiveCommand::AddCertificate { certificate, .. } => Some(certificate.clone()),
         _ => None,
     });
-    let config = replayer.epoch().config();
-    let carried = (blocks.iter())
-        .filter_map(|envelope| split_payload(envelope.block.payload(), config)?.0.certificate);
+    let carried = iter_carried_certificates(blocks, replayer.epoch().config());
     let mut candidates = Vec::from_iter(archived.chain(carried).chain(certificates.to_vec()));
     candidates.sort_by_key(|certificate| Reverse(certificate.index));
     candidates.into_iter().find_map(|certificate| {

@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
+use anyhow::Context;
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_directory::sync_parent_directory;
 use proofledger_types::{
@@ -19,6 +20,8 @@ use proofledger_types::{
     Signature, SignedMessage, SigningKey, ValidatorId, ValidatorIndex, encode, files,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::knowledge::get_epoch_order;
 
 /// A period of one generation. The order is that in which a validator can vote in them.
 #[derive(
@@ -104,9 +107,14 @@ struct Record {
     file: FileIdentity,
 }
 
-/// Returns the last epoch that the record at `path` names. Even a copy shows that the epoch can exist.
-pub(crate) fn read_voted_epoch(path: &Path) -> Option<EpochIdentity> {
-    files::read_json(path).ok().map(|record: Record| record.epoch)
+/// Returns the last period and epoch that the record at `path` names, unless it is missing. Even a copy
+/// shows that they can exist.
+pub(crate) fn read_last_vote(
+    path: &Path,
+) -> anyhow::Result<Option<(PeriodPosition, EpochIdentity)>> {
+    let record = path.try_exists()?.then(|| files::read_json::<Record>(path)).transpose();
+    let record = record.context("the key record is damaged; delete it, and pass --lost-periods")?;
+    Ok(record.map(|record| (record.statement.position, record.epoch)))
 }
 
 /// Returns the statement at `path`, unless that file is missing, damaged or a copy.
@@ -136,7 +144,8 @@ pub struct VotedPeriodWriter {
 impl VotedPeriodWriter {
     pub fn new(path: PathBuf, key: SigningKey) -> Self {
         let position = read_voted_period(&path).map(|statement| statement.position);
-        Self { epoch: read_voted_epoch(&path), path, key, position }
+        let epoch = read_last_vote(&path).ok().flatten().map(|(_, epoch)| epoch);
+        Self { epoch, path, key, position }
     }
 
     /// Makes the record cover `checkpoint`, whose vote must not have been sent, and whose period the
@@ -154,11 +163,10 @@ impl VotedPeriodWriter {
     ) -> io::Result<()> {
         let Some(own_index) = epoch.find_validator(&self.key.public_key()) else { return Ok(()) };
         let position = PeriodPosition::from_checkpoint(checkpoint);
-        let get_order = |identity: &EpochIdentity| (identity.generation, identity.epoch);
         let voted = next_epoch
             .map_or(epoch.epoch_identity(), |next| next.compute_identity(epoch.chain_id()));
         let last_epoch =
-            self.epoch.map_or(voted, |recorded| max_by_key(voted, recorded, get_order));
+            self.epoch.map_or(voted, |recorded| max_by_key(voted, recorded, get_epoch_order));
         let is_later = |recorded| position > recorded || Some(last_epoch) != self.epoch;
         if self.position.map_or(is_current, is_later) {
             let position = position.max(self.position.unwrap_or_default());

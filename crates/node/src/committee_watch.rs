@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use proofledger_api::Feeds;
 use proofledger_client::{Backoff, Client, ClientConfig};
 use proofledger_storage::{SideFile, Storage};
-use proofledger_types::{AddressRecord, Chain, ValidatorId, ValidatorKeys, files};
+use proofledger_types::{AddressRecord, Chain, Member, ValidatorId, ValidatorKeys, files};
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
@@ -67,7 +67,7 @@ pub(crate) struct CommitteeWatch {
 }
 
 impl CommitteeWatch {
-    /// Returns only if a write fails.
+    /// Returns only if a write fails, or if an observer has a validator's key.
     pub fn run(&self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
@@ -101,8 +101,23 @@ impl CommitteeWatch {
                 self.storage.assign_owner(id)?;
                 owner = id;
             }
+            self.check_observer_key()?;
             sleep(SAVE_INTERVAL).await;
         }
+    }
+
+    /// Fails if this is an observer, and a handover shows that its transport key is a validator's.
+    fn check_observer_key(&self) -> anyhow::Result<()> {
+        let transport_key = self.keys.transport_seed.to_signing_key().public_key();
+        let public_key = self.keys.signing_key.public_key();
+        for Member { id, entry } in self.chain.latest_epoch().members() {
+            ensure!(
+                entry.transport_public_key != transport_key || entry.public_key == public_key,
+                "key_file is that of validator {id}, but --observer needs a key that is no validator's; \
+                 create one with `proofledger keygen`"
+            );
+        }
+        Ok(())
     }
 
     async fn reload_on_request(&self) {
@@ -139,7 +154,8 @@ impl CommitteeWatch {
     async fn search_committee(&self) -> anyhow::Result<()> {
         let (known, identity) = (&self.chain, self.chain.identity());
         let found = Arc::new(known.clone_with_addresses());
-        let result = Client::new(found.clone(), ClientConfig::default())?.refresh_committee().await;
+        let client = Client::new(found.clone(), ClientConfig::default())?;
+        let result = client.refresh_committee().await;
         for record in found.list_address_records() {
             known.address_book().add_record(identity, &record);
         }
@@ -147,6 +163,12 @@ impl CommitteeWatch {
             let handovers = found.iter_handovers().cloned().collect();
             self.sequencer.send_completion(Completion::Handovers(handovers));
         }
-        Ok(result?)
+        result?;
+        let own_id = found.find_validator_id(&self.keys.signing_key.public_key());
+        if own_id.is_some_and(|id| !found.latest_epoch().roster().contains(id)) {
+            let index = client.get_latest_certificate().await?.checkpoint.index;
+            self.sequencer.send_completion(Completion::Certified(index));
+        }
+        Ok(())
     }
 }

@@ -33,6 +33,8 @@ pub(crate) enum Completion {
     Links(Vec<LinkConditions>),
     /// Those from genesis on, out of a file or from a validator's API.
     Handovers(Vec<Handover>),
+    /// A checkpoint that the latest committee has certified.
+    Certified(proofledger_types::CheckpointIndex),
     /// At most two per heartbeat interval.
     Api(ApiObservation),
 }

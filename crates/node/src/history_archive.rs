@@ -3,15 +3,20 @@
 //! It is a directory with a history database, and the handovers that its certificates need. Its reader
 //! trusts neither: each record must be on the hash chain below a trusted digest.
 
+use std::fs;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
-use proofledger_directory::{create_directory, replace_file};
+use anyhow::{Context, Result, bail, ensure};
+use proofledger_directory::{
+    LockedDirectory, create_directory, replace_file, resolve_display_path,
+};
 use proofledger_storage::{History, Storage};
 use proofledger_types::{
     Certificate, Chain, Checkpoint, CheckpointIndex, CheckpointRecord, Handover, files,
 };
 use proofledger_validator::{ArchiveCommand, HistoryGap, Store};
+use tempfile::TempDir;
 
 use crate::NodeConfig;
 
@@ -22,28 +27,86 @@ const HANDOVERS_FILE: &str = "handovers.json";
 const IMPORT_BATCH_BYTES: usize = 32 << 20;
 
 pub struct HistoryArchive {
-    directory: PathBuf,
+    /// It is dropped first, because closing the database writes to it.
     history: History,
+    _repaired_copy: Option<TempDir>,
+    directory: LockedDirectory,
+}
+
+fn lock_archive(
+    path: &Path,
+    lock_directory: fn(&Path) -> io::Result<LockedDirectory>,
+) -> Result<LockedDirectory> {
+    match lock_directory(path) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => bail!(
+            "the archive {} is in use by another process, such as `history export --follow`",
+            path.display()
+        ),
+        result => result.with_context(|| format!("cannot open {}", path.display())),
+    }
+}
+
+fn lock_existing_archive(path: &Path) -> Result<LockedDirectory> {
+    ensure!(
+        path.join(DATABASE_FILE).exists(),
+        "{} has no {DATABASE_FILE}, expected the output of `proofledger history export`",
+        path.display()
+    );
+    lock_archive(path, LockedDirectory::try_lock_shared)
 }
 
 impl HistoryArchive {
-    /// Opens the archive in `directory`, or creates an empty one.
-    pub fn create(directory: &Path) -> Result<Self> {
-        create_directory(directory)
-            .with_context(|| format!("cannot create {}", directory.display()))?;
-        let path = directory.join(DATABASE_FILE);
-        let history =
-            History::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { directory: directory.to_owned(), history })
+    /// Opens the archive at `path` for writing, or creates an empty one. If the database was damaged, it
+    /// is replaced with one that has its intact records, and the path of the damaged file is returned.
+    pub fn create(path: &Path) -> Result<(Self, Option<PathBuf>)> {
+        create_directory(path).with_context(|| format!("cannot create {}", path.display()))?;
+        let directory = lock_archive(path, LockedDirectory::try_lock)?;
+        let database_path = directory.path().join(DATABASE_FILE);
+        let damaged_count = History::list_damaged_paths(&database_path).len();
+        let history = History::open(&database_path)
+            .with_context(|| format!("cannot open {}", path.join(DATABASE_FILE).display()))?;
+        let damaged_paths = History::list_damaged_paths(&database_path);
+        let damaged_path = damaged_paths.get(damaged_count).map(|path| resolve_display_path(path));
+        Ok((Self { history, _repaired_copy: None, directory }, damaged_path))
     }
 
-    pub fn open(directory: &Path) -> Result<Self> {
-        ensure!(
-            directory.join(DATABASE_FILE).exists(),
-            "{} has no {DATABASE_FILE}, expected the output of `proofledger history export`",
-            directory.display()
-        );
-        Self::create(directory)
+    /// Opens the archive at `path` without changing it, and fails if any of it is damaged.
+    pub fn open(path: &Path) -> Result<Self> {
+        let directory = lock_existing_archive(path)?;
+        let history = History::open_read_only(&directory.path().join(DATABASE_FILE));
+        let history = history.with_context(|| {
+            format!(
+                "{} or its checksum file is damaged or incomplete; `proofledger history export` keeps \
+                 the intact records and fetches the others",
+                path.join(DATABASE_FILE).display()
+            )
+        })?;
+        Ok(Self { history, _repaired_copy: None, directory })
+    }
+
+    /// Like [`Self::open`], but reads the intact records of a damaged archive from a temporary copy below
+    /// `scratch_directory`. Also returns whether it does.
+    pub fn open_intact_records(path: &Path, scratch_directory: &Path) -> Result<(Self, bool)> {
+        let directory = lock_existing_archive(path)?;
+        if let Ok(history) = History::open_read_only(&directory.path().join(DATABASE_FILE)) {
+            return Ok((Self { history, _repaired_copy: None, directory }, false));
+        }
+        let repair_copy = || {
+            let copy = tempfile::tempdir_in(scratch_directory)?;
+            for name in ["archive.checksums", "archive.checksums.suspect", DATABASE_FILE] {
+                match fs::File::open(directory.path().join(name)) {
+                    Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                    source => {
+                        io::copy(&mut source?, &mut fs::File::create(copy.path().join(name))?)?
+                    }
+                };
+            }
+            anyhow::Ok((History::open(&copy.path().join(DATABASE_FILE))?, copy))
+        };
+        let (history, copy) = repair_copy().with_context(|| {
+            format!("cannot repair a copy of {} in {}", path.display(), scratch_directory.display())
+        })?;
+        Ok((Self { history, _repaired_copy: Some(copy), directory }, true))
     }
 
     pub fn read_checkpoint(&self, index: CheckpointIndex) -> Result<Option<Checkpoint>> {
@@ -68,10 +131,13 @@ impl HistoryArchive {
         entries: &[(CheckpointRecord, Option<Certificate>)],
     ) -> Result<()> {
         let handovers = Vec::from_iter(chain.iter_handovers());
-        let (path, text) = (self.directory.join(HANDOVERS_FILE), serde_json::to_vec(&handovers)?);
-        if std::fs::read(&path).ok().as_ref() != Some(&text) {
-            replace_file(&path, &text)
-                .with_context(|| format!("cannot write {}", path.display()))?;
+        self.directory.verify_location()?;
+        let path = self.directory.path().join(HANDOVERS_FILE);
+        let text = serde_json::to_vec(&handovers)?;
+        if fs::read(&path).ok().as_ref() != Some(&text) {
+            replace_file(&path, &text).with_context(|| {
+                format!("cannot write {}", resolve_display_path(&path).display())
+            })?;
         }
         let mut writer = self.history.begin_write()?;
         for (record, certificate) in entries {
@@ -86,7 +152,7 @@ impl HistoryArchive {
     /// Verifies every record from the genesis of `chain`, and returns the last checkpoint.
     pub fn verify_records(&self, chain: &Chain) -> Result<Checkpoint> {
         let latest = self.history.get_latest_checkpoint()?.context("the archive is empty")?;
-        let path = self.directory.join(HANDOVERS_FILE);
+        let path = self.directory.location().join(HANDOVERS_FILE);
         let handovers: Vec<Handover> = files::read_json(&path)?;
         chain
             .add_handovers(&handovers)

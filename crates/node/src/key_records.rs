@@ -8,7 +8,7 @@ use rustix::fs::{Access, access};
 
 use crate::NodeConfig;
 
-const RECORD_EXTENSIONS: [&str; 3] = [".initialized", ".restart", ".period"];
+const RECORD_EXTENSIONS: [&str; 4] = [".initialized", ".restart", ".period", ".position"];
 
 impl NodeConfig {
     pub(crate) fn get_key_record_directory(&self) -> PathBuf {

@@ -9,6 +9,7 @@
 //! | `archive` | verdict history and snapshots |
 //! | `server` | answers peers' catch-up requests from disk |
 //! | `watchdog`, `disk-usage` | detects stalled threads; measures the data directory |
+//! | `stamp` | replaces the file that reveals a copy of the data directory |
 //! | `committee` | stores and reloads addresses, and searches for the current committee over HTTP |
 //! | main, `api` | the client API and admission |
 
@@ -32,6 +33,7 @@ mod node;
 mod peer_metrics;
 mod replay_purging;
 mod sequencer_loop;
+mod stale_disk;
 mod supervisor;
 mod watchdog;
 mod workers;

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use prometheus_client::metrics::counter::Counter;
 use proofledger_api::{ApiContext, EmulatedOutage, Feeds};
-use proofledger_migrate::{PeriodPosition, VotedPeriodWriter, read_signed_position};
+use proofledger_migrate::VotedPeriodWriter;
 use proofledger_storage::Storage;
 use proofledger_transport::{Transport, TransportConfig};
 use proofledger_types::{Chain, Registry, SecretSeed, ValidatorId, ValidatorKeys, files};
@@ -30,6 +30,7 @@ use crate::initialization::{get_marker_file, get_validator_files};
 use crate::metrics::{build_registry, track_disk_usage};
 use crate::peer_metrics::PeerMetrics;
 use crate::sequencer_loop::SequencerLoop;
+use crate::stale_disk::{DiskRecorder, correct_migration_advice};
 use crate::supervisor::Supervisor;
 use crate::watchdog::run_watchdog;
 use crate::workers::{RoutedEffects, WorkerContext, record_vote};
@@ -72,16 +73,26 @@ pub(crate) fn run<E: Extension>(
         config.check_key_record_access()?;
     }
     let (chain, public_key) = (identity.chain.clone(), identity.keys.signing_key.public_key());
-    let owner = find_directory_owner(config, &identity)?;
+    let mut owner = find_directory_owner(config, &identity)?;
     let extension = Arc::new(E::new(&identity));
     let api_outage = EmulatedOutage::default();
     let first_links = control_stdin.then(|| read_control(&*extension, &api_outage)).transpose()?;
     let (storage, log_writer) =
-        Storage::open(&config.data_directory, &chain, owner, config.max_log_bytes)?;
+        Storage::open(&config.data_directory, &chain, owner, config.max_log_bytes).or_else(
+            |error| {
+                correct_migration_advice(error, &chain, get_validator_files(config, &chain, owner))
+            },
+        )?;
     let feeds = Arc::new(Feeds::default());
     let (mut sequencer, evaluator) =
         restore_state(identity.clone(), load_registry(config, &chain)?, &storage, &feeds)?;
     let own_id = chain.find_validator_id(&public_key).unwrap_or(ValidatorId::NONE);
+    // Only a handover names a validator that has joined. A crash can precede its sync, and a restart can
+    // abandon it. The validator signs nothing without it, so the directory is again that of a candidate.
+    if owner != ValidatorId::NONE && chain.find_member(owner).is_none() {
+        owner = ValidatorId::NONE;
+        storage.assign_owner(owner)?;
+    }
     ensure!(
         owner == own_id || owner == ValidatorId::NONE,
         "{} belongs to validator {owner}, but the key in {} is not that validator's",
@@ -93,28 +104,18 @@ pub(crate) fn run<E: Extension>(
     }
     load_side_files(&storage, &chain, &feeds);
     load_own_address(config, &chain, &identity.keys)?;
-    let applied_generation = get_validator_files(config, &chain, own_id).read_generation()?;
+    let files = get_validator_files(config, &chain, own_id);
+    let applied_generation = files.read_generation()?;
     if let Err(error) = sequencer.require_generation(applied_generation) {
-        mark_abandoned(&storage, &chain, own_id, &[])?;
+        storage.mark_abandoned(&[])?;
         warn!("{error}");
         return Ok(Outcome::Abandoned);
     }
-    let period_file = get_validator_files(config, &chain, own_id).get_period_file();
-    let disk_period = evaluator.ledger().read().get_status().period;
-    // A recovery can reopen a period, so a record of an earlier generation shows nothing.
-    if let Some(voted) = read_signed_position(&period_file, chain.identity(), public_key)
-        && voted > (PeriodPosition { generation: sequencer.get_generation(), period: disk_period })
-    {
-        warn!(
-            %disk_period,
-            voted_period = %voted.period,
-            voted_generation = voted.generation,
-            period_file = %period_file.display(),
-            "the data directory is stale; no block is signed until recovery ends"
-        );
-        sequencer.mark_disk_as_lost(Duration::ZERO);
-    }
-    let mut voted_period = VotedPeriodWriter::new(period_file, identity.keys.signing_key.clone());
+    let disk = (&storage, evaluator.ledger().read().get_status().period);
+    let recorder =
+        DiskRecorder::check_directory(&mut sequencer, disk, (&chain, public_key), &files);
+    let mut voted_period =
+        VotedPeriodWriter::new(files.get_period_file(), identity.keys.signing_key.clone());
     // The replay has queued votes, whose record a crash may have prevented. Opening the log has synced it.
     let last_index = evaluator.ledger().read().get_status().checkpoint_index;
     if let Some((checkpoint, _)) = storage.history().read_checkpoint(last_index)? {
@@ -193,6 +194,10 @@ pub(crate) fn run<E: Extension>(
         }
     })?;
 
+    if !is_observer {
+        supervisor.spawn_thread("stamp", recorder.build_stamp_writer())?;
+    }
+
     supervisor.mark_started();
     let archive = Arc::new(ArchiveQueue::default());
     let marker_file = get_marker_file(config, &chain);
@@ -206,7 +211,7 @@ pub(crate) fn run<E: Extension>(
     let mut sequencer_loop = SequencerLoop {
         workers: context.spawn_workers(
             &supervisor,
-            log_writer,
+            (log_writer, recorder),
             evaluator,
             voted_period,
             extension.clone(),
@@ -232,7 +237,12 @@ pub(crate) fn run<E: Extension>(
     if let Err(error) = &result
         && let Some(error @ FatalError::MissedRestart { handovers, .. }) = error.downcast_ref()
     {
-        mark_abandoned(&storage, &chain, own_id, handovers)?;
+        let continued = chain.clone_at_genesis();
+        continued.add_handovers(handovers)?;
+        if continued.find_validator_id(&public_key).is_none() {
+            storage.keep_signing_floor()?;
+        }
+        storage.mark_abandoned(handovers)?;
         // A controlling process must send the first line again, so it also starts the next process.
         if !control_stdin {
             warn!("{error}");
@@ -300,20 +310,6 @@ pub(crate) fn find_directory_owner(
     }
     let stored = Storage::read_owner(&config.data_directory)?;
     Ok(if epoch.roster().contains(stored) { ValidatorId::NONE } else { stored })
-}
-
-/// Only a handover names a validator that has joined, and the next start may lack that one. So its
-/// directory then has no owner, like a new one.
-fn mark_abandoned(
-    storage: &Storage,
-    chain: &Chain,
-    own_id: ValidatorId,
-    handovers: &[proofledger_types::Handover],
-) -> anyhow::Result<()> {
-    if !chain.genesis_epoch().roster().contains(own_id) {
-        storage.assign_owner(ValidatorId::NONE)?;
-    }
-    Ok(storage.mark_abandoned(handovers)?)
 }
 
 pub(crate) fn load_registry(config: &NodeConfig, chain: &Chain) -> anyhow::Result<Arc<Registry>> {

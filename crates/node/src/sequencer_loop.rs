@@ -121,6 +121,7 @@ impl<E: Extension> SequencerLoop<E> {
                 }
                 Completion::Api(observation) => self.sequencer.handle_api_observation(observation),
                 Completion::Handovers(handovers) => self.sequencer.add_handovers(now, &handovers),
+                Completion::Certified(index) => self.sequencer.report_certified_index(index),
                 Completion::Links(links) => self.transport.set_links(&links),
                 Completion::LogSyncRequest(reply) => {
                     self.log_commands.push(LogCommand::Sync);

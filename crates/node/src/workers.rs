@@ -26,6 +26,7 @@ use crate::evaluation_priority::EvaluationPriority;
 use crate::frames::encode_frame;
 use crate::handle::{Completion, SequencerHandle};
 use crate::initialization::mark_key_as_used;
+use crate::stale_disk::DiskRecorder;
 use crate::supervisor::Supervisor;
 
 /// Commands that end with their only sync. Its completion goes to the sender, or else to the sequencer.
@@ -122,13 +123,15 @@ impl WorkerContext {
     pub fn spawn_workers(
         &self,
         supervisor: &Supervisor,
-        mut log_writer: LogWriter,
+        (mut log_writer, mut recorder): (LogWriter, DiskRecorder),
         mut evaluator: Evaluator,
         mut voted_period: VotedPeriodWriter,
         extension: Arc<impl Extension>,
     ) -> anyhow::Result<Workers> {
         let ((log, commands), context) = (mpsc::channel(), self.clone());
-        supervisor.spawn_thread("log", move || context.run_log(&mut log_writer, &commands))?;
+        supervisor.spawn_thread("log", move || {
+            context.run_log(&mut log_writer, &mut recorder, &commands)
+        })?;
 
         let ((server, requests), context) = (mpsc::channel(), self.clone());
         supervisor.spawn_thread("server", move || context.run_server(&requests))?;
@@ -179,7 +182,12 @@ impl WorkerContext {
         Ok(sender)
     }
 
-    fn run_log(&self, writer: &mut LogWriter, groups: &Receiver<LogGroup>) -> anyhow::Result<()> {
+    fn run_log(
+        &self,
+        writer: &mut LogWriter,
+        recorder: &mut DiskRecorder,
+        groups: &Receiver<LogGroup>,
+    ) -> anyhow::Result<()> {
         let mut is_key_marked = false;
         for (commands, reply) in groups {
             let _task = self.sequencer.heartbeats.log.start_task();
@@ -190,7 +198,11 @@ impl WorkerContext {
                 is_key_marked = true;
             }
             let started_at = Instant::now();
-            writer.execute(commands)?;
+            // The snapshot skips the commits from which a start could rebuild what is still queued.
+            if commands.iter().any(|command| matches!(command, LogCommand::InstallSnapshot(_))) {
+                self.archive.sync_commands(Duration::MAX);
+            }
+            recorder.record_sync(commands, |commands| writer.execute(commands))?;
             trace!(target: "timeline", duration_us = started_at.elapsed().as_micros(), "synced");
             match reply {
                 Some(reply) => _ = reply.send(()),

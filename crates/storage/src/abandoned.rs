@@ -4,19 +4,22 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use proofledger_directory::resolve_display_path;
-use proofledger_types::Handover;
+use proofledger_types::{Handover, Round};
 use tracing::warn;
 
 use crate::Storage;
 use crate::directory::{Directory, IDENTITY_FILE};
 use crate::error::{Result, access_path};
 use crate::handovers::save_handover;
+use crate::log::Appender;
 use crate::record_file::{RecordFile, RecordWriter};
 
 /// The subdirectory while it awaits the files, so that an interrupted move resumes.
 pub const PENDING_DIRECTORY: &str = "abandoned.pending";
 /// The handovers with which the directory continues after the move.
 const HANDOVERS_FILE: &str = "abandoned.successors";
+/// While it exists, the log after the move gets a signing floor.
+const UNSIGNED_FILE: &str = "abandoned.unsigned";
 /// Its name afterwards is this prefix and a number.
 const KEPT_PREFIX: &str = "abandoned-";
 
@@ -25,7 +28,31 @@ pub fn is_kept_directory(path: &Path) -> bool {
     path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(KEPT_PREFIX.as_bytes()))
 }
 
+/// Does nothing unless [`Storage::keep_signing_floor`] has marked `directory`, whose log `appender` writes.
+pub fn restore_signing_floor(directory: &Directory, appender: &mut Appender) -> Result<()> {
+    if directory.contains_file(UNSIGNED_FILE)? {
+        // The file can also be left beside data that was never moved.
+        if appender.get_signing_floor().is_none() {
+            appender.set_signing_floor(Some(Round(0)))?;
+            appender.sync_records()?;
+        }
+        let path = directory.path().join(UNSIGNED_FILE);
+        access_path(&path, || fs::remove_file(&path))?;
+        directory.sync_entries()?;
+    }
+    Ok(())
+}
+
 impl Storage {
+    /// Makes the directory count as intact after [`Self::mark_abandoned`], if it does now. Its key must be
+    /// no member in the continued history, so that it can have signed nothing there.
+    pub fn keep_signing_floor(&self) -> Result<()> {
+        if self.get_log_position().is_none() || self.is_copy() {
+            return Ok(());
+        }
+        self.directory.create_file(&self.directory.path().join(UNSIGNED_FILE), |_| Ok(()))
+    }
+
     /// Makes the next start move all data to `abandoned-N/`, and continue as with a lost disk that
     /// knows `handovers`. Without them, old messages could lead it into the abandoned history again.
     pub fn mark_abandoned(&self, handovers: &[Handover]) -> Result<()> {

@@ -18,6 +18,7 @@ use crate::pacing::Pacing;
 use crate::page_cache::sync_and_evict;
 use crate::record_file::{RecordFile, RecordWriter};
 use crate::replacement::{STAGING_DIRECTORY, finish_replacement};
+use crate::stamp::STAMP_FILE;
 
 /// The format version of every directory that this release runs on. `migrate` and `recover` read the
 /// earlier ones.
@@ -25,6 +26,8 @@ const FORMAT_VERSION: u32 = 5;
 pub const IDENTITY_FILE: &str = "identity";
 pub const HISTORY_FILE: &str = "history.redb";
 pub const CHECKSUM_EXTENSION: &str = "checksums";
+/// That of the checksums of a history that awaits its repair.
+pub const SUSPECT_EXTENSION: &str = "suspect";
 pub const CUTOFFS_EXTENSION: &str = "cutoffs";
 pub const HANDOVER_EXTENSION: &str = "handover";
 pub const RESTART_EXTENSION: &str = "restart";
@@ -34,7 +37,7 @@ pub const SNAPSHOT_EXTENSION: &str = "snapshot";
 /// That of a snapshot's segment.
 pub const STATE_EXTENSION: &str = "state";
 /// Added to the name of a file while it is being written or removed, or awaits reuse.
-const PARTIAL_EXTENSION: &str = "partial";
+pub const PARTIAL_EXTENSION: &str = "partial";
 /// Freeing blocks occupies the disk if the file system discards them, so it is done in steps.
 const REMOVAL_UNIT_BYTES: u64 = 1 << 20;
 
@@ -290,13 +293,15 @@ impl Directory {
 
     /// Returns the paths of the history and its checksums, if they exist.
     pub fn list_history_paths(&self) -> Result<Vec<PathBuf>> {
-        let mut paths = self.list_paths(CHECKSUM_EXTENSION)?;
+        let mut paths =
+            [self.list_paths(CHECKSUM_EXTENSION)?, self.list_paths(SUSPECT_EXTENSION)?].concat();
         paths.extend(self.contains_file(HISTORY_FILE)?.then(|| self.path().join(HISTORY_FILE)));
         Ok(paths)
     }
 
     pub fn list_data_paths(&self) -> Result<Vec<PathBuf>> {
         let mut paths = self.list_history_paths()?;
+        paths.extend(self.contains_file(STAMP_FILE)?.then(|| self.path().join(STAMP_FILE)));
         for extension in [
             SEGMENT_EXTENSION,
             SYNCED_END_EXTENSION,

@@ -90,6 +90,21 @@ pub enum StorageError {
     History { path: PathBuf, cause: HistoryError },
 }
 
+impl StorageError {
+    /// Describes wrong or unreadable contents of a file. Any other error is returned.
+    pub(crate) fn into_damage(self) -> Result<String> {
+        match self {
+            Self::Corrupt { path, cause } => Ok(format!("{} is corrupt: {cause}", path.display())),
+            Self::Io { ref cause, .. }
+                if cause.kind() == io::ErrorKind::NotFound || !get_io_advice(cause).is_empty() =>
+            {
+                Ok(self.to_string())
+            }
+            error => Err(error),
+        }
+    }
+}
+
 /// After a failed writeback, ext4 reports an I/O error for the unwritten blocks until the next mount.
 fn get_io_advice(cause: &io::Error) -> &'static str {
     match cause.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) {

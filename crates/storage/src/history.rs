@@ -7,6 +7,7 @@ mod events;
 mod extents;
 mod hash_chain;
 mod logs;
+mod read_only_file;
 pub(crate) mod record_bytes;
 mod records;
 mod repair;
@@ -79,6 +80,17 @@ impl History {
         Self::from_database(repair::open_database(path)?, path).create_tables()
     }
 
+    /// Opens the database file at `path` for queries, after a check of every page and row. No file
+    /// changes, so it fails for damage, and for a file whose checksums are missing.
+    pub fn open_read_only(path: &Path) -> Result<Self> {
+        Ok(Self::from_database(repair::open_read_only(path)?, path))
+    }
+
+    /// Returns the damaged files that [`Self::open`] has kept beside `path`, oldest first.
+    pub fn list_damaged_paths(path: &Path) -> Vec<PathBuf> {
+        repair::iter_damaged_paths(path).take_while(|path| path.exists()).collect()
+    }
+
     fn from_database(database: Database, path: &Path) -> Self {
         Self {
             database,
@@ -120,6 +132,11 @@ impl History {
     pub(crate) fn get_snapshot_index(&self) -> CheckpointIndex {
         let bounds = self.bounds.lock();
         bounds.snapshot_checkpoint.as_ref().map_or(CheckpointIndex(0), |snapshot| snapshot.index)
+    }
+
+    pub(crate) fn get_snapshot_challenge_count(&self) -> u64 {
+        let bounds = self.bounds.lock();
+        bounds.snapshot_checkpoint.as_ref().map_or(0, |snapshot| snapshot.challenge_count)
     }
 
     /// Ends all queries, and renames the file so that the next start backfills the history.

@@ -4,6 +4,7 @@
 mod format;
 mod prefix;
 mod recovery;
+mod salvage;
 mod synced_end;
 mod writer;
 
@@ -12,6 +13,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 pub use self::prefix::{PayloadPosition, PrefixFragment};
+use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use proofledger_consensus::BlockEnvelope;
 use proofledger_types::{
@@ -33,6 +35,16 @@ const MAX_SPARE_COUNT: u64 = 8;
 const CACHED_INDEX_COUNT: usize = 8;
 /// Records of one commit that are at most this far apart are fetched with one read.
 const MAX_READ_GAP_BYTES: u32 = 32 << 10;
+
+/// The end of the synced log of a validator that may sign. Within one generation it only rises, even
+/// across data directories, because a new directory gets a higher `signing_floor` than any before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    pub epoch: EpochIndex,
+    pub signing_floor: Round,
+    pub segment: u32,
+    pub offset: u64,
+}
 
 /// The synced part of the log. Its size depends on the number of segments, not of records.
 #[derive(Default)]
@@ -75,6 +87,8 @@ pub struct Log {
     catalog: Mutex<Catalog>,
     /// Readers share it, so that no segment is pruned during a read. It is taken before `catalog`.
     pruning_lock: RwLock<()>,
+    /// Only for [`Self::open_intact_records`].
+    skips_damage: bool,
 }
 
 impl Log {
@@ -97,11 +111,30 @@ impl Log {
         let segment_bytes = (max_bytes / 8).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let spare_count = (max_bytes / segment_bytes / 8).clamp(1, MAX_SPARE_COUNT);
         let pruning_lock = RwLock::new(());
-        Self { directory, max_bytes, segment_bytes, spare_count, catalog, pruning_lock }
+        Self {
+            directory,
+            max_bytes,
+            segment_bytes,
+            spare_count,
+            catalog,
+            pruning_lock,
+            skips_damage: false,
+        }
     }
 
     pub fn get_signing_floor(&self) -> Option<Round> {
         self.catalog.lock().active.state.signing_floor
+    }
+
+    /// Returns `None` while the log has no signing floor.
+    pub fn get_position(&self) -> Option<LogPosition> {
+        let state = self.catalog.lock().active.state;
+        Some(LogPosition {
+            epoch: state.epoch_start.map_or(EpochIndex(0), |start| start.epoch),
+            signing_floor: state.signing_floor?,
+            segment: state.segment,
+            offset: state.end_offset,
+        })
     }
 
     pub fn get_epoch(&self) -> EpochIndex {
@@ -340,12 +373,16 @@ impl Log {
         };
         let epoch_start = states.last().and_then(|state| state.epoch_start);
         for state in states.into_iter().filter(is_scanned) {
-            let file = self.open_segment(state.segment)?;
-            scan_segment(&file, state.segment, Some(state.end_offset), |location, record| {
+            let handle_record = |location, record| {
                 if epoch_start.is_none_or(|start| location > start.location) {
                     handle_record(location, record);
                 }
-            })?;
+            };
+            let file = self.open_segment(state.segment)?;
+            match self.skips_damage {
+                true => salvage::scan_intact_records(&file, state.segment, handle_record),
+                false => scan_segment(&file, state.segment, Some(state.end_offset), handle_record)?,
+            }
         }
         Ok(())
     }

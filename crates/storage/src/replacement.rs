@@ -22,11 +22,16 @@ use crate::{LogWriter, StoppedDirectory, Storage, StorageError};
 pub const STAGING_DIRECTORY: &str = "restart.staging";
 /// Its name while its own files are moved.
 const MOVING_DIRECTORY: &str = "restart.moving";
-pub const KEPT_PREFIX: &str = "before-restart-";
+const KEPT_PREFIX: &str = "before-restart-";
 
 /// Returns the name of the subdirectory with the files from before the restart of `generation`.
 pub fn get_kept_name(generation: u32) -> String {
     format!("{KEPT_PREFIX}{generation}")
+}
+
+/// Returns whether `path` has a name from [`get_kept_name`].
+pub fn is_replaced_directory(path: &Path) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(KEPT_PREFIX))
 }
 
 /// The new data of a directory. Dropping it leaves the directory unchanged.
@@ -88,6 +93,7 @@ impl Replacement {
         writer.execute(handovers.chain([floor, LogCommand::Sync]))?;
         storage.archive(vec![ArchiveCommand::Sync])?;
         save_pending_restart(&storage.directory, restart)?;
+        storage.write_stamp()?;
         drop(writer);
         let staged =
             Arc::into_inner(storage).expect("the writer has been dropped").into_directory();
@@ -112,10 +118,8 @@ pub fn finish_replacement(directory: &Directory) -> Result<()> {
     let [staging_path, moving_path] =
         [STAGING_DIRECTORY, MOVING_DIRECTORY].map(|name| directory.path().join(name));
     if directory.has_identity_of(&staging_path)? {
-        let is_kept = |path: &Path| {
-            path.file_name().is_some_and(|name| name.to_string_lossy().starts_with(KEPT_PREFIX))
-        };
-        let kept_path = list_entries(&staging_path)?.into_iter().find(|path| is_kept(path));
+        let entries = list_entries(&staging_path)?;
+        let kept_path = entries.into_iter().find(|path| is_replaced_directory(path));
         let kept_path =
             kept_path.expect("the identity is adopted after the subdirectory's creation");
         remove_plan(directory)?;

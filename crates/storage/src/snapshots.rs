@@ -183,34 +183,43 @@ impl Snapshots {
         let stored = self.stored.read();
         let header = stored.iter().find(|header| header.get_index() == index);
         let segment = header.and_then(|header| header.segments.get(position as usize));
-        segment.map(|&(_, number)| self.read_segment_file(number)).transpose()
-    }
-
-    fn read_segment_file(&self, number: u64) -> Result<Vec<u8>> {
-        Ok(self.directory.open_file(number, STATE_EXTENSION)?.read_record(0)?.0)
+        segment.map(|&(_, number)| read_segment_file(&self.directory, number)).transpose()
     }
 
     /// Reads the latest snapshot, in the format of any release.
     pub fn read_latest(&self) -> Result<Option<Snapshot>> {
         let stored = self.stored.read();
         let Some(header) = stored.last() else { return Ok(None) };
-        let segments = header
-            .segments
-            .iter()
-            .map(|&(_, number)| self.read_segment_file(number).map(Segment::new));
-        let mut bytes = SnapshotBytes(segments.collect::<Result<_>>()?);
-        if header.segments.is_empty() {
-            let file = self.directory.open_file(header.get_index().0, SNAPSHOT_EXTENSION)?;
-            let (mut state, mut offset) = (Vec::new(), file.read_record::<Header>(0)?.1);
-            while (state.len() as u64) < header.byte_count {
-                let chunk: Vec<u8>;
-                (chunk, offset) = file.read_record(offset)?;
-                state.extend(chunk);
-            }
-            bytes = state.into();
-        }
-        Ok(Some(Snapshot { certified: header.certified.clone(), bytes }))
+        read_state(&self.directory, header).map(Some)
     }
+}
+
+/// Reads the snapshot of checkpoint `index`, whatever the state of the other files.
+pub fn read_snapshot(directory: &Directory, index: u64) -> Result<Snapshot> {
+    read_state(directory, &directory.open_file(index, SNAPSHOT_EXTENSION)?.read_record(0)?.0)
+}
+
+fn read_segment_file(directory: &Directory, number: u64) -> Result<Vec<u8>> {
+    Ok(directory.open_file(number, STATE_EXTENSION)?.read_record(0)?.0)
+}
+
+fn read_state(directory: &Directory, header: &Header) -> Result<Snapshot> {
+    let segments = header
+        .segments
+        .iter()
+        .map(|&(_, number)| read_segment_file(directory, number).map(Segment::new));
+    let mut bytes = SnapshotBytes(segments.collect::<Result<_>>()?);
+    if header.segments.is_empty() {
+        let file = directory.open_file(header.get_index().0, SNAPSHOT_EXTENSION)?;
+        let (mut state, mut offset) = (Vec::new(), file.read_record::<Header>(0)?.1);
+        while (state.len() as u64) < header.byte_count {
+            let chunk: Vec<u8>;
+            (chunk, offset) = file.read_record(offset)?;
+            state.extend(chunk);
+        }
+        bytes = state.into();
+    }
+    Ok(Snapshot { certified: header.certified.clone(), bytes })
 }
 
 fn run_paced<T>(files: &[T], priority: Priority, access: impl Fn(&T) -> Result<()>) -> Result<()> {

@@ -15,14 +15,15 @@ use proofledger_validator::{LoggedFragment, PendingRestart, Snapshot};
 
 use crate::abandoned::is_kept_directory;
 use crate::cutoffs::read_cutoffs;
-use crate::directory::{Directory, HISTORY_FILE, list_entries};
+use crate::directory::{Directory, HISTORY_FILE, SNAPSHOT_EXTENSION, list_entries};
 use crate::error::{Result, access_history, access_path, report_corruption};
 use crate::handovers::read_handovers;
 use crate::import::has_plan;
-use crate::log::Log;
+use crate::log::{Log, LogPosition};
 use crate::pending_restart::read_pending_restart;
-use crate::replacement::get_kept_name;
-use crate::snapshots::Snapshots;
+use crate::replacement::{get_kept_name, is_replaced_directory};
+use crate::snapshots::read_snapshot;
+use crate::stamp::is_copy;
 use crate::storage::RETENTION_MARGIN_ROUNDS;
 use crate::{History, PrefixFragment, StorageError};
 
@@ -30,16 +31,20 @@ use crate::{History, PrefixFragment, StorageError};
 #[derive(Clone, Default)]
 pub struct DirectoryContents {
     pub validator: ValidatorId,
-    /// False for a directory that is empty, or known to be stale.
+    /// False for a directory that is empty, damaged, a copy, or known to be stale.
     pub is_intact: bool,
+    /// Why files or records were left out.
+    pub damage: Vec<String>,
+    /// It is `None` for the files from before an applied manifest.
+    pub log_position: Option<LogPosition>,
     /// The generation of the last applied manifest, or 0.
     pub applied_generation: u32,
     pub handovers: Vec<Handover>,
     /// Only protocol version 4 has them.
     pub cutoffs: Vec<Cutoff>,
-    /// The latest one.
+    /// The latest intact one.
     pub snapshot: Option<Snapshot>,
-    /// Every logged commit after the snapshot.
+    /// The logged commits after the snapshot, up to the first damaged one.
     pub commits: Vec<Arc<Commit>>,
     /// The blocks of the log's epoch from `2 * gc_depth` rounds before the snapshot on, in log order.
     pub blocks: Vec<BlockEnvelope>,
@@ -67,7 +72,7 @@ impl StoppedDirectory {
         let mut state = owner.map(|owner| (directory.clone(), owner));
         let mut applied_checkpoint = None;
         while let Some((current, _)) = &state
-            && let Some(PendingRestart { record, .. }) = read_pending_restart(current)?
+            && let Some(PendingRestart { record, .. }) = read_needed_restart(current)?
         {
             applied_checkpoint.get_or_insert(record.checkpoint.clone());
             if find_handover(&read_handovers(current)?, &record.checkpoint).is_some() {
@@ -94,62 +99,56 @@ impl StoppedDirectory {
         self.applied_checkpoint.as_ref()
     }
 
-    /// Returns the subdirectories to which the node has moved abandoned data, sorted.
+    /// Returns the subdirectories with earlier data, sorted, if the node has moved abandoned data.
     pub fn list_abandoned_paths(&self) -> Result<Vec<PathBuf>> {
-        let entries = list_entries(self.directory.path())?;
-        let kept = entries.iter().filter(|path| is_kept_directory(path));
-        let mut paths = Vec::from_iter(kept.map(|path| resolve_display_path(path)));
-        paths.sort();
-        Ok(paths)
+        let mut entries = list_entries(self.directory.path())?;
+        if !entries.iter().any(|path| is_kept_directory(path)) {
+            return Ok(Vec::new());
+        }
+        entries.retain(|path| is_kept_directory(path) || is_replaced_directory(path));
+        entries.sort();
+        Ok(entries.iter().map(|path| resolve_display_path(path)).collect())
     }
 
+    /// Of a damaged directory it returns the newest intact snapshot and the intact part of the log, which
+    /// are those of a validator that was behind. It fails if they hold no state at all.
     pub fn read_contents(&self, chain: &Chain) -> Result<DirectoryContents> {
         let applied = self.applied_checkpoint.as_ref();
         let applied_generation = applied.map_or(0, |closing| closing.get_incarnation().generation);
-        let Some((directory, validator)) = &self.state else {
-            return Ok(DirectoryContents { applied_generation, ..DirectoryContents::default() });
-        };
-        let handovers = read_handovers(directory)?;
-        let snapshot = read_latest_snapshot(directory, &handovers)?;
-        let (first_index, snapshot_round) =
-            snapshot.as_ref().map_or_else(Default::default, |snapshot| {
-                (
-                    snapshot.certified.checkpoint.commit_index,
-                    snapshot.certified.checkpoint.commit_round,
-                )
-            });
-        let gc_depth = chain.genesis().parameters.gc_depth;
-        let min_round: Round =
-            snapshot_round.saturating_sub(2 * gc_depth + RETENTION_MARGIN_ROUNDS);
+        let mut contents = DirectoryContents { applied_generation, ..DirectoryContents::default() };
+        let Some((directory, validator)) = &self.state else { return Ok(contents) };
+        contents.validator = *validator;
+        contents.handovers = read_handovers(directory)?;
+        contents.cutoffs = read_cutoffs(directory)?;
+        contents.read_newest_snapshot(directory)?;
 
-        let log = Log::open_unchanged(directory.clone())?;
-        let (mut commits, mut fragments) = (Vec::new(), BTreeMap::new());
-        let mut add_fragment = |logged: LoggedFragment| {
-            let is_promised = logged.is_promised;
-            fragments.entry(logged.fragment.digest()).or_insert(logged).is_promised |= is_promised;
+        let read_whole_log = |contents: &mut DirectoryContents| {
+            let log = Log::open_unchanged(directory.clone())?;
+            contents.read_log(directory, &log, chain, Err)?;
+            Ok::<_, StorageError>(log.get_position())
         };
-        for index in CommitIndex::iter(first_index + 1..=log.get_last_commit_index()) {
-            let commit = log.read_commit(index)?.and_then(|bytes| decode(&bytes).ok());
-            let cause =
-                || format!("the log lacks commit {index}, so a snapshot or segment is missing");
-            commits.push(commit.ok_or_else(|| report_corruption(directory.path(), cause()))?);
-            for fragment in log.read_payload(index, |_| true)?.unwrap_or_default() {
-                add_fragment(LoggedFragment { fragment, is_promised: false });
+        match read_whole_log(&mut contents) {
+            Ok(position) => {
+                contents.log_position =
+                    position.filter(|_| Arc::ptr_eq(directory, &self.directory));
+                contents.is_intact = position.is_some()
+                    && contents.damage.is_empty()
+                    && !has_plan(directory)?
+                    && !is_copy(directory);
+            }
+            Err(error) => {
+                contents.damage.push(error.into_damage()?);
+                let log = Log::open_intact_records(directory.clone())?;
+                contents.read_log(directory, &log, chain, |error| error.into_damage().map(drop))?;
             }
         }
-        log.scan_stream_fragments(min_round, add_fragment)?;
-        Ok(DirectoryContents {
-            validator: *validator,
-            is_intact: log.get_signing_floor().is_some() && !has_plan(directory)?,
-            applied_generation,
-            handovers,
-            cutoffs: read_cutoffs(directory)?,
-            snapshot,
-            commits,
-            blocks: log.read_blocks(min_round)?,
-            fragments: fragments.into_values().collect(),
-            prefixes: log.read_fragments(min_round)?,
-        })
+        if !contents.damage.is_empty() && contents.snapshot.is_none() && contents.commits.is_empty()
+        {
+            let cause =
+                format!("no snapshot and no first commit is intact ({})", contents.damage[0]);
+            return Err(report_corruption(directory.path(), cause));
+        }
+        Ok(contents)
     }
 
     /// Opens a copy of the history in the empty directory `target`, because opening repairs what a
@@ -185,16 +184,80 @@ fn find_handover<'a>(handovers: &'a [Handover], closing: &Checkpoint) -> Option<
     handovers.iter().find(|handover| handover.certified.checkpoint == *closing)
 }
 
-/// A certified manifest is the latest snapshot until the validator has saved another.
-fn read_latest_snapshot(
-    directory: &Arc<Directory>,
-    handovers: &[Handover],
-) -> Result<Option<Snapshot>> {
-    if let Some(snapshot) = Snapshots::open(directory.clone())?.read_latest()? {
-        return Ok(Some(snapshot));
+/// A directory has a snapshot only once its manifest is certified, and can then do without that file.
+fn read_needed_restart(directory: &Directory) -> Result<Option<PendingRestart>> {
+    match read_pending_restart(directory) {
+        Err(error) if !directory.list_files(SNAPSHOT_EXTENSION)?.is_empty() => {
+            error.into_damage().map(|_| None)
+        }
+        result => result,
     }
-    Ok(read_pending_restart(directory)?.and_then(|PendingRestart { record, snapshot_bytes }| {
-        let certified = find_handover(handovers, &record.checkpoint)?.certified.clone();
-        Some(Snapshot { certified, bytes: snapshot_bytes })
-    }))
+}
+
+impl DirectoryContents {
+    /// A certified manifest is the latest snapshot until the validator has saved another.
+    fn read_newest_snapshot(&mut self, directory: &Directory) -> Result<()> {
+        for index in directory.list_files(SNAPSHOT_EXTENSION)?.into_iter().rev() {
+            match read_snapshot(directory, index) {
+                Ok(snapshot) => {
+                    self.snapshot = Some(snapshot);
+                    return Ok(());
+                }
+                Err(error) => self.damage.push(error.into_damage()?),
+            }
+        }
+        self.snapshot = read_needed_restart(directory)?.and_then(|restart| {
+            let handover = find_handover(&self.handovers, &restart.record.checkpoint)?;
+            Some(Snapshot { certified: handover.certified.clone(), bytes: restart.snapshot_bytes })
+        });
+        Ok(())
+    }
+
+    /// Reads what follows the snapshot. `handle_error` decides whether a commit or a payload that cannot
+    /// be read is an error.
+    fn read_log(
+        &mut self,
+        directory: &Directory,
+        log: &Log,
+        chain: &Chain,
+        handle_error: impl Fn(StorageError) -> Result<()>,
+    ) -> Result<()> {
+        let checkpoint = self.snapshot.as_ref().map(|snapshot| &snapshot.certified.checkpoint);
+        let (first_index, snapshot_round) =
+            checkpoint.map(|it| (it.commit_index, it.commit_round)).unwrap_or_default();
+        let gc_depth = chain.genesis().parameters.gc_depth;
+        let min_round: Round =
+            snapshot_round.saturating_sub(2 * gc_depth + RETENTION_MARGIN_ROUNDS);
+
+        let (mut commits, mut fragments) = (Vec::new(), BTreeMap::new());
+        let mut add_fragment = |logged: LoggedFragment| {
+            let is_promised = logged.is_promised;
+            fragments.entry(logged.fragment.digest()).or_insert(logged).is_promised |= is_promised;
+        };
+        for index in CommitIndex::iter(first_index + 1..=log.get_last_commit_index()) {
+            let cause =
+                || format!("the log lacks commit {index}, so a snapshot or segment is missing");
+            let commit = log.read_commit(index).and_then(|bytes| {
+                let commit = bytes.and_then(|bytes| decode(&bytes).ok());
+                commit.ok_or_else(|| report_corruption(directory.path(), cause()))
+            });
+            match commit {
+                Ok(commit) => commits.push(commit),
+                Err(error) => {
+                    handle_error(error)?;
+                    break;
+                }
+            }
+            let payload = log.read_payload(index, |_| true);
+            let payload = payload.or_else(|error| handle_error(error).map(|()| None))?;
+            for fragment in payload.unwrap_or_default() {
+                add_fragment(LoggedFragment { fragment, is_promised: false });
+            }
+        }
+        log.scan_stream_fragments(min_round, add_fragment)?;
+        (self.commits, self.fragments) = (commits, fragments.into_values().collect());
+        (self.blocks, self.prefixes) =
+            (log.read_blocks(min_round)?, log.read_fragments(min_round)?);
+        Ok(())
+    }
 }

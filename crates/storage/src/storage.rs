@@ -17,14 +17,16 @@ use proofledger_validator::{
     StoreResult,
 };
 
+use crate::abandoned::restore_signing_floor;
 use crate::directory::{Directory, HISTORY_FILE};
 use crate::error::{Result, access_history};
 use crate::handovers::{read_handovers, save_handover};
-use crate::log::{Appender, Log};
+use crate::log::{Appender, Log, LogPosition};
 use crate::outage_history::{read_outage_history, save_outage_history};
 use crate::pending_restart::read_pending_restart;
 use crate::progress::record_archive_step;
 use crate::snapshots::{Priority, Snapshots};
+use crate::stamp::write_stamp;
 use crate::{History, HistoryError, StorageError};
 
 /// Pruning keeps this many rounds of blocks more than the `2 * gc_depth` that a restart reads.
@@ -50,6 +52,7 @@ impl Storage {
         let (locked, true) = Directory::open(directory, chain.id(), validator)? else {
             return Err(StorageError::AlreadyInitialized(directory.to_owned()));
         };
+        write_stamp(&locked)?;
         let log = Log::open(Arc::new(locked), 0)?;
         let mut appender =
             Appender::open(Arc::new(log), chain.genesis_epoch().parameters().gc_depth)?;
@@ -79,7 +82,8 @@ impl Storage {
         let gc_depth = gc_depths.fold(chain.genesis_epoch().parameters().gc_depth, u64::max);
         let snapshots = Snapshots::open(directory.clone())?;
         let log = Arc::new(Log::open(directory.clone(), max_log_bytes)?);
-        let appender = Some(Appender::open(log.clone(), gc_depth)?);
+        let mut appender = Appender::open(log.clone(), gc_depth)?;
+        restore_signing_floor(&directory, &mut appender)?;
 
         let history_path = directory.path().join(HISTORY_FILE);
         if !directory.contains_file(HISTORY_FILE)? {
@@ -105,7 +109,7 @@ impl Storage {
             snapshots,
             directory,
         });
-        Ok((storage.clone(), LogWriter { storage, appender }))
+        Ok((storage.clone(), LogWriter { storage, appender: Some(appender) }))
     }
 
     /// Returns the validator that `directory` belongs to. That is [`ValidatorId::NONE`] until its
@@ -141,6 +145,11 @@ impl Storage {
 
     pub fn history(&self) -> &Arc<History> {
         &self.history
+    }
+
+    /// Returns `None` while the directory counts as lost.
+    pub fn get_log_position(&self) -> Option<LogPosition> {
+        self.log.get_position()
     }
 
     /// Returns whether the history knows of a snapshot that is not yet saved.
@@ -182,6 +191,15 @@ impl Storage {
         self.log.prune_segments(checkpoint.commit_index, min_round)
     }
 
+    /// Saves a peer's `snapshot`. The history is synced first, because no later start replays the earlier
+    /// commits, and no peer supplies their extents.
+    fn install_snapshot(&self, snapshot: &Snapshot) -> Result<()> {
+        self.history.set_snapshot_checkpoint(snapshot.certified.checkpoint.clone());
+        let path = self.directory.path().join(HISTORY_FILE);
+        access_history(&path, || self.history.begin_write()?.commit_durably())?;
+        self.snapshots.save_snapshot(snapshot, Priority::Foreground)
+    }
+
     /// Applies `commands` in one transaction, and returns their newest snapshot.
     fn write_history(
         &self,
@@ -212,6 +230,9 @@ impl Storage {
         for (first, customers) in customer_lists {
             writer.insert_challenge_customers(first, &customers)?;
         }
+        // The next start may replay only the commits after a snapshot that is being installed.
+        let challenge_count = self.history.get_snapshot_challenge_count();
+        has_sync |= extents.iter().any(|extent| extent.challenge.0 < challenge_count);
         for extent in extents {
             writer.insert_extent(&extent)?;
             record_archive_step();
@@ -275,9 +296,7 @@ impl LogWriter {
                 LogCommand::Sync => appender.sync_records()?,
                 LogCommand::InstallSnapshot(snapshot) => {
                     appender.sync_records()?;
-                    let Storage { snapshots, history, .. } = &*self.storage;
-                    snapshots.save_snapshot(&snapshot, Priority::Foreground)?;
-                    history.set_snapshot_checkpoint(snapshot.certified.checkpoint.clone());
+                    self.storage.install_snapshot(&snapshot)?;
                 }
             }
         }

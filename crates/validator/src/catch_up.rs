@@ -157,8 +157,13 @@ impl CatchUp {
         self.round_trips.get_recent(now)
     }
 
-    pub fn count_missing_records(&self, lost_ranges: &[RangeInclusive<CheckpointIndex>]) -> u64 {
-        self.backfill.count_missing_records() - self.backfill.count_unfetched_records(lost_ranges)
+    /// Leaves out the records of the lost ranges.
+    pub fn count_missing_records(&self) -> u64 {
+        self.backfill.count_missing_records() - self.backfill.count_lost_records()
+    }
+
+    pub fn set_lost_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {
+        self.backfill.set_lost_ranges(ranges);
     }
 
     /// Returns whether [`Self::take_commit`] or [`Self::plan_requests`] is due before the next tick.

@@ -1,7 +1,9 @@
 //! The errors that stop a validator.
 
 use proofledger_ledger::{Divergence, SnapshotError};
-use proofledger_types::{CommitIndex, DecodeError, EpochIndex, Handover, ProtocolVersion};
+use proofledger_types::{
+    CheckpointIndex, CommitIndex, DecodeError, EpochIndex, Handover, ProtocolVersion,
+};
 
 use crate::StoreError;
 
@@ -24,6 +26,12 @@ pub enum FatalError {
          the chain has forked, or this data directory is from another run of it"
     )]
     ForkedCommit(CommitIndex),
+    #[error(
+        "FORK: more than 1/3 of stake holds another checkpoint {0} than the certified one in this data \
+         directory, as after a start on restored images. Keep the directory, and follow \
+         docs/guides/recovery.md"
+    )]
+    ForkedCheckpoint(CheckpointIndex),
     #[error(
         "the chain has restarted in generation {generation} from a manifest that this data directory \
          has not applied; the node moves its data to a subdirectory at its next start, and catches up"

@@ -8,6 +8,7 @@ mod boundary;
 mod catch_up;
 mod epoch_core;
 mod evaluation;
+mod fork_check;
 mod membership;
 mod peers;
 mod restart;
@@ -15,7 +16,6 @@ mod starvation;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,7 @@ use crate::{
     FollowerConfig, LogCommand, PeerMessage, Store,
 };
 use epoch_core::EpochCore;
+use fork_check::ForkCheck;
 use membership::AddressRelay;
 pub(crate) use restart::MAX_HANDOVER_COUNT;
 use restart::RestartVotes;
@@ -66,14 +67,15 @@ pub(crate) struct Follower {
     snapshot_sync_number: u64,
     /// The last evaluated checkpoint that a certificate covers.
     certified_index: CheckpointIndex,
+    fork_check: ForkCheck,
     /// The last checkpoint that was certified while the node was ready, or that a sync follows.
     archived_index: CheckpointIndex,
     /// The generation of a manifest that the validator is known to have applied to some directory.
     required_generation: u32,
     /// [`Self::is_history_confirmed`] held in an earlier epoch.
     was_history_confirmed: bool,
-    /// The checkpoints whose records no validator holds. They do not count as missing.
-    lost_history_ranges: Vec<RangeInclusive<CheckpointIndex>>,
+    /// The last checkpoint that the host has found certified outside the peer protocol.
+    reported_index: CheckpointIndex,
     /// The commit whose evaluation ends the catch-up. It is set once the node is not behind.
     catch_up_target: Option<CommitIndex>,
     /// The committee proposal that is pending after the last evaluated commit.
@@ -118,7 +120,9 @@ impl Follower {
                 core.catch_up.add_history_gap(gap, checkpoint);
             }
         }
+        let certified = store.read_checkpoint(evaluator.certified_index())?.map(|stored| stored.0);
         Ok(Self {
+            fork_check: ForkCheck::new(certified.as_ref().or(replay.start_checkpoint.as_ref())),
             config,
             core,
             evaluation: EvaluationBacklog::new(leader_round),
@@ -130,7 +134,7 @@ impl Follower {
             archived_index: evaluator.certified_index(),
             required_generation: 0,
             was_history_confirmed: false,
-            lost_history_ranges: Vec::new(),
+            reported_index: CheckpointIndex(0),
             catch_up_target: Some(CommitIndex(0)),
             proposal: evaluator.ledger().read().get_committee_proposal().cloned(),
             address_relay: AddressRelay::default(),

@@ -144,6 +144,12 @@ impl<Ticket> Sequencer<Ticket> {
         }
     }
 
+    /// Takes a checkpoint of the latest known history whose certificate the host has verified. The peers
+    /// refuse a validator that has left, which learns only this way that it is no longer needed.
+    pub fn report_certified_index(&mut self, index: CheckpointIndex) {
+        self.follower.report_certified_index(index);
+    }
+
     /// States, before any other input, that the validator has applied a manifest of `generation` to
     /// some directory. It then takes part in no lower generation.
     ///
@@ -161,13 +167,18 @@ impl<Ticket> Sequencer<Ticket> {
     /// States, before any message or [`Self::advance`], that the store is stale. The validator then
     /// recovers as after a lost disk, even if it restarts meanwhile.
     pub fn mark_disk_as_lost(&mut self, now: Duration) {
+        self.distrust_disk();
+        self.follower.store_signing_floor(now, None);
+    }
+
+    /// Like [`Self::mark_disk_as_lost`], but only for this process, because the store may be current.
+    pub fn distrust_disk(&mut self) {
         if let Some(proposer) = &mut self.proposer {
             proposer.mark_disk_as_lost();
         }
         if let Some(standby) = &mut self.standby {
             standby.has_signing_floor = false;
         }
-        self.follower.store_signing_floor(now, None);
     }
 
     /// Queues `batch`. Exactly one [`Effect::Resolve`] will carry `ticket`, unless commits stop.

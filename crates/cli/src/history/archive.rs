@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Subcommand;
 use proofledger_client::Client;
 use proofledger_node::{HistoryArchive, NodeConfig};
-use proofledger_types::{Checkpoint, CheckpointIndex};
+use proofledger_types::{Certificate, Checkpoint, CheckpointIndex};
 
 use crate::connection::{Connection, warn_stale};
 use crate::network::{NetworkOptions, listen_for_shutdown};
@@ -70,7 +70,15 @@ impl ArchiveSubcommand {
             }
             Self::Import { directory, config } => {
                 let config = NodeConfig::read_file(&config)?;
-                let (count, errors) = HistoryArchive::open(&directory)?.import_records(&config)?;
+                let (archive, is_damaged) =
+                    HistoryArchive::open_intact_records(&directory, &config.data_directory)?;
+                if is_damaged {
+                    print_diagnostic!(
+                        "warning: {} is damaged or incomplete, so only its intact records are used",
+                        directory.display()
+                    );
+                }
+                let (count, errors) = archive.import_records(&config)?;
                 print_diagnostic!("Imported {count} checkpoints.");
                 let context = format!("gaps that remain: {}; the first", errors.len());
                 errors.into_iter().next().map_or(Ok(()), |error| Err(error.context(context)))
@@ -86,8 +94,16 @@ struct FetchFailure;
 
 async fn export_records(network: &NetworkOptions, directory: &Path, follow: bool) -> Result<()> {
     let client = network.create_checked_client().await?;
-    let archive = HistoryArchive::create(directory)?;
+    let (archive, damaged_path) = HistoryArchive::create(directory)?;
     let (mut last, mut was_stale) = (archive.find_last_checkpoint()?, false);
+    if let Some(path) = damaged_path {
+        print_diagnostic!(
+            "warning: the archive was damaged, so the checkpoints after {} are fetched again. The \
+             damaged file is kept as {}",
+            get_index(&last),
+            path.display()
+        );
+    }
     loop {
         let result = async {
             let connection = network.open_connection(&client);
@@ -128,13 +144,40 @@ async fn append_new_records(
     let head = connection.fetch_head().await.context(FetchFailure)?;
     let stored_head = archive.read_checkpoint(head.index)?;
     ensure!(stored_head.is_none_or(|stored| stored == head), describe_fork(head.index));
-    while get_index(last) < head.index {
+    let max_distance =
+        connection.client.chain().latest_epoch().limits().backfill_checkpoints as u64;
+    // The archive must end with a certificate, which can be that of a later checkpoint than `head`.
+    let (mut end_index, mut certified_index) = (head.index, get_index(last));
+    let mut covering: Option<Certificate> = None;
+    while get_index(last) < end_index {
         let first = get_index(last) + 1;
         let fetch = async |client: Client| Ok(client.get_records(first).await?);
         let mut entries = connection.fetch_verified(fetch).await.context(FetchFailure)?;
         let previous_digest = entries[0].0.checkpoint.previous_digest;
         let is_linked = last.as_ref().is_none_or(|last| last.compute_digest() == previous_digest);
         ensure!(is_linked, describe_fork(first - 1));
+        // A validator can omit any certificate from its records.
+        for (record, certificate) in &mut entries {
+            let (checkpoint, index) = (&record.checkpoint, record.checkpoint.index);
+            let is_needed = index == head.index
+                || index - certified_index > max_distance
+                || checkpoint.closed_period.is_some()
+                || checkpoint.get_next_epoch_digest().is_some();
+            if is_needed && index <= end_index && certificate.is_none() && covering.is_none() {
+                let fetch = async |client: Client| Ok(client.get_certificate(index).await?);
+                let certified = connection.fetch_verified(fetch).await.context(FetchFailure)?;
+                end_index = end_index.max(certified.certificate.index);
+                covering = Some(certified.certificate);
+            }
+            if let Some(fetched) = covering.take_if(|fetched| fetched.index == index) {
+                ensure!(fetched.digest == checkpoint.compute_digest(), describe_fork(index));
+                *certificate = Some(fetched);
+            }
+            if certificate.is_some() {
+                certified_index = index;
+            }
+        }
+        entries.retain(|(record, _)| record.checkpoint.index <= end_index.max(certified_index));
         archive.append_records(connection.client.chain(), &entries)?;
         *last = entries.pop().map(|(record, _)| record.checkpoint);
     }

@@ -20,7 +20,16 @@ pub fn get_command_name(kind: RestartKind) -> &'static str {
     }
 }
 
+fn warn_of_damage(damage: &[String]) {
+    for cause in damage {
+        print_diagnostic!(
+            "warning: {cause}. Only what is intact in this directory is used, so prefer another survivor"
+        );
+    }
+}
+
 pub fn print_export(summary: &ExportSummary) -> Result<()> {
+    warn_of_damage(&summary.damage);
     let ExportSummary { validator, protocol_version, certified_index, commit_index, .. } = summary;
     print_fields(&[
         ("validator", validator.to_string()),
@@ -99,6 +108,7 @@ pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
 
 pub fn print_prepared(prepared: &PreparedBundle) -> Result<()> {
     print_base(&prepared.base, prepared.manifest_digest)?;
+    warn_of_damage(&prepared.damage);
     for shortfall in &prepared.shortfalls {
         print_diagnostic!(
             "warning: provider {} lacks the collateral for {} slots, and loses them when the open \

@@ -5,12 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use proofledger_migrate::commands::{
     BundleSources, OpenBundle, ValidatorFiles, export_directory, prepare_bundle,
+    read_bundle_handovers,
 };
-use proofledger_migrate::{
-    Confirmation, Network, PeriodEvidence, PeriodPosition, RestartRequest, VotedPeriod,
-};
+use proofledger_migrate::{Confirmation, Network, PeriodEvidence, RestartRequest};
 use proofledger_node::{NodeConfig, get_validator_files};
-use proofledger_types::{Digest, RestartKind, ValidatorId, files};
+use proofledger_types::{Digest, RestartKind, StakeTally, ValidatorId, files};
 
 use super::certificates::HeldCertificates;
 use super::report::{
@@ -32,22 +31,33 @@ fn load_network(config: &NodeConfig) -> Result<Network> {
     Ok(Network { chain: chain.clone_at_genesis().into(), registry: registry.into() })
 }
 
-fn load_validator(config: &NodeConfig, network: &Network) -> Result<ValidatorFiles> {
+/// Returns the files of the validator whose key `config` names, which votes for `bundle_file`.
+fn load_validator(
+    config: &NodeConfig,
+    network: &Network,
+    bundle_file: &Path,
+) -> Result<ValidatorFiles> {
     let seed = files::read_key_file(&config.key_file).context("cannot use key_file")?;
-    let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
-    // The directory of a validator that has joined names it, even if the file lacks that handover.
-    let stored = proofledger_node::read_directory_owner(config).ok();
-    let stored = stored.filter(|&id| id != ValidatorId::NONE && chain.find_member(id).is_none());
-    let id = chain.find_validator_id(&seed.to_signing_key().public_key()).or(stored).with_context(|| {
-        let (key_file, genesis_file) = (config.key_file.display(), config.genesis_file.display());
-        format!("the key in {key_file} belongs to no validator in {genesis_file}; if it has joined later, use a file from `proofledger update-genesis`")
+    let public_key = seed.to_signing_key().public_key();
+    let mut id = network.chain.find_validator_id(&public_key);
+    if id.is_none() {
+        let chain = network.chain.clone_at_genesis();
+        chain.add_handovers(&read_bundle_handovers(bundle_file)?)?;
+        id = chain.find_validator_id(&public_key);
+    }
+    let id = id.with_context(|| {
+        format!(
+            "the key in {} belongs to no validator of the bundle's history. A candidate needs no \
+             bundle, so start its node",
+            config.key_file.display()
+        )
     })?;
     Ok(get_validator_files(config, &network.chain, id))
 }
 
-/// Neither `export` nor `prepare` needs the key, without which there is no statement.
-fn read_own_statement(config: &NodeConfig, network: &Network) -> Option<VotedPeriod> {
-    load_validator(config, network).ok()?.read_voted_period()
+/// Neither `export` nor `prepare` needs the key or the validator's identifier.
+fn locate_files(config: &NodeConfig, network: &Network) -> ValidatorFiles {
+    get_validator_files(config, &network.chain, ValidatorId::NONE)
 }
 
 impl Choices {
@@ -55,9 +65,9 @@ impl Choices {
         &self,
         kind: RestartKind,
         known_generation: u32,
-        statements: Vec<VotedPeriod>,
-        certified: PeriodPosition,
+        validators: &[ValidatorFiles],
     ) -> RestartRequest {
+        let statements = validators.iter().filter_map(ValidatorFiles::read_voted_period).collect();
         RestartRequest {
             kind,
             requires_upgrade: kind == RestartKind::Migration,
@@ -66,30 +76,27 @@ impl Choices {
             known_generation,
             grace_rounds: self.grace_rounds,
             selected_operations: self.select_operation.clone(),
-            periods: PeriodEvidence { statements, certified, is_lost: self.lost_periods },
+            periods: PeriodEvidence { statements, is_lost: self.lost_periods },
         }
     }
 }
 
 impl Statement {
-    fn to_confirmation(&self, config: &NodeConfig, network: &Network) -> Result<Confirmation> {
-        let chain = files::read_chain(&config.genesis_file).context("cannot use genesis_file")?;
-        Ok(Confirmation {
+    fn to_confirmation(&self) -> Confirmation {
+        Confirmation {
             checkpoint: self.checkpoint,
             abandoned_checkpoint: self.abandoned_checkpoint,
-            certificates: self.held.certificates.clone(),
-            known_generation: self.held.find_generation(&network.chain),
-            known_period: self.held.find_period(&network.chain),
-            known_epochs: vec![chain.latest_epoch().epoch_identity()],
+            held: self.held.evidence.clone(),
             abandons_committee: self.abandons_committee,
-        })
+            ..Confirmation::default()
+        }
     }
 }
 
 pub fn run_export(kind: RestartKind, config_file: &Path, output_file: &Path) -> Result<()> {
     let config = NodeConfig::read_file(config_file)?;
     let network = load_network(&config)?;
-    let voted_period = read_own_statement(&config, &network);
+    let voted_period = locate_files(&config, &network).read_voted_period();
     let summary = export_directory(&network, &config.data_directory, voted_period, output_file)?;
     let directory = config.data_directory.display();
     match (summary, voted_period) {
@@ -115,23 +122,18 @@ pub(super) fn run_prepare(
     output_file: &Path,
 ) -> Result<()> {
     let config = NodeConfig::read_file(config_file)?;
+    let network = load_network(&config)?;
     let sources = BundleSources {
         data_directory: from.as_ref().unwrap_or(&config.data_directory),
         export_files: &exports,
-        certificates: &held.certificates,
+        held: &held.evidence,
+        validators: &[locate_files(&config, &network)],
     };
-    let network = load_network(&config)?;
-    // The machine that prepares needs no key.
-    let recorded_generation =
-        load_validator(&config, &network).map_or(Ok(0), |validator| validator.read_generation())?;
-    let known_generation = held.find_generation(&network.chain).max(recorded_generation);
-    let statements = Vec::from_iter(read_own_statement(&config, &network));
-    let request =
-        choices.to_request(kind, known_generation, statements, held.find_period(&network.chain));
+    let request = choices.to_request(kind, 0, sources.validators);
     let prepared = prepare_bundle(&network, &sources, request, output_file)?;
     print_prepared(&prepared)?;
     let base_index = prepared.base.status.checkpoint_index;
-    let held_index = held.certificates.iter().map(|certificate| certificate.index).max();
+    let held_index = held.evidence.certificates.iter().map(|certificate| certificate.index).max();
     if let Some(index) = held_index.filter(|&index| index > base_index) {
         print_diagnostic!(
             "warning: --certificate names checkpoint {index}, which the bundle lacks, so `apply` will refuse it. \
@@ -162,14 +164,10 @@ pub(super) fn run_apply(
 ) -> Result<()> {
     let config = NodeConfig::read_file(config_file)?;
     let network = load_network(&config)?;
-    let validator = load_validator(&config, &network)?;
+    let validator = load_validator(&config, &network, bundle_file)?;
     let bundle = OpenBundle::new(&network, &validator, kind, bundle_file)?;
     print_base(&bundle.summarize_base(), bundle.manifest_digest())?;
-    print_installation(
-        kind,
-        &validator,
-        &bundle.apply(&statement.to_confirmation(&config, &network)?)?,
-    )?;
+    print_installation(kind, &validator, &bundle.apply(&statement.to_confirmation())?)?;
     print_diagnostic!("Next: proofledger node --config {}", config_file.display());
     Ok(())
 }
@@ -184,13 +182,39 @@ pub(super) fn run_all(
 ) -> Result<()> {
     let configs = config_files.iter().map(|path| NodeConfig::read_file(path));
     let configs = configs.collect::<Result<Vec<_>>>()?;
-    let network = load_network(&configs[0])?;
-    let validators = configs.iter().map(|config| load_validator(config, &network));
+    let networks = configs.iter().map(load_network).collect::<Result<Vec<_>>>()?;
+    let network = &networks[0];
+    let located = Vec::from_iter(configs.iter().map(|config| locate_files(config, network)));
+
+    let scratch_directory = tempfile::tempdir()?;
+    let (mut export_files, mut exported, mut known_generation) = (Vec::new(), Vec::new(), 0);
+    for (index, ValidatorFiles { data_directory, .. }) in located.iter().enumerate() {
+        let path = scratch_directory.path().join(format!("{index}.export"));
+        if let Some(summary) = export_directory(network, data_directory, None, &path)? {
+            known_generation = summary.generation.max(known_generation);
+            export_files.push(path);
+            exported.push((summary, data_directory));
+        }
+    }
+    let newest = exported.iter().max_by_key(|(summary, _)| {
+        (summary.certified_index, summary.commit_index, summary.damage.is_empty())
+    });
+    let mut held = statement.held.evidence.clone();
+    held.handovers.extend(networks.iter().map(|other| other.chain.genesis().handovers.clone()));
+    let sources = BundleSources {
+        data_directory: newest.context("every data directory is empty")?.1,
+        export_files: &export_files,
+        held: &held,
+        validators: &located,
+    };
+    let request = choices.to_request(kind, known_generation, &located);
+    let bundle_file = scratch_directory.path().join("bundle");
+    let prepared = prepare_bundle(network, &sources, request, &bundle_file)?;
+
+    let validators = configs.iter().map(|config| load_validator(config, network, &bundle_file));
     let validators = validators.collect::<Result<Vec<_>>>()?;
-    let chain = files::read_chain(&configs[0].genesis_file).context("cannot use genesis_file")?;
-    let committee = chain.latest_epoch().roster();
-    let ids = validators.iter().map(|validator| validator.id);
-    let stake = proofledger_types::StakeTally::from_validators(committee, ids).stake();
+    let (committee, ids) = (&prepared.roster, validators.iter().map(|validator| validator.id));
+    let stake = StakeTally::from_validators(committee, ids).stake();
     ensure!(
         committee.is_quorum(stake),
         "these validators have stake {stake} of {}, but a restart needs more than 2/3. If the others \
@@ -198,41 +222,17 @@ pub(super) fn run_all(
         committee.total_stake(),
         get_command_name(kind)
     );
+    print_prepared(&prepared)?;
 
-    let scratch_directory = tempfile::tempdir()?;
-    let confirmation = &statement.to_confirmation(&configs[0], &network)?;
-    let mut known_generation = confirmation.known_generation;
-    let (mut export_files, mut exported) = (Vec::new(), Vec::new());
-    for (index, validator) in validators.iter().enumerate() {
-        let path = scratch_directory.path().join(format!("{index}.export"));
-        known_generation = validator.read_generation()?.max(known_generation);
-        if let Some(summary) = export_directory(&network, &validator.data_directory, None, &path)? {
-            known_generation = summary.generation.max(known_generation);
-            export_files.push(path);
-            exported.push((summary, &validator.data_directory));
-        }
-    }
-    let newest =
-        exported.iter().max_by_key(|(summary, _)| (summary.certified_index, summary.commit_index));
-    let sources = BundleSources {
-        data_directory: newest.context("every data directory is empty")?.1,
-        export_files: &export_files,
-        certificates: &confirmation.certificates,
-    };
-    let statements = validators.iter().filter_map(ValidatorFiles::read_voted_period).collect();
-    let request = choices.to_request(kind, known_generation, statements, confirmation.known_period);
-    let bundle_file = scratch_directory.path().join("bundle");
-    print_prepared(&prepare_bundle(&network, &sources, request, &bundle_file)?)?;
-
-    let open_bundle = |validator| OpenBundle::new(&network, validator, kind, &bundle_file);
+    let confirmation = &statement.to_confirmation();
     let describe_refusal =
         |validator: &ValidatorFiles| format!("validator {} refuses", validator.id);
-    for validator in &validators {
-        let result = open_bundle(validator)?.check_validator(confirmation);
-        result.with_context(|| describe_refusal(validator))?;
+    for (validator, network) in validators.iter().zip(&networks) {
+        let bundle = OpenBundle::new(network, validator, kind, &bundle_file)?;
+        bundle.check_validator(confirmation).with_context(|| describe_refusal(validator))?;
     }
-    for validator in &validators {
-        let applied = open_bundle(validator)?.apply(confirmation);
+    for (validator, network) in validators.iter().zip(&networks) {
+        let applied = OpenBundle::new(network, validator, kind, &bundle_file)?.apply(confirmation);
         print_installation(
             kind,
             validator,

@@ -188,6 +188,71 @@ fn changed_committee_recovers_from_the_disk_of_a_joined_validator() {
     network.wait_until_ready(CANDIDATE);
 }
 
+/// The node stores its identifier and the handover that names it in separate steps.
+#[test]
+fn candidate_that_crashed_before_its_handover_was_stored_joins() {
+    let mut network = Network::start_with_candidate();
+    let chain = files::read_chain(&network.directory.get_path("genesis.json")).unwrap();
+    let candidate = network.devnet.get_validator(CANDIDATE);
+    let directory = candidate.get_data_directory();
+    let storage =
+        proofledger_storage::Storage::open(&directory, &chain, ValidatorId::NONE, 1 << 20);
+    storage.unwrap().0.assign_owner(CANDIDATE).unwrap();
+    candidate.start().unwrap();
+    network.propose_committee("--add validator-4/validator.public.json");
+    network.wait_until_ready(CANDIDATE);
+}
+
+impl Network {
+    fn propose_committee(&self, options: &str) {
+        let keys = (1..4).map(|id| format!(" --cosign-key validator-{id}/validator.key"));
+        self.directory
+            .run_command(&format!("market propose-committee {options}{}", String::from_iter(keys)));
+    }
+}
+
+#[test]
+fn candidate_joins_after_a_recovery_and_its_key_runs_no_observer() {
+    let mut network = Network::start_with_candidate();
+    // The proposal takes effect in a later period, and only while the candidate is ready.
+    network.propose_committee("--add validator-4/validator.public.json");
+    let config = "--config validator-4/node.toml";
+    let mut candidate = network.directory.spawn_command(&format!("node {config}"));
+    candidate.wait_for_output("ready to join");
+    drop(candidate);
+    network.devnet.validators_mut().iter_mut().for_each(|validator| validator.kill().unwrap());
+    let command = format!("{} --abandon-checkpoint 1000000", crate::network::RECOVER_COMMAND);
+    let report = network.directory.try_command(&command).unwrap_err();
+    let (_, index) = report.rsplit_once("confirm with --checkpoint ").expect(&report);
+    network.directory.run_command(&format!("{command} --checkpoint {index}"));
+    network.devnet.validators_mut()[..4].iter_mut().for_each(|it| it.start().unwrap());
+    let mut candidate = network.directory.spawn_command(&format!("node {config}"));
+    candidate.wait_for_output("moved the data of an abandoned history");
+    wait_until(|| network.directory.try_command("market end-grace").is_ok());
+    network.wait_until_ready(CANDIDATE);
+
+    drop(candidate);
+    network.devnet.get_validator(CANDIDATE).wipe_data().unwrap();
+    let mut observer = network.directory.spawn_command(&format!("node {config} --observer"));
+    observer.wait_for_output("key_file is that of validator 4");
+}
+
+#[test]
+fn validator_that_was_absent_at_its_removal_learns_that_it_has_left() {
+    let mut network = Network::start_with(ProofScheme::Token, |config| {
+        config.parameters.min_round_interval_ms = 10;
+    });
+    network.devnet.get_validator(ValidatorId(0)).kill().unwrap();
+    network.propose_committee("--remove 0");
+    wait_until(|| network.list_members().len() == 3);
+    // The others accept a validator that has left for 600 rounds.
+    let get_round = || network.directory.query_json("status")["ledger"]["commit_round"].as_u64();
+    let round = get_round().unwrap();
+    wait_until(|| get_round() > Some(round + 620));
+    network.devnet.get_validator(ValidatorId(0)).start().unwrap();
+    network.wait_for_log(ValidatorId(0), "stop it and destroy its key");
+}
+
 #[test]
 fn daemon_follows_a_move_of_all_validators() {
     let mut network = Network::start_with_candidate();

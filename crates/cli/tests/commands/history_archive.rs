@@ -1,11 +1,17 @@
 //! `history export`, `verify` and `import`.
 
-use proofledger_types::{ProofScheme, ValidatorId};
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
+use proofledger_storage::History;
+use proofledger_types::{Certificate, CheckpointRecord, ProofScheme, ValidatorId, encode};
 use rustix::process::Signal;
 
 use crate::harness::{assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::RewritingProxy;
+
+type RecordEntry = (CheckpointRecord, Option<Certificate>);
 
 fn start_network() -> Network {
     Network::start_with(ProofScheme::Token, |config| {
@@ -82,4 +88,95 @@ fn export_stores_no_altered_record() {
         network.directory.run_command(&format!("history export --output {percent} {options}"));
         network.directory.run_command(&format!("history verify {percent}"));
     }
+}
+
+#[test]
+fn second_process_is_refused_while_an_export_has_the_archive() {
+    let network = start_network();
+    let mut follower = network.directory.spawn_command("history export --output archive --follow");
+    wait_until(|| network.directory.get_path("archive/handovers.json").exists());
+    for command in [
+        "verify archive",
+        "export --output archive",
+        "import archive --config validator-0/node.toml",
+    ] {
+        network.directory.assert_error(&format!("history {command}"), "archive is in use");
+    }
+    follower.stop_with_signal(Signal::KILL);
+    network.directory.run_command("history export --output archive");
+    network.directory.run_command("history verify archive");
+}
+
+#[test]
+fn verify_changes_no_file_and_passes_only_a_whole_archive() {
+    let network = start_network();
+    let directory = &network.directory;
+    directory.run_command("history export --output archive");
+    network.collect_slashes(0);
+    directory.run_command("history export --output archive");
+    let read_files = || {
+        let entries = directory.get_path("archive").read_dir().unwrap().map(Result::unwrap);
+        BTreeMap::from_iter(entries.map(|it| (it.file_name(), std::fs::read(it.path()).unwrap())))
+    };
+    let run_command = |command| {
+        let output = directory.build_command(command).output().unwrap();
+        (output.status.code(), String::from_utf8(output.stderr).unwrap())
+    };
+    let verify_archive = || {
+        let files = read_files();
+        let result = run_command("history verify archive");
+        assert!(read_files() == files, "the archive has changed");
+        result
+    };
+    let (expected, bytes) = (verify_archive(), directory.read_file("archive/archive.redb"));
+    assert_eq!(expected.0, Some(0), "{}", expected.1);
+    let mut detected = Vec::new();
+    let pages =
+        bytes.chunks(4096).enumerate().filter(|(_, page)| page.iter().any(|&byte| byte != 0));
+    // Byte 9 selects the last commit.
+    for offset in [9].into_iter().chain(pages.map(|(index, _)| index * 4096 + 20)) {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 1;
+        directory.write_file("archive/archive.redb", &damaged);
+        let result = verify_archive();
+        // A free page holds nothing.
+        if result != expected {
+            assert!(result.0 == Some(1) && result.1.contains("is damaged"), "{offset}: {result:?}");
+            detected = damaged;
+        }
+    }
+    directory.write_file("archive/archive.redb", detected);
+    let (exit_code, report) = run_command("history export --output archive");
+    assert!(exit_code == Some(0) && report.contains("archive.redb.damaged-1"), "{report}");
+    assert_eq!(verify_archive().0, Some(0));
+}
+
+#[test]
+fn export_fetches_the_certificates_that_a_validator_omits() {
+    let network = start_network();
+    network.wait_for_deadline(0);
+    let proxy = RewritingProxy::start(&network, &[0, 1, 2, 3]);
+    proxy.set_rewrite(|request| {
+        let (status, body) = request.forward();
+        if !request.path.starts_with("/v1/records") || status != 200 {
+            return (status, body);
+        }
+        let (mut unread, mut stripped) = (&body[4..], Vec::new());
+        while !unread.is_empty() {
+            let (record, _) = RecordEntry::deserialize(&mut unread).unwrap();
+            stripped.extend(encode::<RecordEntry>(&(record, None)));
+        }
+        (status, encode(&stripped))
+    });
+    let read_index = |command: &str| {
+        let output = network.directory.build_command(command).output().unwrap();
+        let report = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{report}");
+        report.trim_end().trim_end_matches('.').rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let index = read_index("history export --output archive --genesis proxied.json");
+    assert_eq!(read_index("history verify archive"), index);
+    let history = History::open_read_only(&network.directory.get_path("archive/archive.redb"));
+    let closing = history.unwrap().get_period_checkpoint(0).unwrap().unwrap();
+    assert!(closing.successors.len() < 3, "{closing:?}");
 }

@@ -1,6 +1,6 @@
 //! What clients remember of a history that `recover` has abandoned.
 
-use proofledger_types::{Digest, Period, ProofScheme};
+use proofledger_types::{Digest, Period, ProofScheme, ValidatorId};
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -89,6 +89,56 @@ fn recovery_before_a_committee_change_is_refused_or_slashes_no_daemon() {
     let slashes = network.collect_slashes(period);
     assert!(slashes.contains(&(period, 3, 1)), "{slashes:?}");
     assert!(slashes.iter().all(|&(.., provider)| provider == 1), "{slashes:?}");
+}
+
+/// Only the certificate shows the lost generation and period.
+#[test]
+fn certificate_of_a_changed_committee_counts_or_is_an_error() {
+    let mut network = Network::start_with_backup();
+    network.change_epoch("propose-committee --set-stake 0=2");
+    network.restart_all(|validator| validator.back_up_data("changed"));
+    network.recover_with(|validator| validator.kill());
+    network.wait_for_deadline(network.get_ledger_field("period") as Period + 1);
+    let certified = network.directory.query_json("certificate");
+    network.directory.write_file("latest.json", certified.to_string());
+    let bare = serde_json::json!({
+        "checkpoint": certified["checkpoint"], "successors": [], "certificate": certified["certificate"]
+    });
+    network.directory.write_file("bare.json", bare.to_string());
+    for index in 0..4 {
+        network.devnet.get_validator(ValidatorId(index)).roll_back_data("changed").unwrap();
+        ["restart", "period"].iter().for_each(|name| network.remove_key_records(index, name));
+    }
+    let prepare = "recover prepare --config validator-0/node.toml";
+    let directory = &network.directory;
+    directory.assert_output(&format!("{prepare} --output first"), "generation 1");
+    let command = format!("{prepare} --output second --certificate latest.json");
+    directory.assert_output(&command, "generation 2");
+    let apply = "recover apply first --config validator-1/node.toml --certificate bare.json";
+    directory.assert_error(apply, "is not above generation 1");
+
+    network.roll_back_all();
+    let command = format!("{prepare} --output third --certificate bare.json");
+    network.directory.assert_error(&command, "is of a committee that no handover here shows");
+    network.directory.assert_output(&format!("{command} updated.json"), "generation 2");
+}
+
+#[test]
+fn recovery_exceeds_the_generation_of_the_genesis_file_and_of_a_period_record() {
+    let mut network = Network::start_with_backup();
+    network.recover_with(|validator| validator.kill());
+    network.wait_for_deadline(network.get_ledger_field("period") as Period);
+    network.directory.run_command("update-genesis --output updated.json");
+    network.roll_back_all();
+    (0..4).for_each(|index| network.remove_key_records(index, "restart"));
+    let prepare = "recover prepare --config validator-0/node.toml";
+    network.directory.assert_output(&format!("{prepare} --output first"), "generation 2");
+
+    (0..4).for_each(|index| network.remove_key_records(index, "period"));
+    network.directory.write_file("genesis.json", network.directory.read_file("updated.json"));
+    network.directory.assert_output(&format!("{prepare} --output second"), "generation 2");
+    network.directory.assert_error(RECOVER_COMMAND, "starts epoch 1 of generation 1");
+    network.recover_stopped("--abandon-checkpoint 1000000");
 }
 
 #[test]

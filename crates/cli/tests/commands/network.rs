@@ -109,13 +109,18 @@ impl Network {
         (0..4).for_each(|validator| self.wait_for_readiness(validator, "200 OK"));
     }
 
-    /// Starts every validator on `backup_name`, without the `.period` record that would reveal it.
+    /// Starts every validator on `backup_name`, without the files that would reveal it, as an image of
+    /// its whole machine would.
     pub fn fork_from_backup(&mut self, backup_name: &str) {
         for index in 0..4 {
             self.devnet.validators_mut()[usize::from(index)].kill().unwrap();
             self.remove_key_records(index, "period");
+            self.remove_key_records(index, "position");
         }
-        self.restart_all(|validator| validator.roll_back_data(backup_name));
+        self.restart_all(|validator| {
+            validator.roll_back_data(backup_name)?;
+            Ok(std::fs::remove_file(validator.get_data_directory().join("creation.stamp"))?)
+        });
     }
 
     /// Restores `backup_name` on every validator, and continues the chain from it with `recover`.

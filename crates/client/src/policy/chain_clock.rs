@@ -32,6 +32,16 @@ pub struct CheckpointPosition {
     pub commit_time_ms: u64,
 }
 
+impl CheckpointPosition {
+    /// Returns whether no history has both. In one history, the commit time rises with the index.
+    pub fn contradicts(&self, other: &Self) -> bool {
+        let (earlier, later) = (self.min(other), self.max(other));
+        earlier.generation == later.generation
+            && (earlier.commit_time_ms > later.commit_time_ms
+                || earlier.index == later.index && earlier != later)
+    }
+}
+
 impl From<&Checkpoint> for CheckpointPosition {
     fn from(checkpoint: &Checkpoint) -> Self {
         let &Checkpoint { index, commit_round, commit_time_ms, .. } = checkpoint;

@@ -110,8 +110,12 @@ fn lost_disk_imports_the_history_that_an_earlier_release_stored() {
     for version in 1..=4 {
         let (root, network) = extract_stored_network(version);
         let [survivor, path] = ["validator-0/data", "bundle"].map(|name| root.path().join(name));
-        let sources =
-            BundleSources { data_directory: &survivor, export_files: &[], certificates: &[] };
+        let sources = BundleSources {
+            data_directory: &survivor,
+            export_files: &[],
+            held: &Default::default(),
+            validators: &[],
+        };
         let base = prepare_bundle(&network, &sources, build_request(Recovery), &path).unwrap().base;
         let checkpoint = Some(base.status.checkpoint_index);
         let apply_bundle = |id, data_directory: PathBuf| {

@@ -1,8 +1,10 @@
 //! Damaged inputs, and an `apply` that is interrupted.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use proofledger_migrate::Confirmation;
 use proofledger_storage::{StoppedDirectory, Storage};
 use proofledger_types::RestartKind::Recovery;
 use proofledger_types::*;
@@ -27,14 +29,15 @@ fn flip_digests(bytes: &[u8], digest: Digest) -> Vec<u8> {
 }
 
 #[test]
-fn damaged_or_incomplete_directory_is_refused_and_left_unchanged() {
+fn damaged_file_is_named_and_left_unchanged() {
     let (cluster, checkpoint) = lose_disks_of_running_cluster();
     let directory = cluster.get_directory(0);
+    let intact_base = cluster.prepare(Recovery, &[0]).unwrap().get_base();
     for (path, bytes) in read_files(directory) {
         let (name, mut damaged) = (path.file_name().unwrap().to_str().unwrap(), bytes.clone());
         match name {
             // A restart needs none of these.
-            "history.checksums" | "0000000000.synced" => continue,
+            "history.checksums" | "0000000000.synced" | "creation.stamp" => continue,
             "0000000010.snapshot" | "0000000001.state" => continue,
             "history.redb" => damaged = flip_digests(&bytes, checkpoint.previous_digest),
             _ if name.ends_with(".segment") => damaged[20] ^= 1,
@@ -42,14 +45,81 @@ fn damaged_or_incomplete_directory_is_refused_and_left_unchanged() {
         }
         fs::write(&path, damaged).unwrap();
         let files = read_files(directory);
-        let refusal = format!("{:#}", cluster.prepare(Recovery, &[0]).err().expect(name));
-        assert!(refusal.contains(name) && refusal.contains("damaged"), "{refusal}");
+        let result = cluster.prepare(Recovery, &[0]);
+        let report = if matches!(name, "history.redb" | "identity") {
+            format!("{:#}", result.err().expect(name))
+        } else {
+            let bundle = result.expect(name);
+            assert_eq!(bundle.get_base(), intact_base, "{name}");
+            bundle.prepared.damage.concat()
+        };
+        assert!(report.contains(name) && report.contains("damaged"), "{name}: {report}");
         assert!(read_files(directory) == files, "{name} has changed");
         fs::write(&path, bytes).unwrap();
     }
-    cluster.prepare(Recovery, &[0]).unwrap();
     fs::remove_file(directory.join("history.redb")).unwrap();
     assert_refusal(cluster.prepare(Recovery, &[0]), "the file is missing");
+}
+
+fn list_files(directory: &Path, extension: &str) -> Vec<(PathBuf, Vec<u8>)> {
+    let files = read_files(directory).into_iter();
+    files.filter(|(path, _)| path.extension() == Some(extension.as_ref())).collect()
+}
+
+/// A damaged record costs at most the commits after the snapshot, and only if one of them needs it.
+#[test]
+fn sole_survivor_with_a_damaged_log_continues_the_chain() {
+    let (mut cluster, _) = lose_disks_of_running_cluster();
+    let intact_index = cluster.prepare(Recovery, &[0]).unwrap().get_base().commit_index;
+    let (path, bytes) = list_files(cluster.get_directory(0), "segment").pop().unwrap();
+    let snapshot_index = {
+        let directory = StoppedDirectory::open(cluster.get_directory(0), &cluster.chain).unwrap();
+        let snapshot = directory.read_contents(&cluster.chain).unwrap().snapshot.unwrap();
+        snapshot.certified.checkpoint.commit_index
+    };
+    // Each synced batch starts a sector. The last sixth of them includes those after the snapshot.
+    let sector_count = bytes.iter().rposition(|&byte| byte != 0).unwrap() / 4096;
+    let sectors = (sector_count * 5 / 6..sector_count).step_by(3);
+    let prepare_damaged = |offset: usize, byte_count: usize| {
+        let mut damaged = bytes.clone();
+        damaged.iter_mut().skip(offset).take(byte_count).for_each(|byte| *byte ^= 0x55);
+        fs::write(&path, damaged).unwrap();
+        cluster.prepare(Recovery, &[0]).unwrap()
+    };
+    let mut base_indexes = BTreeMap::new();
+    for damage in sectors.flat_map(|sector| [(sector * 4096 + 40, 1), (sector * 4096, 4096)]) {
+        base_indexes.insert(prepare_damaged(damage.0, damage.1).get_base().commit_index, damage);
+    }
+    let (&lowest_index, &(offset, byte_count)) = base_indexes.first_key_value().unwrap();
+    assert!((snapshot_index..intact_index).contains(&lowest_index), "{base_indexes:?}");
+    assert_eq!(base_indexes.last_key_value().unwrap().0, &intact_index);
+
+    let bundle = prepare_damaged(offset, byte_count);
+    assert_refusal(cluster.apply(&bundle, 0), "--abandon-checkpoint");
+    let abandoned_checkpoint = Some(CheckpointIndex::MAX);
+    let confirmation = Confirmation { abandoned_checkpoint, ..bundle.confirm_base() };
+    (0..4).for_each(|index| _ = cluster.apply_with(&bundle, index, &confirmation).unwrap());
+    cluster.assert_chain_continues(&bundle, &[0, 1, 2, 3]);
+}
+
+#[test]
+fn log_replaces_damaged_snapshots_unless_it_is_lost_too() {
+    let (mut cluster, _) = lose_disks_of_running_cluster();
+    let intact_base = cluster.prepare(Recovery, &[0]).unwrap().get_base();
+    let directory = cluster.get_directory(0);
+    list_files(directory, "state").iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+    let without_log = cluster.take_backup(0);
+    for (path, _) in list_files(without_log.path(), "segment") {
+        fs::write(path, [0; 100]).unwrap();
+    }
+    let result = cluster.prepare_from(&[without_log.path()], build_request(Recovery));
+    assert_refusal(result, "no snapshot and no first commit is intact");
+
+    let migration = cluster.prepare(RestartKind::Migration, &[0]).unwrap();
+    assert_refusal(cluster.apply(&migration, 0), "the data directory is damaged");
+    let bundle = cluster.prepare(Recovery, &[0]).unwrap();
+    assert_eq!(bundle.get_base(), intact_base);
+    cluster.restart_with(&bundle, &[0, 1, 2, 3]);
 }
 
 #[test]

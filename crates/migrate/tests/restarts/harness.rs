@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use proofledger_migrate::commands::*;
-use proofledger_migrate::{Confirmation, Network, ReplayedLog, RestartRequest};
+use proofledger_migrate::{Confirmation, HeldEvidence, Network, ReplayedLog, RestartRequest};
 use proofledger_storage::StoppedDirectory;
 use proofledger_types::api::{LedgerStatus, NodePhase};
 use proofledger_types::*;
@@ -85,6 +85,13 @@ impl BundleFile {
     pub fn confirm_base(&self) -> Confirmation {
         Confirmation { checkpoint: Some(self.get_base().checkpoint_index), ..Default::default() }
     }
+
+    pub fn confirm_with_certificates(&self, certificates: Vec<Certificate>) -> Confirmation {
+        Confirmation {
+            held: HeldEvidence { certificates, ..Default::default() },
+            ..self.confirm_base()
+        }
+    }
 }
 
 impl Cluster {
@@ -105,6 +112,18 @@ impl Cluster {
         let directory = StoppedDirectory::open(self.get_directory(index), &self.chain).unwrap();
         let contents = directory.read_contents(&self.chain).unwrap();
         ReplayedLog::new(&self.get_network(), contents, &[]).unwrap()
+    }
+
+    /// Signs `checkpoint` with the keys of all four validators.
+    pub fn certify_checkpoint(&self, checkpoint: Checkpoint) -> CertifiedCheckpoint {
+        let (index, digest) = (checkpoint.index, checkpoint.compute_digest());
+        let epoch = self.chain.genesis_epoch();
+        let shares = [0, 1, 2, 3].map(|validator| {
+            Vote::sign(epoch, &self.build_config(validator).keys.bls_key, index, digest).share
+        });
+        let signature = epoch.aggregate_shares(&shares).unwrap();
+        let certificate = Certificate { index, digest, signers: Bitmap(vec![0b1111]), signature };
+        CertifiedCheckpoint { checkpoint, successors: Vec::new(), certificate }
     }
 
     pub fn sign_operation(&self, sequence: u64, operation: MarketOperation) -> Submission {
@@ -149,7 +168,12 @@ impl Cluster {
                 .extend(export_directory(&network, data_directory, None, &path)?.map(|_| path));
         }
         let (data_directory, export_files) = (directories[0], &export_files);
-        let sources = BundleSources { data_directory, export_files, certificates: &[] };
+        let sources = BundleSources {
+            data_directory,
+            export_files,
+            held: &Default::default(),
+            validators: &[],
+        };
         let prepared =
             prepare_bundle(&network, &sources, request, &directory.path().join("bundle"))?;
         Ok(BundleFile { directory, prepared })

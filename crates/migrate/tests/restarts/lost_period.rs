@@ -78,9 +78,12 @@ fn statements_need_a_quorum_and_no_sign_of_a_later_period() {
     let cluster = Cluster::stop_after_release();
     let [first, second, third] = [0, 1, 2].map(|index| cluster.sign_period(index, 1));
     let count_statements = |statements: &[VotedPeriod], certified_period, is_lost| {
-        let (statements, certified) = (statements.to_vec(), build_position(certified_period));
-        let bundle = cluster.prepare_with(PeriodEvidence { statements, certified, is_lost });
-        bundle.prepared.base.stating_validators.len()
+        let mut builder = BundleBuilder::new(cluster.get_network(), cluster.replay_log(0)).unwrap();
+        let period = build_position(certified_period);
+        builder.set_knowledge(ChainKnowledge { period, ..Default::default() });
+        let periods = PeriodEvidence { statements: statements.to_vec(), is_lost };
+        let request = RestartRequest { periods, ..build_request(Recovery) };
+        builder.finish(request).unwrap().1.summarize().stating_validators.len()
     };
     assert_eq!(count_statements(&[first, second, third, first], 1, false), 3);
     assert_eq!(count_statements(&[first, second, third], 2, false), 0);
@@ -110,7 +113,13 @@ fn bundle_cannot_count_statements_that_are_forged_or_of_a_later_period() {
 fn apply_refuses_statements_that_the_own_record_or_a_certificate_contradicts() {
     let cluster = Cluster::stop_after_release();
     let bundle = cluster.prepare_with_statements();
-    let confirmation = Confirmation { known_period: build_position(2), ..bundle.confirm_base() };
+    let checkpoint = Checkpoint { chain_id: cluster.chain.id(), ..build_checkpoint(2) };
+    let certified =
+        cluster.certify_checkpoint(Checkpoint { index: CheckpointIndex(90), ..checkpoint });
+    let mut confirmation = bundle.confirm_with_certificates(vec![certified.certificate.clone()]);
+    confirmation.abandoned_checkpoint = Some(CheckpointIndex::MAX);
+    assert_refusal(cluster.apply_with(&bundle, 0, &confirmation), "shows no period");
+    confirmation.held.checkpoints.push(certified);
     assert_refusal(cluster.apply_with(&bundle, 0, &confirmation), "never closed");
     for index in [0, 3] {
         cluster.record_period(&bundle, index, 2);

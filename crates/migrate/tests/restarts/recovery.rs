@@ -76,7 +76,7 @@ fn recover_during_catch_up(seed: u64) -> &'static str {
     let bundle = cluster.prepare(Recovery, &[SURVIVOR]).unwrap();
     assert!(read_files(cluster.get_directory(SURVIVOR)) == files, "the source has changed");
     let certificates = Vec::from_iter(served.map(|certified| certified.certificate));
-    let mut confirmation = Confirmation { certificates, ..bundle.confirm_base() };
+    let mut confirmation = bundle.confirm_with_certificates(certificates);
     let mut outcome = "continued";
     // A crash can lose the commits of a served certificate, and a handover can precede its commits.
     while let Err(refusal) = cluster.apply_with(&bundle, SURVIVOR, &confirmation) {
@@ -87,7 +87,7 @@ fn recover_during_catch_up(seed: u64) -> &'static str {
     }
     (1..4).for_each(|index| _ = cluster.apply_with(&bundle, index, &confirmation).unwrap());
     cluster.assert_chain_continues(&bundle, ALL);
-    for Certificate { index, digest, .. } in confirmation.certificates {
+    for Certificate { index, digest, .. } in confirmation.held.certificates {
         let stored = cluster.get_validator(1).storage.read_checkpoint(index).unwrap();
         let is_kept = stored.is_some_and(|(checkpoint, _)| checkpoint.compute_digest() == digest);
         assert!(is_kept || confirmation.abandoned_checkpoint >= Some(index));
@@ -141,13 +141,12 @@ fn base_and_every_abandoned_checkpoint_need_a_confirmation() {
     assert_refusal(cluster.apply(&bundle, 3), &format!("--abandon-checkpoint {last_index}"));
     let mut confirmation = Confirmation {
         abandoned_checkpoint: Some(certificate.index - 1),
-        certificates: vec![certificate],
-        ..bundle.confirm_base()
+        ..bundle.confirm_with_certificates(vec![certificate])
     };
     assert_refusal(cluster.apply_with(&bundle, 1, &confirmation), &expected);
     confirmation.abandoned_checkpoint = Some(last_index);
     let mut forged = confirmation.clone();
-    forged.certificates[0].index += 1;
+    forged.held.certificates[0].index += 1;
     assert_refusal(cluster.apply_with(&bundle, 1, &forged), "is invalid");
     ALL.iter().for_each(|&index| _ = cluster.apply_with(&bundle, index, &confirmation).unwrap());
     cluster.assert_chain_continues(&bundle, ALL);
@@ -209,7 +208,7 @@ fn second_recovery_joins_no_verdict_of_the_history_that_the_first_abandoned() {
     let bundle = cluster.prepare(Recovery, &[SURVIVOR]).unwrap();
     cluster.restore_backup(1, abandoned);
     assert_refusal(cluster.apply(&bundle, 1), "move the directory away");
-    let confirmation = Confirmation { certificates: vec![certificate], ..bundle.confirm_base() };
+    let confirmation = bundle.confirm_with_certificates(vec![certificate]);
     assert_refusal(cluster.apply_with(&bundle, 3, &confirmation), "--abandon-checkpoint");
 }
 

@@ -24,7 +24,7 @@ pub fn get_checksum_path(database_path: &Path) -> PathBuf {
 
 /// Returns where the checksums are kept while the database awaits its check and repair.
 pub fn get_suspect_path(database_path: &Path) -> PathBuf {
-    get_checksum_path(database_path).with_added_extension("suspect")
+    get_checksum_path(database_path).with_added_extension(crate::directory::SUSPECT_EXTENSION)
 }
 
 /// Makes the next start check the database.
@@ -82,12 +82,17 @@ pub struct ChecksummedFile {
 
 impl ChecksummedFile {
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::open_pair(path, &get_checksum_path(path))
+        let open_file = |path: &Path| File::options().read(true).write(true).open(path);
+        let (pages, checksums) = (open_file(path)?, open_file(&get_checksum_path(path))?);
+        Ok(Self { path: path.to_owned(), pages, checksums })
     }
 
-    pub fn open_pair(path: &Path, checksum_path: &Path) -> io::Result<Self> {
-        let open_file = |path: &Path| File::options().read(true).write(true).open(path);
-        let (pages, checksums) = (open_file(path)?, open_file(checksum_path)?);
+    pub fn open_read_only(path: &Path, checksum_path: &Path) -> io::Result<Self> {
+        let (pages, checksums) = (File::open(path)?, File::open(checksum_path)?);
+        // A directory can be opened for reading, and its read errors would then look like damage.
+        if checksums.metadata()?.is_dir() {
+            return Err(ErrorKind::IsADirectory.into());
+        }
         Ok(Self { path: path.to_owned(), pages, checksums })
     }
 
@@ -106,7 +111,7 @@ impl ChecksummedFile {
         }
     }
 
-    fn read_pages(&self, offset: u64, pages: &mut [u8]) -> io::Result<()> {
+    pub fn read_pages(&self, offset: u64, pages: &mut [u8]) -> io::Result<()> {
         retry_read(|| self.pages.read_exact_at(pages, offset))?;
         let mut expected = vec![0; to_checksum_offset(pages.len() as u64) as usize];
         retry_read(|| self.checksums.read_exact_at(&mut expected, to_checksum_offset(offset)))?;

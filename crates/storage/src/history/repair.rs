@@ -4,7 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use proofledger_directory::resolve_display_path;
 use proofledger_types::CheckpointIndex;
@@ -16,6 +16,7 @@ use super::checksummed_file::{
     retry_read, write_checksums,
 };
 use super::hash_chain::{check_inherited_links, check_links};
+use super::read_only_file::ReadOnlyFile;
 use super::salvage::salvage_records;
 use super::schema::check_tables;
 use super::{History, Result};
@@ -109,9 +110,26 @@ pub fn check_database(path: &Path) -> Result<()> {
     let mut builder = Database::builder();
     let database =
         builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(path)?;
-    check_tables(&database.begin_read()?)?;
-    check_links(&database.begin_read()?)?;
+    check_rows(&database)?;
     Ok(database.close()?)
+}
+
+pub fn open_read_only(path: &Path) -> Result<Database> {
+    let file = ReadOnlyFile::open(path, &get_checksum_path(path))?;
+    file.check_header()?;
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    let database = builder.create_with_backend(file)?;
+    check_rows(&database).map(|()| database)
+}
+
+fn check_rows(database: &Database) -> Result<()> {
+    check_tables(&database.begin_read()?)?;
+    check_links(&database.begin_read()?)
+}
+
+pub fn iter_damaged_paths(path: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..).map(|number| path.with_added_extension(format!("damaged-{number}")))
 }
 
 /// Renames the file and keeps it, because no other validator may have its records.
@@ -125,8 +143,8 @@ fn keep_database(
     cause: &HistoryError,
     create_entry: impl FnOnce(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let mut candidates = (1..).map(|number| path.with_added_extension(format!("damaged-{number}")));
-    let kept_path = candidates.find(|path| !path.exists()).expect("the range is unbounded");
+    let kept_path = iter_damaged_paths(path).find(|path| !path.exists());
+    let kept_path = kept_path.expect("the range is unbounded");
     create_entry(&kept_path)?;
     File::open(path.with_file_name("."))?.sync_all()?;
     error!(

@@ -131,6 +131,10 @@ impl Appender {
         self.append_record(Record::Summary(summary)).map(drop)
     }
 
+    pub fn get_signing_floor(&self) -> Option<Round> {
+        self.pending.state.signing_floor
+    }
+
     pub fn set_signing_floor(&mut self, floor: Option<Round>) -> Result<()> {
         self.append_record(Record::SigningFloor(floor)).map(drop)
     }

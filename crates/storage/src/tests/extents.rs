@@ -3,7 +3,7 @@
 use proofledger_types::api::PublishedExtent;
 use proofledger_types::compact::ExtentProof;
 use proofledger_types::*;
-use proofledger_validator::ArchiveCommand;
+use proofledger_validator::{ArchiveCommand, LogCommand};
 
 use super::fixtures::*;
 use crate::Storage;
@@ -77,4 +77,19 @@ fn extent_of_an_abandoned_challenge_is_removed_or_replaced() {
     let shorter = build_extent(1, 40);
     storage.archive(vec![ArchiveCommand::AddExtent(shorter.clone().into())]).unwrap();
     assert_eq!(storage.history().read_extent(ChallengeId(1)).unwrap(), Some(shorter));
+}
+
+/// No start replays the commits before an installed snapshot. The evaluator can still be at them.
+#[test]
+fn extents_survive_a_crash_after_a_snapshot_is_installed() {
+    let directory = DataDirectory::new();
+    let (storage, mut writer) = directory.open_storage().unwrap();
+    let list_after_crash = || list_stored(&directory.copy_files().open_storage().unwrap().0);
+    archive_extents(&storage, 0..1);
+    assert_eq!(list_after_crash(), [0; 0], "the replay restores it");
+    let snapshot = build_snapshot(build_records(&[10, 20, 30]).remove(2).checkpoint, 10);
+    writer.execute([LogCommand::InstallSnapshot(snapshot), LogCommand::Sync]).unwrap();
+    assert_eq!(list_after_crash(), [0]);
+    archive_extents(&storage, 1..2);
+    assert_eq!(list_after_crash(), [0, 1]);
 }

@@ -136,6 +136,9 @@ impl Transport {
             &entry.as_ref().map(|it| it.addresses.clone()).unwrap_or_default(),
         );
         state.entry = entry;
+        if !keeps_key {
+            state.instances = InstanceHistory::default();
+        }
         if state.next_dial_at != self.first_dial_at {
             state.next_dial_at = Instant::now();
         }

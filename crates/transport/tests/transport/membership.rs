@@ -84,3 +84,20 @@ fn published_private_address_is_not_dialed() {
         network.wait_for_pair();
     }
 }
+
+#[test]
+fn candidate_that_gets_its_identifier_back_is_no_duplicate() {
+    let mut network = Network::new();
+    network.start_transport(0, |_| {});
+    let own = build_entry(0, 0, Some(network.addresses[0]));
+    for (index, key_index) in [(1, 8), (2, 9)] {
+        let seed = derive_keys(key_index).transport_seed;
+        network.start_transport(index, |config| config.transport_seed = seed.clone());
+        network.transports[usize::from(index)].set_peers(vec![own.clone()]);
+    }
+    for key_index in [8, 9, 8] {
+        network.transports[0].set_peers(vec![own.clone(), build_entry(700, key_index, None)]);
+        network.wait_until(|network| !network.transports[0].list_connected_peers().is_empty());
+    }
+    assert!(!network.transports[0].has_duplicate_key(ValidatorId(700)));
+}

@@ -136,10 +136,15 @@ impl Backfill {
             .sum()
     }
 
-    /// Returns how many records of `ranges`, which must be disjoint, are still to be fetched.
-    pub fn count_unfetched_records(&self, ranges: &[RangeInclusive<CheckpointIndex>]) -> u64 {
+    /// `ranges` must be disjoint.
+    pub fn set_lost_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {
+        self.probe.lost_ranges = ranges;
+    }
+
+    /// Returns how many records of the lost ranges are still to be fetched.
+    pub fn count_lost_records(&self) -> u64 {
         let overlaps = self.gaps.iter().flat_map(|gap| {
-            ranges.iter().map(|range| {
+            self.probe.lost_ranges.iter().map(|range| {
                 (gap.last_index.min(*range.end()) + 1)
                     .saturating_sub(gap.first_index.max(*range.start()))
             })
@@ -236,6 +241,7 @@ impl Backfill {
     /// Continues below the range that no peer holds, from the probed checkpoint with `last_digest`.
     fn split_gap(&mut self, last_index: CheckpointIndex, last_digest: Digest) {
         let lower_gap = HistoryGap { last_index, last_digest, ..self.gaps[0] };
+        self.probe.forget_gap(&lower_gap);
         self.gaps[0].first_index = last_index + 1;
         self.gaps.insert(0, lower_gap);
         self.batch_size = get_max_batch_size(&self.limits);

@@ -10,6 +10,7 @@ use proofledger_types::{CheckpointIndex, CommitIndex, EpochIndex, ValidatorId};
 use tracing::info;
 
 use super::epoch_core::EpochCore;
+use super::fork_check::ForkCheck;
 use super::{Follower, FragmentCache};
 use crate::backlog::{MAX_UNEVALUATED_COMMITS, Unevaluated};
 use crate::catch_up::LocalIndexes;
@@ -48,11 +49,11 @@ impl Follower {
     }
 
     pub fn count_missing_records(&self) -> u64 {
-        self.core.catch_up.count_missing_records(&self.lost_history_ranges)
+        self.core.catch_up.count_missing_records()
     }
 
     pub fn set_lost_history_ranges(&mut self, ranges: Vec<RangeInclusive<CheckpointIndex>>) {
-        self.lost_history_ranges = ranges;
+        self.core.catch_up.set_lost_ranges(ranges);
     }
 
     /// Returns the bytes that await evaluation. A node outside the committee gets no fragment before its
@@ -104,6 +105,7 @@ impl Follower {
         peer: ValidatorId,
         response: CatchUpResponse,
     ) {
+        self.fork_check.handle_response(peer, &response);
         let EpochCore { epoch, serving_epoch, assembler, catch_up, .. } = &mut self.core;
         match response {
             CatchUpResponse::Fragments(response) => {
@@ -166,8 +168,13 @@ impl Follower {
         {
             return Ok(None);
         }
-        if let Some(epoch) = self.core.catch_up.get_snapshot_epoch(complete) {
+        let snapshot_epoch = self.core.catch_up.get_snapshot_epoch(complete);
+        if snapshot_epoch.is_none() {
+            self.fork_check.cancel_query();
+        }
+        if let Some(epoch) = snapshot_epoch {
             if (epoch == self.core.epoch.index() || self.can_leave_epoch())
+                && self.check_for_fork(now)?
                 && let Some((snapshot, state)) = self.core.catch_up.take_snapshot(complete)
             {
                 return self.apply_snapshot(now, snapshot, state).map(Some);
@@ -243,6 +250,7 @@ impl Follower {
         };
         self.core.catch_up.add_history_gap(gap, checkpoint);
         self.archived_index = checkpoint.index;
+        self.fork_check = ForkCheck::new(Some(checkpoint));
         self.effects.push_back(Effect::Log(LogCommand::InstallSnapshot(snapshot.clone())));
         self.effects.extend(later_epoch.map(LogCommand::StartEpoch).map(Effect::Log));
         self.snapshot_sync_number = self.log.request_sync();

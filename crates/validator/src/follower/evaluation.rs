@@ -55,6 +55,9 @@ impl Follower {
     /// Notes the checkpoint that `report` shows to be certified, if any.
     pub fn record_certificate(&mut self, report: &EvaluatorReport) {
         self.certified_index = self.certified_index.max(report.get_certified_index());
+        if let EvaluatorReport::Certified(certificate) = report {
+            self.fork_check.record_certificate(certificate);
+        }
     }
 
     /// Logs a commit, and hands it to the evaluator once its fragments are complete.

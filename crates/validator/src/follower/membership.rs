@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use proofledger_types::{AddressRecord, CommitteeProposal, Member, PublicKey, Roster, ValidatorId};
+use proofledger_types::{
+    AddressRecord, CheckpointIndex, CommitteeProposal, Member, PublicKey, Roster, ValidatorId,
+};
 
 use super::Follower;
 use crate::PeerMessage;
@@ -66,13 +68,19 @@ impl Follower {
         !roster.exceeds_one_third(remaining.map(|id| roster.get_stake(id)).sum())
     }
 
+    /// See [`crate::Sequencer::report_certified_index`].
+    pub fn report_certified_index(&mut self, index: CheckpointIndex) {
+        self.reported_index = self.reported_index.max(index);
+    }
+
     /// Returns whether the committee that has followed the last one with `id` has certified a checkpoint.
     pub fn has_successor_certified(&self, id: ValidatorId) -> bool {
         let mut later =
             self.chain().iter_epochs().rev().take_while(|epoch| !epoch.roster().contains(id));
         // A second later epoch shows that the first has certified its closing checkpoint.
         later.next().is_some_and(|latest| {
-            self.certified_index >= latest.descriptor().first_checkpoint || later.next().is_some()
+            self.certified_index.max(self.reported_index) >= latest.descriptor().first_checkpoint
+                || later.next().is_some()
         })
     }
 

@@ -14,6 +14,7 @@ mod epochs;
 mod fetching;
 mod floor_deadlock;
 mod follower;
+mod forks;
 mod key_proofs;
 mod keys;
 mod late_announcement;

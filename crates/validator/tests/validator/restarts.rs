@@ -60,8 +60,12 @@ impl Cluster {
                 .map(|_| path)
         }));
         let data_directory = self.get_directory(survivors[0]);
-        let sources =
-            BundleSources { data_directory, export_files: &export_files, certificates: &[] };
+        let sources = BundleSources {
+            data_directory,
+            export_files: &export_files,
+            held: &Default::default(),
+            validators: &[],
+        };
         let request = RestartRequest {
             kind: RestartKind::Recovery,
             requires_upgrade: false,

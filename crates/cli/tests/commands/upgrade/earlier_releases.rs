@@ -291,3 +291,42 @@ fn running_network_of_version_3_continues_after_a_migration() {
 fn running_network_of_version_4_continues_after_a_migration() {
     migrate_running_network(4);
 }
+
+/// Each of the three files alone shows that the chain has continued.
+#[test]
+fn migration_refuses_backups_from_before_an_earlier_one() {
+    let network = StoredNetwork::extract(4);
+    let (directory, backup) = (&network.directory, network.read_data_files());
+    network.migrate();
+    let validators = network.start_validators(BINARY);
+    let list_records = |extension: &str| {
+        let entries = fs::read_dir(directory.get_path("validator-0")).unwrap();
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension() == Some(extension.as_ref())))
+    };
+    wait_until(|| !list_records("period").is_empty());
+    directory.run_command("update-genesis --output updated.json");
+    drop(validators);
+    fs::remove_dir_all(directory.get_path("validator-0/data")).unwrap();
+    for (path, bytes) in
+        backup.iter().filter(|it| it.0.starts_with(directory.get_path("validator-0")))
+    {
+        fs::create_dir_all(path.with_file_name("")).and_then(|()| fs::write(path, bytes)).unwrap();
+    }
+    let read_record = |extension| {
+        let path = list_records(extension).remove(0);
+        let bytes = fs::read(&path).unwrap();
+        fs::remove_file(&path).map(|()| (path, bytes)).unwrap()
+    };
+    let updated = (directory.get_path("genesis.json"), directory.read_file("updated.json"));
+    let files = [read_record("restart"), read_record("period"), updated];
+    read_record("position");
+    let config = "--config validator-0/node.toml";
+    directory.run_command(&format!("migrate prepare {config} --output second --generation 2"));
+    for (path, bytes) in files {
+        fs::write(&path, bytes).unwrap();
+        directory.assert_error(&format!("node {config}"), "has since restarted in generation 1");
+        directory.assert_error(&format!("migrate apply second {config}"), "is from a backup");
+        fs::remove_file(path).unwrap();
+    }
+}

@@ -4,6 +4,7 @@
 //! trusted once peers with more than 1/3 of stake have sent it, because one of them is honest.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use proofledger_types::{CheckpointIndex, Committee, Digest, ValidatorIndex};
 
@@ -16,6 +17,8 @@ pub(super) struct Probe {
     digests: BTreeMap<ValidatorIndex, Digest>,
     /// The number of probes in the current pass over each gap, by the gap's `first_index`.
     probe_counts: BTreeMap<CheckpointIndex, u64>,
+    /// The checkpoints that the operator states to be lost. The ranges are disjoint.
+    pub lost_ranges: Vec<RangeInclusive<CheckpointIndex>>,
 }
 
 impl Probe {
@@ -26,10 +29,21 @@ impl Probe {
     /// Moves to the next checkpoint of `gap`. Returns false to end the gap's turn, which is after
     /// `max_count` checkpoints or at the end of a pass, after which the next turn starts a new one.
     pub fn advance(&mut self, gap: &HistoryGap, max_count: usize) -> bool {
+        // A gap that is all lost must not delay the others.
+        let is_lost = |range: &RangeInclusive<_>| {
+            range.contains(&gap.first_index) && range.contains(&gap.last_index)
+        };
+        let max_count = if self.lost_ranges.iter().any(is_lost) { 1 } else { max_count };
         let remaining_count = self.target.map_or(max_count, |(_, count)| count);
         self.cancel();
         let probe_count = self.probe_counts.entry(gap.first_index).or_default();
-        match compute_probe_index(gap, *probe_count) {
+        // A pass starts directly below each lost range, from the highest down.
+        let ends = self.lost_ranges.iter().map(|range| range.start().saturating_sub(1));
+        let mut ends =
+            Vec::from_iter(ends.filter(|end| (gap.first_index..gap.last_index).contains(end)));
+        ends.sort_unstable_by(|left, right| right.cmp(left));
+        let stated_index = ends.get(*probe_count as usize).copied();
+        match stated_index.or_else(|| compute_probe_index(gap, *probe_count - ends.len() as u64)) {
             None => self.forget_gap(gap),
             Some(index) if remaining_count > 0 => {
                 *probe_count += 1;
@@ -106,6 +120,23 @@ mod tests {
             let probe_count = count_probes(1..=held_count, 1_000_000);
             assert!(probe_count <= 200, "{probe_count} probes for {held_count} held checkpoints");
         }
+    }
+
+    #[test]
+    fn search_starts_below_a_stated_range_and_leaves_a_lost_gap_after_one_probe() {
+        let build_gap = |first, last| HistoryGap {
+            first_index: CheckpointIndex(first),
+            last_index: CheckpointIndex(last),
+            last_digest: Digest::default(),
+        };
+        let lost_ranges = [(1, 300), (319, 900_000)];
+        let lost_ranges =
+            lost_ranges.map(|(first, last)| CheckpointIndex(first)..=CheckpointIndex(last));
+        let mut probe = Probe { lost_ranges: lost_ranges.into(), ..Probe::default() };
+        assert!(probe.advance(&build_gap(1, 900_000), 32));
+        assert_eq!(probe.get_index(), Some(CheckpointIndex(318)));
+        probe.cancel();
+        assert_eq!([(); 2].map(|()| probe.advance(&build_gap(319, 900_000), 32)), [true, false]);
     }
 
     #[test]
