@@ -165,18 +165,22 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Replayed blocks of an abandoned history halted the chain](recovery/abandoned-blocks-halt-chain.md)
 - [A certificate of an abandoned history stopped every validator](recovery/abandoned-certificate-stops-validators.md)
 - [A peer served an abandoned history to a new disk](recovery/abandoned-snapshot-changes-verdicts.md)
+- [A validator that was absent at its removal never learned that it had left](recovery/absent-leaver.md)
 - [After a stop for a fork, the backfill never ended](recovery/backfill-from-abandoned-digest.md)
 - [A restored backup can forget a promise unnoticed](recovery/backup-forgets-promise.md)
 - [A ready validator served the verdicts of an abandoned history](recovery/backup-from-abandoned-history.md)
 - [Correcting a clock did not end the wait for a cutoff](recovery/corrected-clock-blocks-recovery.md)
+- [A validator that crashed while it joined never started again](recovery/crash-while-joining.md)
 - [Abandoned blocks from clocks that were ahead stayed valid](recovery/cutoff-depends-on-lost-clocks.md)
 - [A script once found no cutoff file after a recovery](recovery/cutoff-file-follows-readiness.md)
 - [An abandoned snapshot within two rounds of the cutoff stayed valid](recovery/cutoff-misses-first-rounds.md)
+- [One damaged record made the only surviving directory useless](recovery/damaged-sole-survivor.md)
 - [A deadline passed before daemons had noticed a recovery](recovery/deadline-passes-before-poll-after-recovery.md)
 - [`recover --discard-unevaluated` voided a receipt that a survivor held](recovery/discard-voids-held-receipt.md)
 - [`disk_used_bytes` omitted the data of an abandoned history](recovery/disk-gauge-omits-abandoned-data.md)
 - [A second recovery made validators forget the first cutoff](recovery/earlier-cutoff-forgotten.md)
 - [An excluded validator split the agreement on a cutoff](recovery/excluded-validator-splits-cutoff.md)
+- [Replacing a proposal raised a false alert of a duplicate key](recovery/false-duplicate-key.md)
 - [`slashes --follow` skipped slashes across `recover`](recovery/follow-across-recover.md)
 - [`verify` reported an updated genesis file as abandoned](recovery/genesis-reported-as-abandoned.md)
 - [A client avoided an honest validator whose copy was answered first](recovery/honest-validator-overtaken.md)
@@ -188,12 +192,17 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [A late `recover` advised stopping a chain that had resumed](recovery/late-import-advises-a-halt.md)
 - [One restored backup replaced the recovered chain](recovery/longer-abandoned-history-replaces-chain.md)
 - [A client's market operations failed for good after a recovery](recovery/market-sequence-kept-after-recovery.md)
+- [`migrate` accepted backups from before an earlier migration](recovery/migration-accepts-backups.md)
 - [Nodes of a closed epoch waited without a reason, and `recover` refused them](recovery/no-recovery-wait-after-epoch.md)
+- [An observer ran with the key of a validator that had joined](recovery/observer-with-joined-key.md)
 - [A survivor that was catching up from an earlier epoch halts `recover` (open)](recovery/old-epoch-survivor-halts-recovery.md)
 - [A validator with a slow disk served an old certificate as the latest](recovery/old-latest-certificate-unmarked.md)
 - [A block whose parents were lost halted `recover`](recovery/orphan-block-halts-recover.md)
 - [A participant that the others overtook counted as a lost disk](recovery/overtaken-participant-counts-as-lost.md)
+- [A quorum on backups of the current period certified a second history](recovery/recent-backups-fork.md)
 - [`recover` confirmed a checkpoint that the log lacked](recovery/recover-confirms-unreached-checkpoint.md)
+- [After a committee change, `recover` dropped the certificates that it was given](recovery/recover-drops-certificates.md)
+- [`recover` used a generation that its own genesis file showed](recovery/recover-ignores-genesis-file.md)
 - [`recover` read one certificate per file](recovery/recover-ignores-slash-certificate.md)
 - [`recover` imported a directory that was marked as abandoned](recovery/recover-imports-abandoned-source.md)
 - [`recover` imported a damaged copy](recovery/recover-imports-damaged-copy.md)
@@ -201,6 +210,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [The chain halted after `recover` from commits that could not be evaluated](recovery/recover-without-fragments.md)
 - [No round started after `recover` from a replaying survivor](recovery/recover-without-head-blocks.md)
 - [A recovery from before a committee change got honest providers slashed](recovery/recovery-before-a-handover.md)
+- [A recovery disabled a pending candidate for good](recovery/recovery-disables-candidate.md)
 - [Operators who ran `recover` in turn got no cutoff](recovery/recovery-skips-cutoff.md)
 - [A recovery slashed a provider for a challenge that it had answered](recovery/reopened-challenge-of-a-deleted-file.md)
 - [A survivor kept a replaced cutoff, and the chain halted for good](recovery/replaced-cutoff-kept.md)
@@ -255,15 +265,19 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 
 ## storage
 
+- [One validator made an export succeed without any certificate](storage/archive-without-certificates.md)
+- [A second process destroyed an archive](storage/archive-without-lock.md)
 - [A catch-up by snapshot lost the customers of challenges](storage/backfill-loses-customers.md)
 - [A backfill's memory grew with the history](storage/backfill-memory.md)
 - [A backfill was lost at the next restart](storage/backfill-not-durable.md)
 - [A peer could remove challenges from a validator's lists](storage/backfill-omits-challenges.md)
+- [A replaced disk probed a lost range at three checkpoints a second](storage/backfill-scans-lost-range.md)
 - [A validator stopped when nobody read its standard error](storage/blocked-standard-error.md)
 - [Damage to the last synced batch can pass for a torn tail](storage/damaged-batch-taken-for-torn-tail.md)
 - [One damaged page discarded a whole history](storage/damaged-page-discards-history.md)
 - [Deleting every disk before its backfill has ended lost verdicts](storage/disks-deleted-before-backfill.md)
 - [A hung read of a snapshot could prevent the exit](storage/exit-waits-for-snapshot-lock.md)
+- [A crash after installing a snapshot lost an extent that had been served](storage/extent-lost-after-snapshot.md)
 - [Faulty peers restarted or dripped a snapshot download](storage/faulty-peers-restart-snapshot-download.md)
 - [A full disk under the history gave an error without a file name](storage/history-error-without-file-name.md)
 - [A validator that started on an empty directory left no marker](storage/init-marker-not-written.md)
@@ -280,6 +294,7 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [One transient I/O error made a repair drop every intact record](storage/transient-error-ends-salvage.md)
 - [A truncated history panicked the start](storage/truncated-history-panics.md)
 - [A gap that no peer could fill blocked all later ones](storage/unfillable-gap-blocks-backfill.md)
+- [`history verify` truncated a damaged archive, and succeeded](storage/verify-truncates-archive.md)
 - [A volume that was mounted late was overwritten](storage/volume-mounted-over-data-directory.md)
 
 ## testing

@@ -18,6 +18,6 @@ A second model checked this argument. It skips one option: resuming need not mea
 
 - Withholding `cleared_round` only while the others can settle without the validator gains nothing. A quorum that clears without it already shares an honest validator with the promising one. The forgotten promise matters only when the quorum needs the validator, which is when it must clear.
 
-So it is an assumption of the fault model: such a validator counts as faulty.
+So it is an assumption of the fault model: such a validator counts as faulty. That now holds only for an image of a whole machine, because [a record and a stamp](../../detecting-backups.md) reveal every other backup.
 
 **Tests.** `backup_that_lacks_only_a_promise_costs_no_receipt_without_byzantine_validators` shows that the backup is trusted, and that the receipt holds. `receipt_survives_successive_rollbacks_that_no_block_reveals` shows what holds.

@@ -23,7 +23,7 @@
 
 It found no false alarm: a snapshot, a handover, a commit and its fragments all enter the log before the evaluator sees them, and opening the log syncs it.
 
-**What remains.** A backup from the recorded period, and one that is restored with its record, stay undetected. The fault model states both, and each has an expected failure.
+**What remained**, until [a later fix](recent-backups-fork.md). A backup from the recorded period, and one that is restored with its record, stay undetected. The fault model states both, and each has an expected failure.
 A record per block would reveal the first, at the cost of a second sync in each round. One per checkpoint would shorten the hour to a second, but it needs the same log sync before each vote, and was not tried.
 
 **Tests.** `quorum_on_simultaneous_backups_waits_for_recover`, `one_backup_rejoins_a_running_quorum` and `crash_directly_after_a_period_record_leaves_the_directory_current`.
