@@ -10,9 +10,9 @@ describe("upgrades and restarts", () => {
 
   test("a panel has the schedule and the validators without support", async () => {
     await devnet.runCommand(
-      "market schedule-upgrade --protocol-version 6 --first-period 90 --allow-bare-quorum",
+      "market schedule-upgrade --protocol-version 7 --first-period 90 --allow-bare-quorum",
     );
-    const panel = getPanel("Upgrade to protocol version 6");
+    const panel = getPanel("Upgrade to protocol version 7");
     await panel.getByText("Scheduled for period 90").waitFor();
     await panel.getByText("validator-3").waitFor();
     await devnet.runCommand("market cancel-upgrade");

@@ -2,8 +2,8 @@
 
 use proofledger_types::SEQUENCES_PER_GENERATION;
 use proofledger_types::{
-    CheckpointExtension, CheckpointRecord, CheckpointTiming, LATEST_PROTOCOL_VERSION, MissingSet,
-    ProviderId, Restart, RestartKind,
+    CheckpointExtension, CheckpointRecord, CheckpointTiming, MissingSet, ProviderId, Restart,
+    RestartKind, get_version_after_restart,
 };
 
 use crate::Ledger;
@@ -27,7 +27,7 @@ pub struct RestartTerms {
 }
 
 impl Ledger {
-    /// Converts the state for the latest protocol version, and returns the closing record without its
+    /// Converts the state for the version after the restart, and returns the closing record without its
     /// roots and digests. [`Self::start_epoch`] completes the conversion, as after any other close.
     ///
     /// The open period and the open challenges keep their seeds and their counted evidence. Voiding
@@ -66,7 +66,7 @@ impl Ledger {
         // A commit that has closed an epoch may have passed later checkpoint rounds.
         state.next_checkpoint_round = epoch.parameters().round_up_to_checkpoint(round + 1);
         state.slasher.close_epoch(state.checkpoint_index, epoch.parameters().slash_amount);
-        state.upgrades.next_version = Some(config.version.max(LATEST_PROTOCOL_VERSION));
+        state.upgrades.next_version = Some(get_version_after_restart(config.version));
         state.version5.restart = Some(restart);
         let timing = CheckpointTiming {
             closed_round: state.closure.closed_round,

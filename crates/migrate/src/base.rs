@@ -8,7 +8,7 @@ use proofledger_consensus::{BlockHeader, Cutoff, DecidedCommits};
 use proofledger_ledger::{RestartTerms, Shortfall};
 use proofledger_types::api::LedgerStatus;
 use proofledger_types::{
-    Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, LATEST_PROTOCOL_VERSION,
+    Chain, CheckpointIndex, CommitIndex, Digest, Epoch, EpochIndex, MIN_LIVE_PROTOCOL_VERSION,
     ProtocolVersion, Restart, RestartKind, UNLIMITED_GRACE_ROUNDS, ValidatorId,
 };
 use proofledger_validator::{ArchiveCommand, PendingRestart, Snapshot};
@@ -213,7 +213,7 @@ impl Base {
         if self.may_have_lost_period() {
             // Only the market knows which releases and committee changes the later periods held.
             UNLIMITED_GRACE_ROUNDS
-        } else if config.version < LATEST_PROTOCOL_VERSION {
+        } else if config.version < MIN_LIVE_PROTOCOL_VERSION {
             config.parameters.period_rounds.saturating_mul(UPGRADE_GRACE_PERIODS)
         } else {
             config.parameters.response_window_rounds

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_consensus::{BlockEnvelope, BlockRef, Commit, Cutoff};
 use proofledger_types::{
     CertifiedCheckpoint, CommitIndex, Digest, Fragment, Handover, Incarnation,
-    LATEST_PROTOCOL_VERSION, OrderedSubmission, Restart, RestartKind, ValidatorId, encode,
+    MIN_LIVE_PROTOCOL_VERSION, OrderedSubmission, Restart, RestartKind, ValidatorId, encode,
 };
 
 use crate::error::Result;
@@ -229,7 +229,7 @@ impl BundleBuilder {
         }
 
         let config = base.epoch().config();
-        if request.requires_upgrade && config.version >= LATEST_PROTOCOL_VERSION {
+        if request.requires_upgrade && config.version >= MIN_LIVE_PROTOCOL_VERSION {
             return Err(RestartError::AlreadyMigrated(config.version));
         }
         bundle.grace_rounds = request.grace_rounds.unwrap_or(base.get_default_grace_rounds());

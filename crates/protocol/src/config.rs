@@ -8,11 +8,17 @@ pub fn is_unlimited_grace(round_count: u64) -> bool {
     round_count > UNLIMITED_GRACE_ROUNDS / 2
 }
 
+/// Returns the version in which a network of `version` continues after `migrate` or `recover`. A
+/// version that validators still run stays, because its daemons and validators may lack the next one.
+pub fn get_version_after_restart(version: ProtocolVersion) -> ProtocolVersion {
+    if version < MIN_LIVE_PROTOCOL_VERSION { LATEST_PROTOCOL_VERSION } else { version }
+}
+
 /// The number of a set of rules, from 1.
 pub type ProtocolVersion = u32;
 
 /// Every version from 1 to this one is replayed and verified, and a new network starts in this one.
-pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 5;
+pub const LATEST_PROTOCOL_VERSION: ProtocolVersion = 6;
 /// A recovery raises the market's next sequence number to its generation times this.
 pub const SEQUENCES_PER_GENERATION: u64 = 1 << 32;
 /// A grace of this many rounds ends only with `end_grace`. JSON numbers still hold its end exactly.

@@ -11,7 +11,7 @@ from msgspec.structs import astuple
 Hex = str
 # Without the length check, bytes could move between adjacent fields of an encoding.
 Digest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$")]
-LATEST_VERSION = 5
+LATEST_VERSION = 6
 CHUNK_SIZE = 1024
 SLASHES_PER_LEAF = 32
 PROOF_SCHEMES = ["token", "merkle", "compact"]

@@ -25,6 +25,6 @@ async fn only_a_binary_client_with_a_credential_and_no_version_is_told_to_upgrad
     // The second is the probe of release 0.3.0.
     for headers in [&[binary, credential][..], &[credential]] {
         let reply = fetch_status(headers).await;
-        reply.assert_error(503, "not_ready", "upgrade it to proofledger 0.5").await;
+        reply.assert_error(503, "not_ready", "upgrade it to proofledger 0.6").await;
     }
 }

@@ -8,7 +8,7 @@ use proofledger_migrate::commands::{
     AppliedBundle, ExportSummary, Installation, PreparedBundle, ValidatorFiles,
 };
 use proofledger_types::{
-    Digest, LATEST_PROTOCOL_VERSION, Restart, RestartKind, is_unlimited_grace,
+    Digest, Restart, RestartKind, get_version_after_restart, is_unlimited_grace,
 };
 
 use crate::output::{format_duration, print_fields};
@@ -41,7 +41,7 @@ pub fn print_export(summary: &ExportSummary) -> Result<()> {
 
 pub fn print_base(base: &BaseSummary, manifest_digest: Digest) -> Result<()> {
     let BaseSummary { restart: Restart { kind, incarnation }, protocol_version, status, .. } = base;
-    let next_version = LATEST_PROTOCOL_VERSION.max(*protocol_version);
+    let next_version = get_version_after_restart(*protocol_version);
     let age = (UNIX_EPOCH + Duration::from_millis(status.commit_time_ms)).elapsed();
     let mut fields = vec![
         (

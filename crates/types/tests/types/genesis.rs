@@ -46,7 +46,7 @@ fn proof_of_possession_is_bound_to_its_key() {
 #[test]
 fn invalid_genesis_is_rejected_with_its_cause() {
     let small_order_key = PublicKey([0; 32]);
-    assert_rejected("format version 6", |genesis| genesis.version = 6);
+    assert_rejected("format version 7", |genesis| genesis.version = 7);
     assert_rejected("need protocol version 5", |genesis| {
         genesis.parameters.max_pause_rounds = Some(1)
     });
