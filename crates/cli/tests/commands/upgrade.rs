@@ -3,6 +3,7 @@
 mod earlier_releases;
 mod rolling;
 pub mod stored_network;
+mod version_5;
 
 use std::sync::mpsc::{TryRecvError, channel};
 

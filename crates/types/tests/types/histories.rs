@@ -67,7 +67,7 @@ pub fn close_epoch(
     if let Some(Restart { incarnation, .. }) = restart {
         (extension.identity, extension.restart) = (Some(epoch.epoch_identity()), restart);
         next_epoch.incarnation = Some(incarnation);
-        next_epoch.protocol_version = LATEST_PROTOCOL_VERSION;
+        next_epoch.protocol_version = next_epoch.protocol_version.max(MIN_LIVE_PROTOCOL_VERSION);
     }
     edit(&mut next_epoch);
     extension.next_epoch = Some(next_epoch.compute_digest());

@@ -12,19 +12,11 @@ use serde_json::json;
 
 use super::stored_network::{StoredNetwork, fetch_body};
 use super::{run_under_load, wait_for_slash, wait_for_version};
-use crate::harness::{BINARY, Process, assert_contains, wait_until};
+use crate::harness::{BINARY, assert_contains, wait_until};
 
 const CHALLENGED_SLOTS: [u32; 3] = [0, 6, 9];
 
 impl StoredNetwork {
-    fn start_daemon(&self, binary: &str, provider: u32) -> Process {
-        let arguments = format!(
-            "provider run --provider {provider} --key provider-{provider}.key \
-             --slot-directory slots-{provider} --state-directory state-{provider}"
-        );
-        self.directory.spawn_program(binary, &arguments, |_| {})
-    }
-
     fn read_data_files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
         let directories =
             (0..4).map(|index| self.directory.get_path(&format!("validator-{index}/data")));

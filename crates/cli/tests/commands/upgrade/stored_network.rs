@@ -1,6 +1,6 @@
 //! The files of a network that an earlier release ran until it was killed in period 2. The script
 //! `generate` wrote them, with b134e3c for protocol version 1, 3e8063d for 2, 52d8e0b for 3 and
-//! ad9a83b for 4.
+//! ad9a83b for 4. [`super::version_5`] describes the network of version 5.
 //!
 //! | Provider | Slots in period 2 | Before the kill |
 //! | --- | --- | --- |
@@ -68,6 +68,14 @@ impl StoredNetwork {
 
     pub fn start_validators(&self, binary: &str) -> [Process; 4] {
         [0, 1, 2, 3].map(|index| self.start_validator(binary, index))
+    }
+
+    pub fn start_daemon(&self, binary: &str, provider: u32) -> Process {
+        let arguments = format!(
+            "provider run --provider {provider} --key provider-{provider}.key \
+             --slot-directory slots-{provider} --state-directory state-{provider}"
+        );
+        self.directory.spawn_program(binary, &arguments, |_| {})
     }
 
     pub fn get_api_address(&self, validator: usize) -> SocketAddr {
