@@ -210,6 +210,7 @@ impl Generator {
             settled_round: round,
             saturated_stake: Stake(0),
             outage_stake: Stake(0),
+            witnessing_stake: Stake(0),
         };
         let known_ignored = (!self.arguments.verify_signatures).then_some(&[][..]);
         let start_cpu_time = read_cpu_time();

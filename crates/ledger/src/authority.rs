@@ -10,6 +10,7 @@ use proofledger_types::{
 
 use crate::checks::require;
 use crate::operation_log::{OperationLog, OperationTerms};
+use crate::operation_sizes::check_action_size;
 use crate::{ItemCheck, Ledger};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -48,6 +49,7 @@ impl Ledger {
         if let Some(result) = self.state.version5.authority.log.find_result(get_terms(operation)) {
             return Ok(ItemCheck::Decided(result));
         }
+        check_action_size(&operation.operation)?;
         self.check_authorization(operation)?;
         // The commit checks the action, and a rejection then uses the sequence.
         Ok(ItemCheck::Admissible { deadline_round: self.get_period_deadline() })
@@ -55,7 +57,9 @@ impl Ledger {
 
     /// Applies an `operation` whose signatures are valid, if it is authorized.
     pub(crate) fn apply_authority_operation(&mut self, operation: &AuthorityOperation) {
-        if self.check_authorization(operation).is_err() {
+        let is_ignored = self.epoch.config().ignores_oversized_operations
+            && check_action_size(&operation.operation).is_err();
+        if is_ignored || self.check_authorization(operation).is_err() {
             return;
         }
         let rejection = self.check_action(&operation.operation).err();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use proofledger_types::api::{ItemResult, Rejection};
 use proofledger_types::{
     CheckpointExtension, CheckpointRecord, CheckpointTiming, Epoch, EpochDescriptor, EpochIndex,
-    ProviderId, Round,
+    Parameters, ProviderId, Round,
 };
 
 use crate::deadlines::Closure;
@@ -118,11 +118,11 @@ impl Ledger {
         self.state.challenges.suspend_deadlines(config, &mut self.accounts, &clock, closing);
         if self.state.version5.proposals.closing.changes_committee {
             // The responses in the mempool of a leaving validator are lost, so each gets a whole window.
-            self.state.challenges.revoke_announcements();
+            let window_rounds = config.parameters.response_window_rounds;
+            let kept_from = config.keeps_extended_windows.then_some(window_rounds);
+            self.state.challenges.revoke_announcements(kept_from);
         }
-        self.state
-            .slasher
-            .close_epoch(record.checkpoint.index, self.epoch.parameters().slash_amount);
+        self.state.slasher.close_epoch(config, record.checkpoint.index);
         self.close_market_epoch();
     }
 
@@ -146,11 +146,27 @@ impl Ledger {
             self.state.version5.withholding_supporters.clear();
         }
         self.state.version5.restart = None;
+        if self.epoch.config().judges_by_period {
+            self.retire_parameters(previous.parameters());
+        }
         if !previous.config().uses_streams && self.epoch.config().uses_streams {
             self.start_streams();
         }
         self.start_heartbeat_samples();
         self.postpone_unannounced_period();
+    }
+
+    /// Keeps the `previous` parameters in force for the periods before the open one. They differ
+    /// from the current ones only if the epoch starts together with that period.
+    fn retire_parameters(&mut self, previous: &Parameters) {
+        if previous.slash_amount != self.epoch.parameters().slash_amount {
+            let last_period = self.state.open_period.period - 1;
+            self.state.slasher.period_amounts.insert(last_period, previous.slash_amount);
+        }
+        // No proof has reset a count in those periods.
+        if previous.eviction_miss_count == 0 {
+            self.state.market.clear_miss_counts();
+        }
     }
 
     /// Initializes the state that protocol version 3 adds.

@@ -10,6 +10,7 @@ use proofledger_types::{
 
 use crate::Ledger;
 use crate::challenges::Target;
+use crate::operation_sizes::check_operation_size;
 
 /// The state of one item, apart from its signature.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -334,6 +335,7 @@ impl Ledger {
         if let Some(result) = self.state.market.find_result(sequence, operation) {
             return Ok(ItemCheck::Decided(result));
         }
+        check_operation_size(operation)?;
         match self.check_new_operation(sequence, operation) {
             Err(reason) if !reason.uses_sequence() => Err(reason),
             // A later period or version can allow the operation while its sequence is unused.
@@ -350,14 +352,19 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let (config, market) = (self.epoch.config(), &self.state.market);
         let deposits = &self.state.version5.deposits;
+        if config.ignores_oversized_operations {
+            check_operation_size(operation)?;
+        }
         market.check_operation(config, &self.accounts, deposits, sequence, operation)?;
+        // Version 5 checks the amount of a refund first.
+        check_operation_size(operation)?;
         match *operation {
             MarketOperation::SetSlotCustomer { customer, ref slots } => {
                 self.check_slot_customer(customer, slots)
             }
             MarketOperation::SetQuota { customer, .. } => self.check_customer(customer),
-            MarketOperation::RefundSlash { slash_sequence, ref reason, .. } => {
-                self.check_refund(slash_sequence, reason)
+            MarketOperation::RefundSlash { slash_sequence, .. } => {
+                self.check_refund(slash_sequence)
             }
             MarketOperation::RotateKey(ref rotation) => self.check_rotation(rotation),
             _ => self.check_schedule(operation),

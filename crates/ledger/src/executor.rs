@@ -50,6 +50,8 @@ pub struct OrderedCommit<'a> {
     pub saturated_stake: Stake,
     /// The part of `saturated_stake` that reports an outage, from protocol version 5 on.
     pub outage_stake: Stake,
+    /// The part of `outage_stake` that witnesses the outage itself, from protocol version 6 on.
+    pub witnessing_stake: Stake,
 }
 
 impl OrderedCommit<'_> {
@@ -74,6 +76,7 @@ impl Default for OrderedCommit<'_> {
             settled_round: Round::MAX,
             saturated_stake: Stake(0),
             outage_stake: Stake(0),
+            witnessing_stake: Stake(0),
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::prefetch::PREFETCH_GROUP_SIZE;
 use crate::seed_chain::{SeedChain, SeedSchedule};
 use crate::segment_writer::SegmentWriter;
 use crate::slashing::{PendingMisses, Slasher};
-use crate::snapshot_extension::Version5State;
+use crate::snapshot_extension::{Version5State, Version6State};
 use crate::upgrades::Upgrades;
 
 pub type SharedLedger = Arc<RwLock<Ledger>>;
@@ -65,6 +65,8 @@ pub struct State {
     pub recovery_points: Vec<RecoveryPoint>,
     #[borsh(skip)]
     pub version5: Version5State,
+    #[borsh(skip)]
+    pub version6: Version6State,
 }
 
 impl State {
@@ -114,6 +116,7 @@ impl Ledger {
             seed_schedule: SeedSchedule::default(),
             recovery_points: Vec::new(),
             version5: Version5State::default(),
+            version6: Version6State::default(),
         };
         let mut ledger = Self::from_state(epoch, state, owners);
         if ledger.epoch.config().uses_streams {
@@ -320,7 +323,7 @@ impl Ledger {
         state.next_checkpoint_round = parameters.round_up_to_checkpoint(round + 1);
 
         let closed_challenge_start = state.challenges.closed_end();
-        let challenges = state.challenges.close_batches(
+        let mut challenges = state.challenges.close_batches(
             parameters,
             &mut self.accounts,
             &clock,
@@ -333,8 +336,8 @@ impl Ledger {
         let proofs = closed_period.map_or(Vec::new(), |closed| self.find_missing_proofs(closed));
         let slots = proofs.iter().map(|&(slot, _)| slot).collect();
         let missing = MissingSet { slots, challenges: challenges.clone() };
-        let slashed_misses = challenges.into_iter().filter(|miss| !self.is_waived(miss.slot));
-        let (proofs, challenges) = (proofs.into(), slashed_misses.collect());
+        self.apply_waivers(&mut challenges);
+        let (proofs, challenges) = (proofs.into(), challenges.into());
         self.state.slasher.add_misses(PendingMisses { index, period, proofs, challenges });
         if let Some(closed) = closed_period {
             self.state.postponed_rounds += round - deadline_round;
@@ -390,8 +393,10 @@ impl Ledger {
         owed_slots.filter_map(|slot| Some((slot, self.accounts.get_owner(slot)?))).collect()
     }
 
+    /// Runs under the rules of the closing epoch. "Opening a period" in `docs/reference/protocol.md`
+    /// gives the reason for the position of each step.
     fn open_next_period(&mut self, closed: ClosedPeriod, missing_slots: &[SlotId]) {
-        self.state.version5.waived_slots = None;
+        self.end_waivers();
         self.schedule_accepted_offers();
         self.schedule_due_releases();
         let seed = self.take_opening_seed();

@@ -29,6 +29,7 @@ mod ledger;
 mod market;
 mod offers;
 mod operation_log;
+mod operation_sizes;
 mod overload;
 mod packing;
 mod parallel;

@@ -443,6 +443,10 @@ impl Market {
         evicted_slots
     }
 
+    pub fn clear_miss_counts(&mut self) {
+        self.miss_counts.clear();
+    }
+
     /// Makes the pending deposits and owners effective, between two periods.
     pub fn apply_pending_changes(&mut self, accounts: &mut Accounts) {
         for (provider, amount) in take(&mut self.pending_deposits) {

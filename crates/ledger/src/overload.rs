@@ -1,5 +1,6 @@
 //! What the ledger does under overload, from protocol version 3 on: it moves deadlines and limits
-//! new openings. Validators and providers can claim overload falsely, so each effect has a limit.
+//! new openings. Validators and providers can claim overload falsely, so each effect has a limit,
+//! apart from the pause of an outage that an honest validator witnesses itself.
 
 mod drain;
 mod pause;
@@ -84,6 +85,7 @@ impl Ledger {
                 || overload.drain.is_draining(config, leader_round, overload.hold_end_round);
             (is_saturated, if is_saturated { round_count } else { 0 })
         };
+        let previous_saturated_rounds = overload.saturated_rounds;
         overload.saturated_rounds += saturated_count;
         if is_saturated {
             overload.current_saturated_rounds += round_count;
@@ -95,6 +97,20 @@ impl Ledger {
                 committee.total_stake(),
             );
         }
+        if committee.exceeds_one_third(commit.witnessing_stake) {
+            self.state.version6.witnessed_end_round = overload.hold_end_round;
+        }
+        let paused_rounds = overload.saturated_rounds - previous_saturated_rounds;
+        if self.is_in_witnessed_outage(leader_round - round_count) {
+            let (clock, accounts) = (self.get_challenge_clock(), &mut self.accounts);
+            self.state.challenges.renew_pause_limit(config, accounts, &clock, paused_rounds);
+        }
+    }
+
+    /// Returns whether the commit whose predecessor's leader is in `previous_round` has a round of a
+    /// witnessed outage or of its hold. `max_pause_rounds` does not limit such a commit.
+    fn is_in_witnessed_outage(&self, previous_round: Round) -> bool {
+        previous_round < self.state.version6.witnessed_end_round
     }
 
     /// Returns whether the last commit counts as saturated.

@@ -12,7 +12,7 @@ const ENDORSEMENTS_MARKER: [u8; 4] = [u8::MAX; 4];
 
 /// What a validator adds to its block on its own behalf.
 ///
-/// The derived encoding is that of protocol version 5. Earlier versions have only `votes` and
+/// The derived encoding is that of protocol versions 5 and 6. Earlier versions have only `votes` and
 /// `certificate`, and encode the reveal and the supported version as votes for checkpoint 0. The
 /// methods handle both.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -42,6 +42,9 @@ pub enum PauseRequest {
     Saturation,
     /// Providers are cut off. The author's mempool may be saturated too.
     Outage,
+    /// An outage in which the author's own probes fail, after they have once succeeded. It exists
+    /// from protocol version 6 on.
+    WitnessedOutage,
 }
 
 /// What a block states about the next protocol version.
@@ -143,6 +146,7 @@ pub fn split_payload<'a>(
         PayloadHeader { votes, certificate, ..PayloadHeader::default() }
     };
     (header.votes.len() <= config.limits.block_votes
+        && (config.has_witnessed_outages || header.pause_request != PauseRequest::WitnessedOutage)
         && header.ready_candidates.len() <= MAX_VALIDATORS
         && header.endorsements.len() <= MAX_BLOCK_ENDORSEMENTS)
         .then_some((header, payload))

@@ -1,13 +1,12 @@
 //! Refunds. The ledger keeps no slashes, so it checks only the sequence number that a refund names.
 
-use proofledger_types::{MAX_REASON_BYTES, Rejection};
+use proofledger_types::Rejection;
 
 use crate::Ledger;
 use crate::checks::require;
 
 impl Ledger {
-    pub(crate) fn check_refund(&self, slash_sequence: u64, reason: &str) -> Result<(), Rejection> {
-        require(reason.len() <= MAX_REASON_BYTES, Rejection::InvalidLength)?;
+    pub(crate) fn check_refund(&self, slash_sequence: u64) -> Result<(), Rejection> {
         require(slash_sequence < self.state.slasher.slash_count(), Rejection::UnknownSlash)?;
         let refunded = &self.state.version5.refunded_slashes;
         require(!refunded.contains(&slash_sequence), Rejection::DuplicateRefund)?;

@@ -2,8 +2,8 @@
 
 use proofledger_types::SEQUENCES_PER_GENERATION;
 use proofledger_types::{
-    CheckpointExtension, CheckpointRecord, CheckpointTiming, MissingSet, ProviderId, Restart,
-    RestartKind, get_version_after_restart,
+    CheckpointExtension, CheckpointRecord, CheckpointTiming, MissingSet, ProtocolConfig,
+    ProviderId, Restart, RestartKind, get_version_after_restart,
 };
 
 use crate::Ledger;
@@ -39,6 +39,9 @@ impl Ledger {
     ) -> CheckpointRecord {
         let (epoch, round) = (self.epoch.clone(), self.state.commit.leader_round);
         let config = epoch.config();
+        let next_version = get_version_after_restart(config.version);
+        let next_config =
+            ProtocolConfig::new(next_version, config.parameters.clone(), config.limits);
         if !config.requires_acceptance {
             self.state.market.offer_pending_assignments(config, &mut self.accounts);
         }
@@ -53,6 +56,9 @@ impl Ledger {
             let sequence = u64::from(restart.incarnation.generation) * SEQUENCES_PER_GENERATION;
             self.state.market.skip_to_sequence(sequence);
             self.state.version5.min_sequence = sequence;
+            if next_config.waives_reopened_challenges {
+                self.waive_open_challenges();
+            }
         }
         if terms.may_have_lost_period {
             self.start_waivers();
@@ -65,8 +71,8 @@ impl Ledger {
         state.closure.checkpoint_round = round;
         // A commit that has closed an epoch may have passed later checkpoint rounds.
         state.next_checkpoint_round = epoch.parameters().round_up_to_checkpoint(round + 1);
-        state.slasher.close_epoch(state.checkpoint_index, epoch.parameters().slash_amount);
-        state.upgrades.next_version = Some(get_version_after_restart(config.version));
+        state.slasher.close_epoch(config, state.checkpoint_index);
+        state.upgrades.next_version = Some(next_version);
         state.version5.restart = Some(restart);
         let timing = CheckpointTiming {
             closed_round: state.closure.closed_round,
@@ -91,7 +97,7 @@ impl Ledger {
         self.state.open_period.revoke_announcement();
         self.restore_proof_window();
         self.reset_period_extension();
-        self.state.challenges.revoke_announcements();
+        self.state.challenges.revoke_announcements(None);
         // Version 3 may have published the next period's seed, and so may an abandoned history.
         self.state.seed_schedule.next_period = NextSeed::Unscheduled;
         // Statuses show the announcements of challenges.

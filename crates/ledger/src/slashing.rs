@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use proofledger_types::{
-    Amount, Bitmap, ChallengeId, CheckpointIndex, Epoch, MissedChallenge, Period, ProviderId,
-    Slash, SlotId,
+    Amount, Bitmap, ChallengeId, CheckpointIndex, Epoch, MissedChallenge, Period, ProtocolConfig,
+    ProviderId, Slash, SlotId,
 };
 
 use crate::accounts::Accounts;
@@ -45,8 +45,12 @@ pub struct Slasher {
     slash_count: u64,
     settled_index: CheckpointIndex,
     /// The `slash_amount` of each earlier epoch that may have a pending miss, by its last checkpoint.
+    /// An epoch that judges by period has no entry.
     #[borsh(skip)]
     pub earlier_amounts: BTreeMap<CheckpointIndex, Amount>,
+    /// Each replaced `slash_amount` whose periods can still have a miss, by the last of them.
+    #[borsh(skip)]
+    pub period_amounts: BTreeMap<Period, Amount>,
     /// The sum of what each provider's slashes could not take, if that is not 0.
     #[borsh(skip)]
     pub debts: BTreeMap<ProviderId, Amount>,
@@ -77,10 +81,19 @@ impl Slasher {
         misses.into_iter().flat_map(|misses| misses.proofs.iter().copied())
     }
 
-    /// Fixes `amount` for the misses of the epoch that ends at `closing_index`.
-    pub fn close_epoch(&mut self, closing_index: CheckpointIndex, amount: Amount) {
+    /// Before protocol version 6, fixes the amount for the misses of the epoch that ends at
+    /// `closing_index`.
+    pub fn close_epoch(&mut self, config: &ProtocolConfig, closing_index: CheckpointIndex) {
         self.earlier_amounts.retain(|&index, _| index > self.settled_index);
-        self.earlier_amounts.insert(closing_index, amount);
+        if !config.judges_by_period {
+            self.earlier_amounts.insert(closing_index, config.parameters.slash_amount);
+        }
+    }
+
+    /// Returns the `slash_amount` of `period`, which can still have a miss.
+    pub fn get_period_amount(&self, config: &ProtocolConfig, period: Period) -> Amount {
+        let replaced = self.period_amounts.range(period..).next();
+        replaced.map_or(config.parameters.slash_amount, |(_, &amount)| amount)
     }
 
     pub fn take_slashes(&mut self) -> Vec<Slash> {
@@ -134,7 +147,8 @@ impl Slasher {
             if self.mark_slashed(slot, period) {
                 let account = accounts.edit_account(provider);
                 let earlier = self.earlier_amounts.range(checkpoint..).next();
-                let full_amount = earlier.map_or(epoch.parameters().slash_amount, |entry| *entry.1);
+                let full_amount = earlier
+                    .map_or(self.get_period_amount(epoch.config(), period), |entry| *entry.1);
                 let amount = full_amount.min(account.collateral);
                 account.collateral -= amount;
                 if epoch.config().requires_collateral {
@@ -182,7 +196,7 @@ impl Slasher {
         self.slashed_slots.get(&period).is_some_and(|slots| slots.contains(slot.to_usize()))
     }
 
-    /// Forgets the slashed slots of the periods that have no pending miss and precede
+    /// Forgets the slashed slots and the amounts of the periods that have no pending miss and precede
     /// `oldest_open_period`, the oldest period with an obligation that has not closed.
     pub fn prune_periods(&mut self, oldest_open_period: Period) {
         let pending_periods = self.pending.iter().map(|misses| {
@@ -190,6 +204,7 @@ impl Slasher {
         });
         let oldest_period = pending_periods.fold(oldest_open_period, Period::min);
         self.slashed_slots.retain(|&period, _| period >= oldest_period);
+        self.period_amounts.retain(|&period, _| period >= oldest_period);
     }
 
     /// Returns whether (`slot`, `period`) had not been slashed.

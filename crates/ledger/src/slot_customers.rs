@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem::{replace, take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CustomerId, MAX_SLOTS_PER_OPERATION, Rejection, SLOTS_PER_CHUNK, SlotId};
+use proofledger_types::{CustomerId, Rejection, SLOTS_PER_CHUNK, SlotId};
 
 use crate::Ledger;
 use crate::checks::require;
@@ -112,7 +112,6 @@ impl Ledger {
         customer: Option<CustomerId>,
         slots: &[SlotId],
     ) -> Result<(), Rejection> {
-        require((1..=MAX_SLOTS_PER_OPERATION).contains(&slots.len()), Rejection::InvalidLength)?;
         customer.map_or(Ok(()), |customer| self.check_customer(customer))?;
         let slot_count = self.state.market.count_slots();
         require(slots.iter().all(|slot| slot.0 < slot_count), Rejection::UnknownSlot)

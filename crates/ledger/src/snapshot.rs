@@ -18,12 +18,13 @@ use crate::snapshot_extension::{
 };
 
 /// The header of each format. A format is its predecessor followed by an extension.
-const HEADERS: [&[u8; 24]; 5] = [
+const HEADERS: [&[u8; 24]; 6] = [
     b"proofledger snapshot v1\n",
     b"proofledger snapshot v2\n",
     b"proofledger snapshot v3\n",
     b"proofledger snapshot v4\n",
     b"proofledger snapshot v5\n",
+    b"proofledger snapshot v6\n",
 ];
 
 /// The reason why a snapshot cannot be installed.
@@ -68,8 +69,10 @@ fn write_snapshot(
         .collect();
     let is_restart = ledger.state.version5.restart.is_some();
     let has_extension = ledger.accepts_upgrades() || is_restart;
-    let min_version = if is_restart { HEADERS.len() } else { 1 + usize::from(has_extension) };
-    let format_version = (ledger.epoch.config().version as usize).clamp(min_version, HEADERS.len());
+    // A restart has already converted the state for the next version.
+    let next_version = ledger.state.upgrades.next_version.filter(|_| is_restart);
+    let version = next_version.unwrap_or(ledger.epoch.config().version) as usize;
+    let format_version = version.clamp(1 + usize::from(has_extension), HEADERS.len());
     let (state, mut writer) =
         (&ledger.state, SegmentWriter::new(ledger.epoch.limits(), format_version >= 5));
     (HEADERS[format_version - 1], consensus_state, log).serialize(&mut writer)?;
@@ -91,6 +94,9 @@ fn write_snapshot(
         state.version5.deposits.append_encoding(&mut writer);
         state.version5.slot_customers.append_encoding(&mut writer);
         market.append_slots(&ledger.accounts, &mut writer);
+    }
+    if format_version >= 6 {
+        (&state.version6, &state.slasher.period_amounts).serialize(&mut writer)?;
     }
     Ok(writer.finish())
 }
@@ -160,6 +166,10 @@ fn read_state(
     } else {
         market.take_owners()
     };
+    if format_version >= 6 {
+        (state.version6, state.slasher.period_amounts) =
+            BorshDeserialize::deserialize_reader(reader)?;
+    }
     if !reader.is_finished() {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "bytes follow the state"));
     }

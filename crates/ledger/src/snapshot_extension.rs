@@ -1,11 +1,13 @@
-//! The replicated state that snapshot format 1 lacks. Formats 2 to 5 each append a part of it.
+//! The replicated state that snapshot format 1 lacks. Formats 2 to 6 each append a part of it.
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use proofledger_types::{CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode};
+use proofledger_types::{
+    ChallengeId, CompactAdoption, RecoveryPoint, Restart, Round, SlotId, encode,
+};
 
 use crate::authority::AuthorityState;
 use crate::challenges::{ChallengeTimes, FilingTimes};
@@ -158,4 +160,14 @@ pub struct Version5State {
     pub refunded_slashes: BTreeSet<u64>,
     pub filing_times: FilingTimes,
     pub proposals: Proposals,
+}
+
+/// The state that exists from protocol version 6 on. Format 6 appends it to format 5.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Version6State {
+    /// The open challenges whose provider may have answered them in an abandoned history, and then
+    /// deleted the file. A miss of one causes no slash.
+    pub waived_challenges: BTreeSet<ChallengeId>,
+    /// The end of the hold after the last commit in which more than 1/3 of stake witnessed an outage.
+    pub witnessed_end_round: Round,
 }

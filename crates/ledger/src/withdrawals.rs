@@ -75,12 +75,13 @@ impl Ledger {
             return;
         }
         let mut exposures = self.list_earlier_exposures(|provider| matured.contains_key(&provider));
-        let slash_amount = self.get_reserved_slash_amount();
         for (provider, request) in matured {
+            let owed_count = self.accounts.edit_account(provider).owed_slots.len() as u64;
+            let owed_amount = self.get_reserved_amount(period).saturating_mul(owed_count);
+            let reserved_amount = (exposures.remove(&provider).into_iter().flatten())
+                .map(|(_, period)| self.get_reserved_amount(period))
+                .fold(owed_amount, Amount::saturating_add);
             let account = self.accounts.edit_account(provider);
-            let earlier_count = exposures.remove(&provider).map_or(0, |pairs| pairs.len());
-            let reserved_amount =
-                slash_amount.saturating_mul((account.owed_slots.len() + earlier_count) as u64);
             let free_amount = (account.collateral)
                 .saturating_sub(self.state.slasher.get_debt(provider))
                 .saturating_sub(reserved_amount);
@@ -92,10 +93,14 @@ impl Ledger {
         }
     }
 
-    /// Returns the greatest amount by which an existing obligation can still be slashed.
-    pub(crate) fn get_reserved_slash_amount(&self) -> Amount {
-        let earlier_amounts = self.state.slasher.iter_unsettled_amounts();
-        earlier_amounts.fold(self.get_covering_slash_amount(), Amount::max)
+    /// Returns what a withdrawal keeps back for one slot in `period`.
+    fn get_reserved_amount(&self, period: Period) -> Amount {
+        let (config, slasher) = (self.epoch.config(), &self.state.slasher);
+        let amount = match config.judges_by_period && period < self.state.open_period.period {
+            true => slasher.get_period_amount(config, period),
+            false => self.get_covering_slash_amount(),
+        };
+        slasher.iter_unsettled_amounts().fold(amount, Amount::max)
     }
 
     /// Returns the (slot, period) pairs of closed periods for which each included provider can still

@@ -65,6 +65,8 @@ pub struct ProtocolConfig {
     pub has_recovery_cutoffs: bool,
     /// A restart can start with a grace, and the operation `end_grace` exists.
     pub has_grace: bool,
+    /// A recovery waives each open challenge whose provider may rightly have deleted the file.
+    pub waives_reopened_challenges: bool,
     /// Checkpoints, fragments and receipts state an `EpochIdentity`, and blocks and reveals sign it.
     pub has_epoch_identity: bool,
     /// A payload's header has fields for the reveal, the supported version and the pause request.
@@ -97,6 +99,10 @@ pub struct ProtocolConfig {
     pub weighs_saturation: bool,
     /// A report of more than 1/3 of stake pauses deadlines for `postponement_rounds`, whatever counts.
     pub pauses_deadlines: bool,
+    /// A block can report a witnessed outage, whose pause `max_pause_rounds` does not limit.
+    pub has_witnessed_outages: bool,
+    /// A committee change leaves a challenge the rounds that it has beyond a whole window.
+    pub keeps_extended_windows: bool,
     /// [`Parameters::max_pause_rounds`] or its default.
     pub max_pause_rounds: u64,
     /// [`Parameters::heartbeat_sample_size`] or its default. It is 0 before version 5.
@@ -183,6 +189,11 @@ pub struct ProtocolConfig {
     pub requires_unique_keys: bool,
     /// Keys rotate, and the market's authority and the providers have operations of their own.
     pub has_lifecycle_operations: bool,
+    /// An operation with an oversized list or text has no effect, not even on a sequence number.
+    pub ignores_oversized_operations: bool,
+    /// A miss is slashed by the `slash_amount` of its period, and counts toward an eviction only if
+    /// that period has an `eviction_miss_count`.
+    pub judges_by_period: bool,
 }
 
 impl ProtocolConfig {
@@ -220,6 +231,8 @@ impl ProtocolConfig {
             requires_drain_rate: version >= 4,
             weighs_saturation: version >= 4,
             pauses_deadlines: version >= 5,
+            has_witnessed_outages: version >= 6,
+            keeps_extended_windows: version >= 6,
             max_pause_rounds: parameters.get_max_pause_rounds(),
             heartbeat_sample_size: if version >= 5 {
                 parameters.get_heartbeat_sample_size()
@@ -228,6 +241,7 @@ impl ProtocolConfig {
             },
             has_recovery_cutoffs: version == 4,
             has_grace: version >= 5,
+            waives_reopened_challenges: version >= 6,
             has_epoch_identity: version >= 5,
             has_header_fields: version >= 5,
             backfills_customers: version >= 4,
@@ -278,6 +292,8 @@ impl ProtocolConfig {
             requires_collateral: version >= 2,
             requires_unique_keys: version >= 2,
             has_lifecycle_operations: version >= 5,
+            ignores_oversized_operations: version >= 6,
+            judges_by_period: version >= 6,
 
             version,
             parameters,

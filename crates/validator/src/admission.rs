@@ -170,6 +170,11 @@ impl Admission {
                     }
                     // The item may have had its result before the rotation.
                     Rejection::UnauthorizedKey => match *check {
+                        // The ledger cannot tell whether the item has taken effect.
+                        ItemCheck::Decided(ItemResult::Rejected {
+                            reason:
+                                Rejection::Undecided | Rejection::SequenceUsed | Rejection::TooLate,
+                        }) => true,
                         ItemCheck::Decided(ItemResult::Rejected { reason }) => {
                             body.is_operation() && reason.uses_sequence()
                         }
@@ -404,12 +409,14 @@ fn withhold_rejection(
 }
 
 /// Admits each market operation that directly follows an admitted one, since it can be judged only
-/// after its predecessor is applied. The market's queue is in order of arrival.
+/// after its predecessor is applied. The market's queue is in order of arrival. An oversized one is
+/// invalid after any predecessor.
 fn admit_market_successors(inspections: &mut [Inspection]) {
     let mut next_sequence = None;
     for inspection in inspections {
         if let SubmissionBody::Market { sequence, .. } = *inspection.body
             && inspection.signer_key.is_ok()
+            && inspection.checks != [reject(Rejection::InvalidLength)]
             && (next_sequence == Some(sequence) || inspection.is_admissible())
         {
             next_sequence = sequence.checked_add(1);

@@ -72,6 +72,10 @@ pub(crate) struct OutageDetector {
     /// That of the first own block since the start.
     start_round: Option<Round>,
     status: HeartbeatStatus,
+    /// Whether the outage in `status` is witnessed, so that its pause has no limit.
+    is_witnessed: bool,
+    /// That of the last own block that reported a witnessed outage.
+    witnessed_round: Round,
     saved_history: OutageHistory,
     next_save_round: Round,
 }
@@ -94,6 +98,10 @@ impl OutageDetector {
 
     pub fn status(&self) -> HeartbeatStatus {
         self.status
+    }
+
+    pub fn is_witnessed(&self) -> bool {
+        self.is_witnessed
     }
 
     pub fn set_samples(&mut self, samples: &Arc<HeartbeatSamples>) {
@@ -135,25 +143,25 @@ impl OutageDetector {
     }
 
     /// Forgets the silence that has used up the limit of the first deadline that it can endanger.
+    /// A witnessed outage uses none of it.
     fn expire_silence(&mut self, config: &ProtocolConfig, round: Round) {
         let start_round = *self.start_round.get_or_insert(round);
         let max_rounds = 2 * config.parameters.period_rounds + config.max_pause_rounds;
-        let is_expired = |since: Option<Round>| round >= since.unwrap_or(start_round) + max_rounds;
+        let witnessed_round = self.witnessed_round;
+        let is_expired = |since: Option<Round>| {
+            round >= since.unwrap_or(start_round).max(witnessed_round) + max_rounds
+        };
         self.heartbeats.retain(|_, heartbeat| !is_expired(heartbeat.round));
-        if self.has_last_probe_failed && is_expired(self.probe_success_round) {
+        let is_limited =
+            !config.has_witnessed_outages || self.probe_scope == ProbeScope::UnknownProviders;
+        if is_limited && self.has_last_probe_failed && is_expired(self.probe_success_round) {
             self.probe_scope = ProbeScope::NoProvider;
         }
     }
 
-    /// Returns the evidence of an outage in `round`.
-    fn find_evidence(&self, round: Round) -> Option<&'static str> {
+    /// Returns whether probes fail in `round`, while a provider that they speak for is silent.
+    fn has_probe_evidence(&self, round: Round) -> bool {
         let sample_size = self.samples.current.len() as u32;
-        if sample_size == 0 {
-            return None;
-        }
-        if is_recent(self.refusal_round, round) {
-            return Some("this validator lacks the capacity for providers' TLS handshakes");
-        }
         // A stopped provider may have started again, so it is not known to be unaffected.
         let unaffected_weight = match self.probe_scope {
             ProbeScope::UnknownProviders => self.find_max_weight(|_| true),
@@ -168,10 +176,21 @@ impl OutageDetector {
         // After a maintenance, only a heartbeat tells a firewall between validators from an outage.
         let is_awaiting_first_heartbeat =
             self.heartbeats.values().map(|it| it.round).max() == Some(None);
-        if self.has_last_probe_failed
+        self.has_last_probe_failed
             && !is_recent(self.probe_success_round.or(self.start_round), round)
             && (unaffected_weight < sample_size || is_awaiting_first_heartbeat)
-        {
+    }
+
+    /// Returns the evidence of an outage in `round`.
+    fn find_evidence(&self, round: Round) -> Option<&'static str> {
+        let sample_size = self.samples.current.len() as u32;
+        if sample_size == 0 {
+            return None;
+        }
+        if is_recent(self.refusal_round, round) {
+            return Some("this validator lacks the capacity for providers' TLS handshakes");
+        }
+        if self.has_probe_evidence(round) {
             return Some("sampled providers are silent, and the validators' APIs are unreachable");
         }
         // New members take time to be heard, and those that are cut off never are. Until most have been, the
@@ -192,6 +211,14 @@ impl OutageDetector {
         let weight = self.find_max_weight(|it| it.is_served(round));
         let expected_weight = self.find_max_weight(|it| !it.is_stopping);
         let evidence = self.find_evidence(round);
+        // Providers can cause the other evidence, and a firewall causes probes that never succeed.
+        self.is_witnessed = config.has_witnessed_outages
+            && evidence.is_some()
+            && self.probe_scope == ProbeScope::AllProviders
+            && self.has_probe_evidence(round);
+        if self.is_witnessed {
+            self.witnessed_round = round;
+        }
         match (self.status.is_outage, evidence) {
             (false, Some(cause)) => warn!(weight, expected_weight, "requesting a pause: {cause}"),
             (true, None) => info!(weight, "no longer requesting a pause for an outage"),

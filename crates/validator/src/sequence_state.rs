@@ -48,6 +48,7 @@ impl SequenceState {
             settled_round: self.payloads.settled_round(),
             saturated_stake: payload.saturated_stake,
             outage_stake: payload.outage_stake,
+            witnessing_stake: payload.witnessing_stake,
         }
     }
 

@@ -94,11 +94,41 @@ impl ChallengeQueue {
         self.mark_statuses_changed(accounts, self.closed_end, self.get_next_id());
     }
 
-    /// Lets the next certificate announce each unclosed challenge again, with a whole window.
-    pub fn revoke_announcements(&mut self) {
+    /// Lets the next certificate announce each unclosed challenge again, with a whole window. A
+    /// suspended one keeps its remaining rounds instead, if they are at least `kept_from`.
+    pub fn revoke_announcements(&mut self, kept_from: Option<u64>) {
         for batch in self.batches.range_mut(self.count_closed_batches()..) {
-            (batch.deadline_round, batch.remaining_rounds) = (None, None);
+            batch.deadline_round = None;
+            batch.remaining_rounds.take_if(|rounds| kept_from.is_none_or(|min| *rounds < min));
         }
+    }
+
+    /// Moves each running window by all `paused_rounds` that the last commit has added to the clock.
+    ///
+    /// Once the oldest window has used half of `max_pause_rounds`, the current deadlines become the
+    /// announced ones. That renews the limit, so at least half of it is left for the backlog after
+    /// the outage, and it rarely changes the providers' statuses.
+    pub fn renew_pause_limit(
+        &mut self,
+        config: &ProtocolConfig,
+        accounts: &mut Accounts,
+        clock: &ChallengeClock,
+        paused_rounds: u64,
+    ) {
+        let (first_index, saturated_rounds) = (self.count_closed_batches(), clock.saturated_rounds);
+        let oldest = self.batches.get(first_index).and_then(ChallengeBatch::get_announcement);
+        let used_rounds = oldest.map_or(0, |oldest| saturated_rounds - oldest.saturated_rounds);
+        if used_rounds <= config.max_pause_rounds / 2 {
+            return;
+        }
+        for batch in self.batches.range_mut(first_index..) {
+            let Some(announcement) = batch.get_announcement() else { break };
+            let deadline_round =
+                announcement.compute_deadline(&config.parameters, saturated_rounds - paused_rounds);
+            (batch.deadline_round, batch.saturated_rounds) =
+                (Some(deadline_round + paused_rounds), saturated_rounds);
+        }
+        self.mark_statuses_changed(accounts, self.closed_end, self.get_next_id());
     }
 
     /// Closes, at the checkpoint of `round`, the oldest challenges whose deadlines are at most

@@ -10,7 +10,7 @@ use crate::Ledger;
 /// What overload has added to the open period's deadline.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct PeriodExtension {
-    /// At most `max_pause_rounds`.
+    /// The rounds that count toward `max_pause_rounds`. It is at least 1 once the deadline has moved.
     added_rounds: u64,
     /// The last round of a request or its hold that the deadline accounts for.
     credited_round: Round,
@@ -51,13 +51,15 @@ impl Ledger {
         let (leader_round, end_round) =
             (self.state.commit.leader_round, self.state.overload.hold_end_round);
 
+        let is_limited = !self.is_in_witnessed_outage(previous_round);
+
         // The whole hold is added at once, because clients send copies while a deadline is near.
         // Only pauses in the last quarter count, so that earlier ones do not use up the limit.
         if self.state.open_period.is_announced() {
             let extension = &mut self.state.version5.period_extension;
             let start_round = std::mem::replace(&mut extension.credited_round, end_round);
             let round_count = end_round.saturating_sub(start_round.max(previous_round));
-            self.extend_period(round_count, end_round + period_rounds.div_ceil(4));
+            self.extend_period(round_count, end_round + period_rounds.div_ceil(4), is_limited);
         }
 
         // Delayed proofs keep the deadline a whole hold away during one. They do so once outside of
@@ -68,7 +70,7 @@ impl Ledger {
             && (leader_round <= end_round
                 || is_near && !std::mem::replace(&mut extension.has_late_backlog, true))
         {
-            self.extend_period(hold_rounds, leader_round + hold_rounds);
+            self.extend_period(hold_rounds, leader_round + hold_rounds, is_limited);
         }
 
         // The period stays open while a backlog drains at the period's mean rate.
@@ -77,20 +79,30 @@ impl Ledger {
         if extension.added_rounds > 0 {
             let proof_count = extension.unspent_proof_count + evidence.proof_count;
             extension.unspent_proof_count = proof_count % proofs_per_round;
-            self.extend_period(proof_count / proofs_per_round, leader_round + hold_rounds);
+            self.extend_period(
+                proof_count / proofs_per_round,
+                leader_round + hold_rounds,
+                is_limited,
+            );
         }
     }
 
     /// Moves the deadline by up to `round_count`, to at most `latest_round`.
-    fn extend_period(&mut self, round_count: u64, latest_round: Round) {
+    fn extend_period(&mut self, round_count: u64, latest_round: Round, is_limited: bool) {
         if self.accounts.proved_count() == self.accounts.owed_count() {
             return;
         }
         let round_count = round_count.min(latest_round.saturating_sub(self.get_period_deadline()));
         let extension = &mut self.state.version5.period_extension;
-        let available_rounds = self.epoch.config().max_pause_rounds - extension.added_rounds;
-        let round_count = round_count.min(available_rounds);
-        extension.added_rounds += round_count;
-        self.state.postponed_rounds += round_count;
+        if is_limited {
+            let max_rounds = self.epoch.config().max_pause_rounds;
+            let round_count = round_count.min(max_rounds.saturating_sub(extension.added_rounds));
+            extension.added_rounds += round_count;
+            self.state.postponed_rounds += round_count;
+        } else if round_count > 0 {
+            // The backlog after the outage gets the whole limit.
+            extension.added_rounds = 1;
+            self.state.postponed_rounds += round_count;
+        }
     }
 }

@@ -144,6 +144,7 @@ fn compare_with_restored_replica(version: ProtocolVersion) {
         let [expected, actual] = [&mut harness, &mut replica].map(|validator| {
             validator.is_revealing = draws[0] < 160;
             validator.streams = StreamState {
+                is_witnessed: draws[2] < 10,
                 max_settled_round: (draws[1] < 80).then(|| round - round % 13),
                 is_saturated: draws[2] < 100,
                 saturated_stake: Stake(0),

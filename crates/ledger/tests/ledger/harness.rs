@@ -99,6 +99,8 @@ pub struct StreamState {
     pub saturated_stake: Stake,
     /// The stake that reports saturation reports an outage.
     pub is_outage: bool,
+    /// The stake that reports an outage witnesses it.
+    pub is_witnessed: bool,
     /// The flag of every fragment.
     pub is_delayed: bool,
 }
@@ -409,6 +411,7 @@ impl Harness {
                 false => self.streams.saturated_stake,
             };
             commit.outage_stake = commit.saturated_stake * u64::from(self.streams.is_outage);
+            commit.witnessing_stake = commit.outage_stake * u64::from(self.streams.is_witnessed);
         }
         let output = self
             .executor

@@ -128,6 +128,69 @@ fn lasting_pause_moves_a_challenge_by_max_pause_rounds() {
     }
 }
 
+/// Returns a chain at round 1,030, after 1,000 rounds in which all stake has reported an outage.
+/// `max_pause_rounds` is 200, and two challenges had 20 rounds left.
+fn run_long_outage(is_witnessed: bool) -> Harness {
+    let mut harness = start_with_challenges(Parameters {
+        max_pause_rounds: Some(200),
+        snapshot_interval_checkpoints: 1,
+        ..build_parameters()
+    });
+    harness.streams = StreamState {
+        saturated_stake: Stake(10),
+        is_outage: true,
+        is_witnessed,
+        ..StreamState::default()
+    };
+    (31..=1030).for_each(|round| commit_and_restore(&mut harness, Round(round), &[]));
+    harness
+}
+
+#[test]
+fn witnessed_outage_moves_deadlines_beyond_max_pause_rounds() {
+    assert_ne!(run_long_outage(false).list_slashes(), []);
+    let mut harness = run_long_outage(true);
+    harness.streams = StreamState::default();
+    // The hold of 96 rounds is exempt too.
+    harness.certify_each_round(Round(1030 + 96 + 19));
+    assert_eq!((harness.get_status().period, harness.list_missed_challenges()), (0, vec![]));
+    harness.commit_in_next_round(&[harness.build_proofs(&[0, 2]), harness.build_response(0)]);
+    harness.certify_each_round(Round(1200));
+    assert_eq!(harness.list_missed_challenges(), [(1, Round(1150))]);
+    assert_eq!(harness.list_missing_slots(0), [1]);
+}
+
+#[test]
+fn pause_after_a_witnessed_outage_gets_from_half_of_the_limit_to_all_of_it() {
+    let mut harness = run_long_outage(true);
+    harness.streams.is_witnessed = false;
+    let get_deadlines = |harness: &Harness| {
+        let challenge = harness.read_ledger().get_challenge(ChallengeId(0)).unwrap();
+        [harness.get_status().deadline_round, challenge.deadline_round.unwrap()]
+    };
+    harness.certify_each_round(Round(1030 + 96));
+    let deadlines = get_deadlines(&harness);
+    harness.certify_each_round(Round(1500));
+    let closing_rounds =
+        [harness.find_closing_record(0).checkpoint.round, harness.list_missed_challenges()[0].1];
+    for (closing_round, deadline_round) in closing_rounds.into_iter().zip(deadlines) {
+        // A deadline passes at the next checkpoint.
+        assert!((100..210).contains(&(closing_round - deadline_round)), "{closing_round}");
+    }
+}
+
+#[test]
+fn block_of_version_5_with_a_witnessed_outage_is_ignored() {
+    use proofledger_ledger::{PauseRequest, PayloadHeader};
+    let header =
+        PayloadHeader { pause_request: PauseRequest::WitnessedOutage, ..Default::default() };
+    for (version, ignored_count) in [(5, 1), (6, 0)] {
+        let mut harness = Harness::with_version(version);
+        let output = harness.commit_payloads(Round(1), &[harness.encode_header(&header)]);
+        assert_eq!(output.ignored_blocks.len(), ignored_count);
+    }
+}
+
 /// A provider's bursts saturate the validators in 10 of every 80 rounds, and no client has a backlog.
 #[test]
 fn short_bursts_pause_less_than_half_of_the_rounds() {

@@ -290,6 +290,29 @@ fn open_challenge_gets_a_whole_window_from_the_next_committee() {
     assert!(get_deadline(&harness).is_some_and(|round| round > close_round + 50));
 }
 
+/// The window of 50 rounds was rounded up to 59, and has not shrunk in the pause.
+#[test]
+fn committee_change_in_a_pause_moves_no_deadline_earlier() {
+    let mut harness = Harness::start_proposal_test(build_registry());
+    assert_eq!(harness.propose_committee([3, 2, 1, 0].map(build_member).to_vec()), APPLIED);
+    assert_eq!(harness.close_with_reports(4, &[]), None);
+    let close_round = harness.get_status().deadline_round;
+    harness.commit_in_next_round(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);
+    harness.certify_each_round(close_round - 41);
+    harness.file_challenges(close_round - 40, &[build_challenge(0, 1, close_round - 34)]);
+    let get_deadline = |harness: &Harness| {
+        harness.read_ledger().get_challenge(ChallengeId(0)).unwrap().deadline_round
+    };
+    harness.streams.is_saturated = true;
+    harness.certify_each_round(close_round - 1);
+    let published_round = get_deadline(&harness).unwrap();
+    assert!(published_round > close_round + 55, "{published_round} is within a whole window");
+    assert!(harness.commit_reports(close_round + 8, 4, &[]).is_some());
+    harness.start_next_epoch();
+    harness.commit_reports(close_round + 9, 4, &[]);
+    assert!(get_deadline(&harness).unwrap() >= published_round + 9);
+}
+
 #[test]
 fn proposal_enables_extents_after_the_notice_and_no_earlier_rejection_contradicts_it() {
     let parameters = Parameters { provider_extent_limit: Some(0), ..build_parameters() };

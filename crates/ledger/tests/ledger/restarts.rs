@@ -30,8 +30,9 @@ impl Harness {
         self.install_snapshot(checkpoint, &bytes).unwrap();
         assert_eq!(self.get_status(), status);
         self.records.push(record);
+        let expected_version = if self.get_config().version == 5 { 5 } else { 6 };
         self.start_next_epoch();
-        assert_eq!(self.get_config().version, LATEST_PROTOCOL_VERSION);
+        assert_eq!(self.get_config().version, expected_version);
     }
 
     fn sign_unordered(&self, body: SubmissionBody, seed: SecretSeed) -> OrderedSubmission {
@@ -65,7 +66,9 @@ impl Harness {
 
 #[test]
 fn open_obligations_keep_their_seeds_and_evidence_and_get_whole_windows() {
-    for (version, kind) in (1..=5).flat_map(|version| [(version, Migration), (version, Recovery)]) {
+    for (version, kind) in (1..=LATEST_PROTOCOL_VERSION)
+        .flat_map(|version| [(version, Migration), (version, Recovery)])
+    {
         let mut harness = Harness::start_near_deadlines(version);
         let (before, late_proof) = (harness.get_status(), harness.build_proofs(&[2]));
         let late_response = harness.build_response(1);
@@ -87,7 +90,8 @@ fn open_obligations_keep_their_seeds_and_evidence_and_get_whole_windows() {
 
 #[test]
 fn misses_before_a_restart_are_slashed_once_wherever_it_falls() {
-    for (version, round) in (1..=5).flat_map(|version| (95..135).map(move |round| (version, round)))
+    for (version, round) in (1..=LATEST_PROTOCOL_VERSION)
+        .flat_map(|version| (95..135).map(move |round| (version, round)))
     {
         let mut harness = Harness::with_version(version);
         harness.certify_each_round(Round(20));
@@ -230,6 +234,44 @@ fn slot_that_is_released_before_or_after_a_recovery_is_not_slashed_in_the_reopen
     }
 }
 
+/// The abandoned history may have closed the challenge as answered, and the provider then deleted the file.
+#[test]
+fn open_challenge_of_a_slot_that_has_left_its_provider_is_not_slashed_after_a_recovery() {
+    // The release precedes the base's period, or it is repeated after the restart.
+    for (kind, may_have_lost_period, is_repeated, is_waived) in [
+        (Recovery, true, true, true),
+        (Recovery, true, false, true),
+        (Recovery, false, false, true),
+        (Recovery, false, true, false),
+        (Migration, false, false, false),
+    ] {
+        let case = format!("{kind:?}, lost: {may_have_lost_period}, repeated: {is_repeated}");
+        // The challenges outlast the reopened period.
+        let parameters = Parameters { response_window_rounds: 150, ..build_parameters() };
+        let mut harness = Harness::new(parameters, build_registry());
+        let release = [MarketOperation::ReleaseSlot { slot: SlotId(1) }];
+        harness.certify_each_round(Round(80));
+        harness.commit_in_next_round(&[harness.build_proofs(&[0, 2]), harness.build_proofs(&[1])]);
+        harness.commit_in_next_round(&[0, 1].map(|slot| build_challenge(slot, 0, Round(100))));
+        if !is_repeated {
+            harness.apply_operations(&release);
+        }
+        harness.certify_each_round(Round(180));
+        assert_eq!(harness.get_status().period, 1);
+        harness.restart_with_terms(kind, RestartTerms { grace_rounds: 0, may_have_lost_period });
+        if is_repeated {
+            harness.apply_operations(&release);
+        }
+        harness.certify_each_round(Round(290));
+        assert_eq!((harness.get_status().period, harness.list_missed_challenges()), (2, vec![]));
+        harness.certify_each_round(Round(400));
+        assert_eq!(harness.list_missed_challenges().len(), 2, "{case}");
+        let slashes = harness.list_slashes();
+        assert!(slashes.contains(&(0, 0, 0)), "{case}: the cheater escaped");
+        assert_eq!(slashes.contains(&(1, 0, 1)), !is_waived, "{case}");
+    }
+}
+
 #[test]
 fn recovery_that_loses_no_period_slashes_the_miss_of_a_released_slot() {
     for (kind, is_pending) in [(Migration, true), (Recovery, true), (Recovery, false)] {
@@ -300,7 +342,7 @@ fn pending_assignments_of_version_1_become_offers_and_proofs_stay_counted() {
 
 #[test]
 fn unordered_submission_counts_only_if_it_is_authentic_and_valid() {
-    for version in 1..=5 {
+    for version in 1..=LATEST_PROTOCOL_VERSION {
         let harness = Harness::start_near_deadlines(version);
         let [owner, other] = [1, 0].map(|provider| SEED.derive_provider_seed(ProviderId(provider)));
         let customer = SEED.derive_customer_seed(CustomerId(0));

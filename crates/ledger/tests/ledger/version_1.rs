@@ -252,6 +252,7 @@ impl History {
     fn draw_stream_state(&mut self) {
         let round = self.harness.get_status().commit_round;
         self.harness.streams = StreamState {
+            is_witnessed: false,
             max_settled_round: (self.draw_below(6) == 0).then_some(round),
             is_saturated: false,
             is_outage: false,

@@ -1,5 +1,7 @@
 use std::ops::Range;
 
+use proofledger_types::{LATEST_PROTOCOL_VERSION, ProtocolVersion};
+
 use super::ApiObservation::{ProbeFailed, ProbeSucceeded, ProviderRefused};
 use super::*;
 
@@ -18,13 +20,14 @@ struct Fixture {
     round: Round,
     /// The result of the probe in each round.
     probe: ApiObservation,
+    version: ProtocolVersion,
 }
 
 impl Fixture {
     fn new(probe: ApiObservation) -> Self {
         let mut detector = OutageDetector::default();
         detector.set_samples(&build_samples(0..128, 0..128));
-        Self { detector, round: Round(0), probe }
+        Self { detector, round: Round(0), probe, version: LATEST_PROTOCOL_VERSION }
     }
 
     /// Returns a healthy network in which `providers` have sent heartbeats.
@@ -37,7 +40,7 @@ impl Fixture {
     /// Returns how many of the next `round_count` rounds have an outage, if `providers` send a
     /// heartbeat in each.
     fn run_rounds(&mut self, providers: Range<u32>, round_count: usize) -> usize {
-        let config = ProtocolConfig::default();
+        let config = ProtocolConfig::new(self.version, Default::default(), Default::default());
         let has_outage = |_: &usize| {
             self.round += 1;
             for provider in providers.clone() {
@@ -58,7 +61,7 @@ impl Fixture {
     fn restart_with(&self, probe: ApiObservation) -> Self {
         let mut detector = OutageDetector::new(self.detector.saved_history.clone());
         detector.set_samples(&self.detector.samples);
-        Self { detector, round: self.round, probe }
+        Self { detector, round: self.round, probe, version: self.version }
     }
 }
 
@@ -224,12 +227,39 @@ fn only_provider_with_heartbeats_causes_no_pause_by_leaving_the_samples() {
 
 #[test]
 fn outage_lasts_through_a_sample_rotation_until_its_limit() {
-    for probe in [ProbeSucceeded, ProbeFailed] {
+    for (probe, version) in [(ProbeSucceeded, 5), (ProbeSucceeded, 6), (ProbeFailed, 5)] {
         let mut fixture = Fixture::start_providers(0..128);
         fixture.detector.set_samples(&build_samples(128..256, 0..128));
-        fixture.probe = probe;
+        (fixture.probe, fixture.version) = (probe, version);
         assert_eq!(fixture.run_rounds(0..0, 100_000), EXPIRY_ROUNDS - TIMEOUT - 1);
         assert_eq!(fixture.restart_with(probe).run_rounds(0..0, 100), 0);
+    }
+}
+
+#[test]
+fn witnessed_outage_has_no_limit_and_leaves_the_silence_after_it_its_whole_one() {
+    let mut fixture = Fixture::start_providers(0..128);
+    fixture.probe = ProbeFailed;
+    assert_eq!(fixture.run_rounds(0..0, 100_000), 100_000 - TIMEOUT);
+    assert!(fixture.detector.is_witnessed());
+    let mut fixture = fixture.restart_with(ProbeFailed);
+    assert_eq!(fixture.run_rounds(0..0, 100_000), 100_000);
+    assert!(fixture.detector.is_witnessed());
+    fixture.probe = ProbeSucceeded;
+    assert_eq!(fixture.run_rounds(0..0, 100_000), EXPIRY_ROUNDS - 1);
+}
+
+#[test]
+fn outage_is_witnessed_only_by_failed_probes_that_have_once_succeeded() {
+    let mut refusing = Fixture::start_providers(0..128);
+    refusing.probe = ProviderRefused;
+    let mut outdated = Fixture::start_providers(0..128);
+    (outdated.probe, outdated.version) = (ProbeFailed, 5);
+    for mut fixture in
+        [Fixture::new(ProbeFailed), Fixture::start_providers(0..128), refusing, outdated]
+    {
+        fixture.run_rounds(0..0, 100);
+        assert!(fixture.detector.status().is_outage && !fixture.detector.is_witnessed());
     }
 }
 

@@ -55,7 +55,9 @@ impl<Ticket> Proposer<Ticket> {
     }
 
     pub(super) fn get_pause_request(&self) -> PauseRequest {
-        if self.get_heartbeat_status().is_outage {
+        if self.outage_detector.is_witnessed() {
+            PauseRequest::WitnessedOutage
+        } else if self.get_heartbeat_status().is_outage {
             PauseRequest::Outage
         } else if self.get_queue_delay() >= QueueDelay::SATURATED {
             PauseRequest::Saturation

@@ -37,13 +37,15 @@ struct Entry {
 
 /// The `queue_delay` that stands for [`PauseRequest::Outage`].
 const OUTAGE_DELAY: QueueDelay = QueueDelay(u8::MAX);
+/// The same for [`PauseRequest::WitnessedOutage`].
+const WITNESSED_DELAY: QueueDelay = QueueDelay(u8::MAX - 1);
 
 /// What an author's committed blocks report.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct AuthorState {
     latest_round: Round,
     /// That of the block at `latest_round`. From protocol version 5 on, it stands for that block's
-    /// `pause_request`, and is 0, saturated or [`OUTAGE_DELAY`].
+    /// `pause_request`, and is 0, saturated, [`WITNESSED_DELAY`] or [`OUTAGE_DELAY`].
     queue_delay: QueueDelay,
     /// The highest of all its blocks.
     cleared_round: Round,
@@ -65,6 +67,8 @@ pub struct OrderedPayload {
     pub saturated_stake: Stake,
     /// The part of `saturated_stake` that reports an outage. Earlier protocol versions ignore it.
     pub outage_stake: Stake,
+    /// The part of `outage_stake` that witnesses it, from protocol version 6 on.
+    pub witnessing_stake: Stake,
 }
 
 impl OrderedPayload {
@@ -173,9 +177,15 @@ impl PayloadOrder {
         self.remove_expired(epoch.config());
         self.skip_ordered_entries();
         self.update_settled_round(epoch.committee());
-        let [saturated_stake, outage_stake] = [QueueDelay::SATURATED, OUTAGE_DELAY]
-            .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
-        OrderedPayload { lists, saturated_stake, outage_stake }
+        let [saturated_stake, outage_stake, inferring_stake] =
+            [QueueDelay::SATURATED, WITNESSED_DELAY, OUTAGE_DELAY]
+                .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
+        // Before protocol version 5, `queue_delay` is a duration.
+        let witnessing_stake = match epoch.config().has_witnessed_outages {
+            true => outage_stake - inferring_stake,
+            false => Stake(0),
+        };
+        OrderedPayload { lists, saturated_stake, outage_stake, witnessing_stake }
     }
 
     fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {
@@ -210,6 +220,7 @@ impl PayloadOrder {
                     PauseRequest::None => QueueDelay(0),
                     PauseRequest::Saturation => QueueDelay::SATURATED,
                     PauseRequest::Outage => OUTAGE_DELAY,
+                    PauseRequest::WitnessedOutage => WITNESSED_DELAY,
                 },
                 false => header.queue_delay,
             };

@@ -56,6 +56,51 @@ fn only_the_current_key_is_admitted_but_an_earlier_result_stays() {
     assert_eq!(cluster.get_ledger_status().proved_count, 1);
 }
 
+/// The provider accepts its own slot again after a release, so the slot shows no change of owner.
+#[test]
+fn acceptance_that_took_effect_gets_no_final_rejection_after_a_rotation() {
+    let network = Network::new(&[Stake(1); 4]);
+    let (mut cluster, chain) = (Cluster::start(&network, 4), &network.chain);
+    let (provider, slot) = (ProviderId(0), SlotId(0));
+    let operations =
+        [MarketOperation::ReleaseSlot { slot }, MarketOperation::MoveSlot { slot, provider }];
+    for (sequence, operation) in (0..).zip(operations) {
+        let submission = cluster.sign_body(SubmissionBody::Market { sequence, operation });
+        assert_eq!(cluster.submit_request(vec![submission]).results, [ItemResult::Applied]);
+    }
+    let ledger = cluster.validators[0].evaluator.ledger().clone();
+    let offer = ledger.read().get_offer(slot).unwrap();
+    let evidence = Evidence::Token(offer.to_statement(chain.latest_epoch(), 0).compute_token());
+    let acceptances = vec![SlotAcceptance { slot, sequence: offer.sequence, evidence }];
+    let acceptance =
+        cluster.sign_body(SubmissionBody::Acceptances { provider, period: 0, acceptances });
+    assert_eq!(cluster.submit_request(vec![acceptance.clone()]).results, [ItemResult::Applied]);
+    let rotation = cluster.sign_body(build_rotation(chain, 2, &acceptance.body));
+    assert_eq!(cluster.submit_request(vec![rotation]).results, [ItemResult::Applied]);
+
+    cluster.run_until(|cluster| cluster.get_ledger_status().period == 1);
+    assert_eq!(ledger.read().get_slot(slot).unwrap().provider, Some(provider));
+    assert_eq!(cluster.submit_request(vec![acceptance]).results, [reject(Rejection::Undecided)]);
+}
+
+#[test]
+fn oversized_operation_is_refused_although_it_follows_an_admitted_one() {
+    let network = Network::new(&[Stake(1); 4]);
+    let cluster = Cluster::start(&network, 4);
+    let (provider, amount, reason) = (ProviderId(0), Amount::MAX, "x".repeat(100_000));
+    let operations = [
+        MarketOperation::CANCELLATION,
+        MarketOperation::RefundSlash { slash_sequence: 0, provider, amount, reason },
+    ];
+    let bodies = (0..).zip(operations);
+    let bodies = bodies.map(|(sequence, operation)| SubmissionBody::Market { sequence, operation });
+    let submissions = bodies.map(|body| cluster.sign_body(body)).collect();
+    let request = SubmitRequest { submissions, wait_for_commit: false };
+    let admission = &cluster.validators[0].admission;
+    let (_, batches) = admission.admit_request(request, NodePhase::Ready, Default::default());
+    assert!(matches!(&batches[..], [batch] if batch.count_bytes() < 1000));
+}
+
 #[test]
 fn forged_approval_is_refused_and_voids_nothing() {
     let network = Network::new(&[Stake(1); 4]);

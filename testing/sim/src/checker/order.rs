@@ -20,6 +20,7 @@ pub struct ReferencePayload {
     pub settled_round: Round,
     pub saturated_stake: Stake,
     pub outage_stake: Stake,
+    pub witnessing_stake: Stake,
     /// The highest `cleared_round` in each author's committed blocks of the epoch.
     pub cleared_rounds: Vec<Round>,
 }
@@ -109,18 +110,21 @@ impl ReferenceOrder {
             committee.is_quorum(sum_stake(epoch, cleared))
         };
         let settled_rounds = self.cleared_rounds.iter().copied().filter(is_settled);
-        let [saturation_stake, outage_stake] = [PauseRequest::Saturation, PauseRequest::Outage]
-            .map(|cause| {
-                let recent = self.pause_requests.iter().filter(|&(_, &(round, request))| {
-                    round + SATURATION_ROUNDS > self.leader_round && request == cause
-                });
-                sum_stake(epoch, recent.map(|(&author, _)| author))
-            });
+        let [saturation_stake, outage_stake, witnessing_stake] =
+            [PauseRequest::Saturation, PauseRequest::Outage, PauseRequest::WitnessedOutage].map(
+                |cause| {
+                    let recent = self.pause_requests.iter().filter(|&(_, &(round, request))| {
+                        round + SATURATION_ROUNDS > self.leader_round && request == cause
+                    });
+                    sum_stake(epoch, recent.map(|(&author, _)| author))
+                },
+            );
         Ok(ReferencePayload {
             fragments,
             settled_round: settled_rounds.fold(epoch.descriptor().first_round - 1, Round::max),
-            saturated_stake: saturation_stake + outage_stake,
-            outage_stake,
+            saturated_stake: saturation_stake + outage_stake + witnessing_stake,
+            outage_stake: outage_stake + witnessing_stake,
+            witnessing_stake,
             cleared_rounds: self.cleared_rounds.clone(),
         })
     }

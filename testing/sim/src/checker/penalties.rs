@@ -56,7 +56,8 @@ impl PenaltyChecker {
             self.uncounted_obligations.insert(obligation);
             self.check_obligation(obligation)?;
             let sequence = self.penalized.len() as u64;
-            if !uncounted.waived_slots.contains(&slot) && self.penalized.insert((slot, period)) {
+            let is_waived = challenge.is_some_and(|id| uncounted.waived_challenges.contains(&id));
+            if !is_waived && self.penalized.insert((slot, period)) {
                 let slash = Slash {
                     sequence,
                     slot,

@@ -41,8 +41,8 @@ use super::finality::ItemKey;
 pub struct Uncounted {
     pub proofs: Vec<(SlotId, Period, ProviderId)>,
     pub challenges: Vec<MissedChallenge>,
-    /// A missed challenge of one of these is not slashed.
-    pub waived_slots: BTreeSet<SlotId>,
+    /// Those of `challenges` that are not slashed.
+    pub waived_challenges: Vec<ChallengeId>,
 }
 
 #[derive(Clone)]
@@ -222,12 +222,16 @@ impl ReferenceLedger {
         self.check_details(record)?;
         self.apply_slashes(&record.slashes)?;
         let challenges = self.close_challenges(checkpoint, closed_round)?;
-        let waived_slots = self.waived_slots.clone().unwrap_or_default();
-        for miss in challenges.iter().filter(|miss| !waived_slots.contains(&miss.slot)) {
-            self.market.add_miss((miss.slot, miss.period, miss.provider));
+        let mut waived_challenges = Vec::new();
+        for miss in &challenges {
+            if self.is_waived(miss.slot) || self.challenges[miss.challenge.to_usize()].is_waived {
+                waived_challenges.push(miss.challenge);
+            } else {
+                self.market.add_miss((miss.slot, miss.period, miss.provider));
+            }
         }
         let proofs = self.close_period(checkpoint, closed_round)?;
-        let uncounted = Uncounted { challenges, proofs, waived_slots };
+        let uncounted = Uncounted { challenges, proofs, waived_challenges };
         self.close_epoch(checkpoint, closed_round)?;
         let timing = Some(CheckpointTiming {
             closed_round,
@@ -278,12 +282,12 @@ impl ReferenceLedger {
         self.prune_challenges(self.last_commit.2);
         let leader_round = commit.leader().round();
         let previous_round = self.last_commit.2;
-        self.overload.start_commit(
-            &self.epoch,
-            (payload.saturated_stake, payload.outage_stake),
-            previous_round,
-            leader_round,
-        );
+        self.market.period_amounts.insert(self.period, self.epoch.parameters().slash_amount);
+        let previous_saturated_rounds = self.overload.saturated_rounds;
+        self.overload.start_commit(&self.epoch, payload, previous_round, leader_round);
+        if self.overload.is_witnessed {
+            self.renew_pause_limit(previous_saturated_rounds);
+        }
         self.last_commit = (commit.index, commit.compute_digest(), leader_round);
         self.settled_round = payload.settled_round;
         self.postpone_unannounced_period();
@@ -301,7 +305,6 @@ impl ReferenceLedger {
             }
             groups.push((submissions, fragment.is_delayed));
         }
-        self.market.settled_index = self.announcements.index;
         self.seeds.finish_commit(&self.epoch, commit);
         for (submissions, is_delayed) in groups {
             submissions.iter().flatten().for_each(|each| self.apply_submission(each, is_delayed));

@@ -307,3 +307,22 @@ fn repeated_and_oversized_votes_are_merged_into_one_bitmap_for_each_round() {
     let merged = merge_votes(votes.iter(), build_epoch(&[1; 4]).committee());
     assert_eq!(merged, [(Round(1), Bitmap(vec![0b101])), (Round(2), Bitmap(vec![0]))].into());
 }
+
+#[test]
+fn witnessed_outage_also_counts_as_an_outage() {
+    let epoch = build_epoch_of_version(6, &[1, 2, 4, 8]);
+    let mut harness = Harness { order: PayloadOrder::new(&epoch), epoch };
+    let steps = [
+        (PauseRequest::WitnessedOutage, [1, 1, 1]),
+        (PauseRequest::Outage, [3, 3, 1]),
+        (PauseRequest::Saturation, [7, 3, 1]),
+    ];
+    for (author, (pause_request, expected)) in (0..).zip(steps) {
+        let header = proofledger_ledger::PayloadHeader { pause_request, ..Default::default() };
+        let (position, rest) = ((u64::from(author) + 1, author), encode(&StreamHeader::default()));
+        let block = build_block_with_header(&harness.epoch, position, &[], (header, &rest));
+        let payload = harness.apply_blocks(vec![block]);
+        let stakes = [payload.saturated_stake, payload.outage_stake, payload.witnessing_stake];
+        assert_eq!(stakes, expected.map(Stake));
+    }
+}

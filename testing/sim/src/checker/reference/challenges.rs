@@ -25,6 +25,8 @@ pub struct Challenge {
     /// The rounds from the announcement to the deadline.
     pub window_rounds: u64,
     pub is_answered: bool,
+    /// Its slot had left its provider at a recovery, or was waived when a period closed.
+    pub is_waived: bool,
     /// The latest expiry that its commit allowed, or the round of its close, if that is later.
     pub last_round: Round,
 }
@@ -99,6 +101,7 @@ impl ReferenceLedger {
             announcement: None,
             window_rounds: config.parameters.response_window_rounds,
             is_answered: false,
+            is_waived: false,
             last_round: max_expiry_round,
         });
     }
@@ -127,6 +130,22 @@ impl ReferenceLedger {
                 parameters.round_up_to_checkpoint(self.last_commit.2 + challenge.window_rounds);
             let announcement = (window_end.max(previous_deadline), self.overload.saturated_rounds);
             previous_deadline = challenge.announcement.get_or_insert(announcement).0;
+        }
+    }
+
+    /// Announces the running windows anew in a witnessed outage, if one has used half of its limit.
+    pub(super) fn renew_pause_limit(&mut self, previous_saturated_rounds: u64) {
+        let (epoch, saturated_rounds) = (&self.epoch, self.overload.saturated_rounds);
+        let open = &mut self.challenges[self.closed_challenge_count..];
+        let mut used_rounds =
+            open.iter().filter_map(|it| Some(saturated_rounds - it.announcement?.1));
+        if used_rounds.any(|rounds| 2 * rounds > super::overload::get_max_pause_rounds(epoch)) {
+            for challenge in open {
+                let added_rounds = saturated_rounds - previous_saturated_rounds;
+                let deadline_round = challenge.get_deadline(epoch, previous_saturated_rounds);
+                challenge.announcement =
+                    deadline_round.map(|round| (round + added_rounds, saturated_rounds));
+            }
         }
     }
 
@@ -289,10 +308,11 @@ impl ReferenceLedger {
         Ok(unanswered.map(|challenge| challenge.miss).collect())
     }
 
-    /// Gives each open challenge a whole window from its next announcement.
+    /// Gives each open challenge at least a whole window from its next announcement.
     pub(super) fn restore_challenge_windows(&mut self) {
         for challenge in &mut self.challenges[self.closed_challenge_count..] {
-            challenge.window_rounds = self.epoch.parameters().response_window_rounds;
+            challenge.window_rounds =
+                challenge.window_rounds.max(self.epoch.parameters().response_window_rounds);
         }
     }
 }

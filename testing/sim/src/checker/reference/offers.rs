@@ -24,8 +24,8 @@ pub struct Market {
     offer_count: u64,
     slashes: Vec<Slash>,
     pub refunded_slashes: BTreeSet<u64>,
-    /// The last checkpoint whose misses are all processed.
-    pub settled_index: CheckpointIndex,
+    /// The `slash_amount` of each period that has had a commit.
+    pub period_amounts: BTreeMap<Period, Amount>,
 }
 
 impl Market {
@@ -95,13 +95,15 @@ impl ReferenceLedger {
     ) -> Amount {
         let account = &self.market.accounts[provider.to_usize()];
         let exposed = pairs.union(&account.misses).filter(|pair| !account.slashed.contains(pair));
-        let first_epoch = self.chain.find_certifying_epoch(self.market.settled_index + 1).index();
-        let earlier = (first_epoch.0..self.epoch.index().0)
-            .filter_map(|index| self.chain.get_epoch(EpochIndex(index)));
-        let amounts = earlier.map(|epoch| epoch.parameters().slash_amount);
-        let slash_amount = amounts.fold(self.epoch.parameters().slash_amount, Amount::max);
-        let reserved_amount = slash_amount * exposed.count() as u64;
+        let reserved_amount: Amount =
+            exposed.map(|&(_, period)| self.get_slash_amount(period)).sum();
         account.collateral.saturating_sub(reserved_amount + account.debt)
+    }
+
+    /// Returns what a miss of `period` costs, or for the period that is opening, what must cover a slot.
+    fn get_slash_amount(&self, period: Period) -> Amount {
+        let amount = self.market.period_amounts.get(&period).copied();
+        amount.unwrap_or(self.epoch.parameters().slash_amount)
     }
 
     /// A requested withdrawal covers no further slot.
@@ -133,17 +135,14 @@ impl ReferenceLedger {
     /// Checks the amounts of `slashes`, and takes them. `PenaltyChecker` checks the other fields.
     pub(super) fn apply_slashes(&mut self, slashes: &[Slash]) -> Checked {
         for slash in slashes {
-            let epoch = self.chain.find_certifying_epoch(slash.checkpoint);
+            let full_amount = self.get_slash_amount(slash.period);
             let account = &mut self.market.accounts[slash.provider.to_usize()];
-            let expected = epoch.parameters().slash_amount.min(account.collateral);
+            let expected = full_amount.min(account.collateral);
             ensure!(Slash, slash.amount == expected, "{slash:?} must have amount {expected:?}");
             account.collateral -= slash.amount;
-            account.debt += epoch.parameters().slash_amount - slash.amount;
+            account.debt += full_amount - slash.amount;
             account.slashed.insert((slash.slot, slash.period));
             self.market.slashes.push(*slash);
-        }
-        if let Some(last) = slashes.get(self.epoch.limits().slashes_per_checkpoint - 1) {
-            self.market.settled_index = last.checkpoint - 1;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proofledger_types::*;
 
-use super::ReferenceLedger;
+use super::{ReferenceLedger, ReferencePayload};
 
 const POSTPONEMENT_ROUNDS: u64 = 96;
 
@@ -20,6 +20,10 @@ pub struct Overload {
     pub counted_proofs: Vec<bool>,
     /// The leader round of the last commit in which validators reported saturation.
     reported_round: Option<Round>,
+    /// The same for a witnessed outage.
+    witnessed_round: Option<Round>,
+    /// The current commit has a round of a witnessed outage or of its hold.
+    pub is_witnessed: bool,
     /// The rounds after the last leader that are paused unless a report adds more.
     earned_rounds: u64,
     /// The responses of delayed fragments that the current commit has counted.
@@ -45,10 +49,16 @@ impl Overload {
     pub fn start_commit(
         &mut self,
         epoch: &Epoch,
-        (stake, outage_stake): (Stake, Stake),
+        payload: &ReferencePayload,
         previous_round: Round,
         leader_round: Round,
     ) {
+        let (stake, outage_stake) = (payload.saturated_stake, payload.outage_stake);
+        if epoch.roster().exceeds_one_third(payload.witnessing_stake) {
+            self.witnessed_round = Some(leader_round);
+        }
+        self.is_witnessed =
+            self.witnessed_round.is_some_and(|round| previous_round < round + POSTPONEMENT_ROUNDS);
         if epoch.roster().exceeds_one_third(stake) {
             self.reported_round = Some(leader_round);
         }
@@ -163,11 +173,13 @@ impl ReferenceLedger {
 
     fn add_period_round(&mut self, latest_round: Round) {
         if self.deadline_round < latest_round
-            && self.overload.added_rounds < get_max_pause_rounds(&self.epoch)
+            && (self.overload.is_witnessed
+                || self.overload.added_rounds < get_max_pause_rounds(&self.epoch))
         {
             self.deadline_round += 1;
             self.overload_rounds += 1;
-            self.overload.added_rounds += 1;
+            self.overload.added_rounds =
+                if self.overload.is_witnessed { 1 } else { self.overload.added_rounds + 1 };
         }
     }
 }

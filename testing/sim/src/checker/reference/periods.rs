@@ -66,6 +66,9 @@ impl ReferenceLedger {
         // A waiver prevents a miss, but gives no priority for the collateral.
         for slot in self.waived_slots.take().unwrap_or_default() {
             self.slots[slot.to_usize()].is_proved = true;
+            for challenge in &mut self.challenges[self.closed_challenge_count..] {
+                challenge.is_waived |= challenge.miss.slot == slot;
+            }
         }
         let unproved =
             self.iter_owed_slots().filter(|(slot, _)| !self.slots[slot.to_usize()].is_proved);

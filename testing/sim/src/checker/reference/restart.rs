@@ -70,6 +70,10 @@ impl ReferenceLedger {
         if inputs.restart.kind == RestartKind::Recovery {
             self.market_sequence = u64::from(inputs.restart.incarnation.generation) << 32;
             self.lifecycle.raise_sequences(self.market_sequence);
+            for challenge in &mut self.challenges[self.closed_challenge_count..] {
+                let MissedChallenge { slot, provider, .. } = challenge.miss;
+                challenge.is_waived |= self.slots[slot.to_usize()].owner != Some(provider);
+            }
         }
         if inputs.restart.kind == RestartKind::Recovery && !inputs.has_voted_periods {
             let accepted = self.iter_offers().filter(|offer| offer.is_accepted);
