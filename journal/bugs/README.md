@@ -105,6 +105,14 @@ Each entry records one bug: who found it, how it showed, its cause, the fix, its
 - [Saturation ended after 10 minutes of an outage](deadlines/saturation-ends-before-the-outage.md)
 - [A served heartbeat sample hid the outage of the other](deadlines/served-sample-hides-an-outage.md)
 
+## ledger
+
+- [A committee change moved a published deadline earlier](ledger/committee-change-shortens-a-window.md)
+- [An acceptance that had taken effect got the final rejection `unauthorized_key`](ledger/final-rejection-of-an-effective-acceptance.md)
+- [Old misses evicted a slot after one more](ledger/old-misses-evict-after-one.md)
+- [The market key could fill every validator's state](ledger/oversized-operations-are-retained.md)
+- [A withdrawal before a raise of `slash_amount` caused debt](ledger/withdrawal-before-a-raise-causes-debt.md)
+
 ## provider
 
 - [The queue of a healthy hard disk was taken for a hang](provider/busy-disk-taken-for-hung.md)

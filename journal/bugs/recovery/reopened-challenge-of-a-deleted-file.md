@@ -6,7 +6,7 @@ and the providers deleted the files. The market repeated the releases during the
 **Causes.** A waiver belonged to a slot, and ended with the reopened period. A reopened challenge gets a whole window, so it can outlast that. And a slot that had left its provider before the base was never waived, even if no period was lost,
 although only its open challenge still made the provider keep the file. The simulator's reference ledger had the same rule, and its providers never delete a file, so no schedule could show this.
 
-**Fix.** The state lists waived challenges. A recovery adds the open ones whose slot has left their provider, and the close of the reopened period those of the waived slots.
+**Fix.** It changes a verdict and the snapshot, so it belongs to protocol version 6, and to a recovery that leads there. The state lists waived challenges. A recovery adds the open ones whose slot has left their provider, and the close of the reopened period those of the waived slots.
 
 | Option | Why not |
 | --- | --- |

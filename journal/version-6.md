@@ -1,0 +1,17 @@
+# Protocol version 6, and how version 5 stays frozen
+
+**The problem.** Version 5 was released with a promise of an upgrade without a stop, and several of its rules gave wrong amounts. One fix had already been written into its snapshot, and would have forked a network with both releases. No test noticed, because nothing stored had been written by the released binary.
+
+**The pin came first.** The released binary ran a small network through a committee change, two changes of the parameters, withdrawals, extents, a refund and a recovery. The script provokes the wrong slashes and evictions on purpose, because a fix that leaks into version 5 shows only there.
+The test deletes the snapshots, so that the logs are evaluated from genesis and from the manifest, and compares the certified digests. A copy that only starts from its last snapshot would have replayed six checkpoints of 90.
+
+**A recovery keeps version 5.** `recover` used to lead to the latest version.
+
+| Option | Result |
+| --- | --- |
+| Lead to version 6 | The two releases derive different manifests from one bundle, in the middle of an emergency, and every daemon must be upgraded during a grace of one response window |
+| **Keep a version that validators still run** | Both releases derive the same manifest, which the pin checks. The market upgrades afterwards |
+
+An older network still arrives in version 6 in its one stop. The manifest's snapshot has the format of the version that follows it.
+
+**What version 6 changes** is in the [reference](../docs/reference/earlier-versions.md#version-5). Each rule has a flag in `ProtocolConfig`, and its test runs both versions.
