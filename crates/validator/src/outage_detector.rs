@@ -18,6 +18,10 @@ use tracing::{info, warn};
 /// The least rounds between two writes of the history, which a provider can change at will.
 const SAVE_INTERVAL_ROUNDS: u64 = 10;
 
+/// The rounds after its start in which a validator without a history takes over an outage. The
+/// others detect one that began before that start within two timeouts.
+const ADOPTION_ROUNDS: u64 = 3 * HEARTBEAT_TIMEOUT_ROUNDS;
+
 /// What the host has seen of new connections to the validators' APIs.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ApiObservation {
@@ -71,6 +75,8 @@ pub(crate) struct OutageDetector {
     refusal_round: Option<Round>,
     /// That of the first own block since the start.
     start_round: Option<Round>,
+    /// The start has restored a provider.
+    has_history: bool,
     status: HeartbeatStatus,
     /// Whether the outage in `status` is witnessed, so that its pause has no limit.
     is_witnessed: bool,
@@ -91,6 +97,7 @@ impl OutageDetector {
         Self {
             heartbeats: history.providers.iter().map(restore).collect(),
             probe_scope: history.probe_scope,
+            has_history: !history.providers.is_empty(),
             saved_history: history,
             ..Self::default()
         }
@@ -102,6 +109,28 @@ impl OutageDetector {
 
     pub fn is_witnessed(&self) -> bool {
         self.is_witnessed
+    }
+
+    /// Returns whether the validator has just joined or lost its disk, so that in `round` it may miss
+    /// nobody only because the outage began before its start.
+    pub fn lacks_history(&self, round: Round) -> bool {
+        let start_round = self.start_round.unwrap_or(round);
+        // At genesis, nobody knows more.
+        !self.has_history
+            && start_round > HEARTBEAT_TIMEOUT_ROUNDS
+            && round <= start_round + ADOPTION_ROUNDS
+    }
+
+    /// Takes the word of other validators for an outage, and continues as after a restart in it: each
+    /// sampled provider that has not been heard was running.
+    pub fn adopt_outage(&mut self, is_witnessed: bool) {
+        for &provider in self.samples.current.iter().chain(&self.samples.previous) {
+            let assumed = LastHeartbeat { round: None, is_stopping: false };
+            self.heartbeats.entry(provider).or_insert(assumed);
+        }
+        if is_witnessed {
+            self.probe_scope = ProbeScope::AllProviders;
+        }
     }
 
     pub fn set_samples(&mut self, samples: &Arc<HeartbeatSamples>) {

@@ -345,3 +345,26 @@ fn history_is_saved_at_most_every_10_rounds() {
     });
     assert_eq!(Vec::from_iter(saved_counts), [&[1; 10][..], &[11; 10], &[21]].concat());
 }
+
+#[test]
+fn validator_without_a_history_continues_an_adopted_outage_until_half_have_returned() {
+    let mut fixture = Fixture { round: Round(1000), ..Fixture::new(ProbeSucceeded) };
+    assert_eq!(fixture.run_rounds(0..10, 100), 0);
+    assert!(fixture.detector.lacks_history(fixture.round));
+    fixture.detector.adopt_outage(false);
+    assert_eq!(fixture.run_rounds(0..10, 1000), 1000);
+    assert_eq!(fixture.run_rounds(0..64, 10), 0);
+    assert!(!fixture.detector.lacks_history(fixture.round));
+    assert!(!fixture.restart_with(ProbeSucceeded).detector.lacks_history(fixture.round));
+    assert!(!Fixture::new(ProbeSucceeded).detector.lacks_history(Round(1)), "it is at genesis");
+}
+
+#[test]
+fn adopted_outage_is_witnessed_if_the_others_witness_it_and_the_own_probes_fail() {
+    for is_witnessed in [false, true] {
+        let mut fixture = Fixture { round: Round(1000), ..Fixture::new(ProbeFailed) };
+        fixture.detector.adopt_outage(is_witnessed);
+        assert_eq!(fixture.run_rounds(0..0, 100), 100);
+        assert_eq!(fixture.detector.is_witnessed(), is_witnessed);
+    }
+}

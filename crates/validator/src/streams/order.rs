@@ -177,15 +177,20 @@ impl PayloadOrder {
         self.remove_expired(epoch.config());
         self.skip_ordered_entries();
         self.update_settled_round(epoch.committee());
-        let [saturated_stake, outage_stake, inferring_stake] =
-            [QueueDelay::SATURATED, WITNESSED_DELAY, OUTAGE_DELAY]
-                .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
-        // Before protocol version 5, `queue_delay` is a duration.
-        let witnessing_stake = match epoch.config().has_witnessed_outages {
-            true => outage_stake - inferring_stake,
-            false => Stake(0),
-        };
+        let saturated_stake = self.sum_reporting_stake(epoch.committee(), QueueDelay::SATURATED);
+        let [outage_stake, witnessing_stake] = self.sum_outage_stakes(epoch);
         OrderedPayload { lists, saturated_stake, outage_stake, witnessing_stake }
+    }
+
+    /// Returns the stake that reports an outage after the last commit, and the part that witnesses it.
+    pub fn sum_outage_stakes(&self, epoch: &Epoch) -> [Stake; 2] {
+        let [outage_stake, inferring_stake] = [WITNESSED_DELAY, OUTAGE_DELAY]
+            .map(|min_delay| self.sum_reporting_stake(epoch.committee(), min_delay));
+        // Before protocol version 5, `queue_delay` is a duration.
+        match epoch.config().has_witnessed_outages {
+            true => [outage_stake, outage_stake - inferring_stake],
+            false => [outage_stake, Stake(0)],
+        }
     }
 
     fn add_entry(&mut self, epoch: &Epoch, block: &Block, fragments: Vec<FragmentRef>) {

@@ -70,6 +70,28 @@ fn api_outage_with_validator_restarts_causes_no_slash() {
     }
 }
 
+/// Three of the four disks are replaced in turn, so in the end no witness of the outage's start has
+/// more than 1/3 of stake.
+#[test]
+fn api_outage_of_five_times_max_pause_rounds_causes_no_slash() {
+    for has_wipes in [false, true] {
+        for report in run_variants(2, |schedule| {
+            start_market(schedule, 9);
+            schedule.parameters.max_pause_rounds = Some(200);
+            let outage = build_outage(Direction::Both, 100, 0..4).with_duration_ms(120_000);
+            let build_wipe = |id: u16| {
+                let round = OUTAGE_ROUND + 100 + 200 * u64::from(id);
+                Fault::new(FaultKind::Crash(DiskFault::Wipe), [id], round).with_duration_ms(500)
+            };
+            schedule.faults = (0..3).filter(|_| has_wipes).map(build_wipe).collect();
+            schedule.faults.push(outage);
+        }) {
+            assert!(count_paused_rounds(&report) > 1000);
+            assert_ne!(report.counters.get(Counter::Slashes), 0, "the cheater escaped");
+        }
+    }
+}
+
 /// This shows that the outage is long enough to matter.
 #[test]
 fn api_outage_causes_a_miss_without_heartbeats() {
