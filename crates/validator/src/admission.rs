@@ -276,7 +276,10 @@ impl Admission {
         round: Round,
         congestion: Congestion,
     ) {
+        // `self.epoch` is the one in which the process started.
+        let validator_count = self.ledger.read().epoch().committee().size();
         let mut budget = self.lock_budget();
+        budget.set_validator_count(validator_count);
         budget.advance_round(round, congestion);
         if congestion == Congestion::None {
             return;

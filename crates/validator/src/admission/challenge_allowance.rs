@@ -33,6 +33,11 @@ impl ChallengeAllowance {
         Self { rounds_per_challenge, customer_times: HashMap::new(), total_time: 0 }
     }
 
+    /// Divides the network's rate among a committee of `validator_count`.
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.rounds_per_challenge = Self::new(validator_count).rounds_per_challenge;
+    }
+
     pub fn is_available(&self, round: Round, customer: CustomerId, challenge_count: usize) -> bool {
         let cost = challenge_count as u64 * self.rounds_per_challenge;
         let burst = BURST_CHALLENGE_COUNT * self.rounds_per_challenge * CUSTOMER_COUNT;

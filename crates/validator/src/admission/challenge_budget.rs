@@ -64,6 +64,10 @@ impl ChallengeBudget {
         Self { round: None, admitted_count: 0.0, round_count: 0.0, token_count: 0.0, allowance }
     }
 
+    pub fn set_validator_count(&mut self, validator_count: usize) {
+        self.allowance.set_validator_count(validator_count);
+    }
+
     /// Accounts for the rounds up to `round`, as if they had all had `congestion`.
     pub fn advance_round(&mut self, round: Round, congestion: Congestion) {
         let last_round = self.round.unwrap_or(round);
