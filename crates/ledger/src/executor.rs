@@ -258,13 +258,17 @@ impl Executor {
             .map(|(author, payload)| BlockSignatures {
                 signatures: payload.as_ref().map_or(&[], |payload| &payload.signatures),
                 key_signatures: payload.as_ref().map_or(&[], |payload| &payload.key_signatures),
+                approvals: payload.as_ref().map_or(&[], |payload| &payload.approvals),
                 is_isolated: self.log.is_offender(author),
             })
             .collect();
         let fragments = zip(&mut blocks[commit.blocks.len()..], commit.verified_fragments);
-        fragments
-            .filter(|&(_, &is_verified)| is_verified)
-            .for_each(|(block, _)| *block = BlockSignatures::default());
+        for (block, _) in fragments.filter(|&(_, &is_verified)| is_verified) {
+            (block.signatures, block.key_signatures) = (&[], &[]);
+            if self.epoch.config().attests_approvals {
+                block.approvals = &[];
+            }
+        }
         let results = verify_blocks(&self.epoch, &blocks);
         (0..).zip(results).filter_map(|(index, is_valid)| (!is_valid).then_some(index)).collect()
     }

@@ -7,15 +7,16 @@ use borsh::BorshDeserialize;
 use proofledger_types::api::Rejection;
 use proofledger_types::compact::{ExtentProof, KeySignature};
 use proofledger_types::{
-    Account, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Epoch, Fragment,
-    KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig, ProviderId,
-    ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody, ValidatorId,
-    Vote, open_claims,
+    Account, Approval, AuthorityOperation, Certificate, ChallengeId, ChallengeRequest, Digest,
+    Epoch, Fragment, KeyIndex, KeyOwner, MarketOperation, OrderedSubmission, ProtocolConfig,
+    ProviderId, ProviderOperation, Signature, SignedMessage, SlotId, Statement, SubmissionBody,
+    ValidatorId, Vote, open_claims,
 };
 
 use crate::accounts::Placement;
 use crate::payload_header::Announcement;
 use crate::prefetch::{PREFETCH_GROUP_SIZE, prefetch_fragment};
+use crate::signatures::append_approvals;
 use crate::{Ledger, SharedLedger, forbids_forged_evidence, split_payload};
 
 /// The encoded size of a submission with one `token` proof.
@@ -77,6 +78,7 @@ pub struct ParsedPayload<'a> {
     pub signatures: Vec<SignedMessage<'a>>,
     /// Those that `items` assume to be valid.
     pub key_signatures: Vec<KeySignature>,
+    pub approvals: Vec<(Digest, Approval)>,
 }
 
 /// A submission with the encoding of its body, which its signature covers.
@@ -99,7 +101,7 @@ impl PayloadSource<'_> {
 }
 
 /// Parses `sources` against the state before their commit. The result is `None` for one that no
-/// honest validator can have built. Both lists of signatures stay empty if `is_replay`.
+/// honest validator can have built. The lists of signatures stay empty if `is_replay`.
 pub fn parse_payloads<'a>(
     epoch: &Epoch,
     ledger: &SharedLedger,
@@ -164,8 +166,11 @@ impl<'a> Parser<'a, '_> {
         for submission in submissions {
             let submission = submission?;
             remaining_items = remaining_items.checked_sub(submission.0.body.count_items())?;
-            if !self.is_replay && !submission.0.body.verify_approvals(self.epoch.identity()) {
-                return None;
+            if !self.is_replay {
+                append_approvals(
+                    &submission.0.body,
+                    &mut self.payloads[index].as_mut()?.approvals,
+                )?;
             }
             self.group.push((index, submission));
             if self.group.len() == PREFETCH_GROUP_SIZE {

@@ -1,11 +1,14 @@
-//! Verification of the client signatures and key proofs of many blocks or fragments at once.
+//! Verification of the client signatures, key proofs and approvals of many blocks or fragments at once.
 
 use std::iter::zip;
 use std::sync::Arc;
 
 use itertools::Itertools;
 use proofledger_types::compact::KeySignature;
-use proofledger_types::{Domain, Epoch, Fragment, SignedMessage, Statement, open_claims};
+use proofledger_types::{
+    Approval, Digest, Domain, Epoch, Fragment, MAX_APPROVALS, SignedMessage, Statement,
+    SubmissionBody, open_claims,
+};
 
 use crate::parallel::map_items;
 use crate::payload::{find_signed_message, iter_fragment_submissions};
@@ -20,14 +23,37 @@ const MAX_BATCH_SIZE: usize = 4096;
 pub struct BlockSignatures<'a> {
     pub signatures: &'a [SignedMessage<'a>],
     pub key_signatures: &'a [KeySignature],
+    /// Each with the digest that it must sign.
+    pub approvals: &'a [(Digest, Approval)],
     /// The author has had a block ignored, so its signatures stay out of the shared batches.
     pub is_isolated: bool,
+}
+
+/// The signatures, the key signatures and the approvals of one list of fragments.
+type ListSignatures<'a> = (Vec<SignedMessage<'a>>, Vec<KeySignature>, Vec<(Digest, Approval)>);
+
+/// Appends the approvals inside `body`. Returns `None` if they exceed [`MAX_APPROVALS`].
+pub fn append_approvals(body: &SubmissionBody, output: &mut Vec<(Digest, Approval)>) -> Option<()> {
+    if let Some((digest, approvals)) = body.list_approvals() {
+        (approvals.len() <= MAX_APPROVALS).then_some(())?;
+        output.extend(approvals.into_iter().map(|approval| (digest, approval)));
+    }
+    Some(())
 }
 
 /// Returns, for each of `blocks`, whether all its signatures are valid.
 pub fn verify_blocks(epoch: &Epoch, blocks: &[BlockSignatures]) -> Vec<bool> {
     verify_with(blocks, |blocks| {
-        verify_client_signatures(epoch, blocks.iter().flat_map(|block| block.signatures).collect())
+        let approvals = Vec::from_iter(blocks.iter().flat_map(|block| block.approvals).map(
+            |&(ref digest, Approval { public_key, signature })| SignedMessage {
+                public_key,
+                message: &digest.0,
+                signature,
+            },
+        ));
+        let signatures = blocks.iter().flat_map(|block| block.signatures).collect();
+        verify_client_signatures(epoch, Domain::Submission, signatures)
+            && verify_client_signatures(epoch, Domain::Approval, approvals.iter().collect())
             && verify_in_batches(
                 &Vec::from_iter(blocks.iter().flat_map(|block| block.key_signatures)),
                 |batch| KeySignature::verify_batch(batch.iter().copied()),
@@ -61,9 +87,15 @@ pub fn verify_fragment_signatures(
     let lists =
         map_items(lists, count > MAX_BATCH_SIZE, |list| collect_signatures(&epoch, ledger, list));
     let blocks = lists.iter().map(|list| {
-        list.as_ref().map_or_else(BlockSignatures::default, |(signatures, key_signatures)| {
-            BlockSignatures { signatures, key_signatures, is_isolated: false }
-        })
+        list.as_ref().map_or_else(
+            BlockSignatures::default,
+            |(signatures, key_signatures, approvals)| BlockSignatures {
+                signatures,
+                key_signatures,
+                approvals,
+                is_isolated: false,
+            },
+        )
     });
     let results = verify_blocks(&epoch, &Vec::from_iter(blocks));
     zip(&lists, results).map(|(list, is_valid)| list.as_ref().map(|_| is_valid)).collect()
@@ -73,10 +105,10 @@ fn collect_signatures<'a>(
     epoch: &Epoch,
     ledger: &SharedLedger,
     fragments: &'a [Arc<Fragment>],
-) -> Option<(Vec<SignedMessage<'a>>, Vec<KeySignature>)> {
+) -> Option<ListSignatures<'a>> {
     // The ledger of a manifest can be in a version whose rules open no keyed commitment.
     epoch.config().forbids_forged_evidence.then_some(())?;
-    let (mut signatures, mut key_signatures) = (Vec::new(), Vec::new());
+    let (mut signatures, mut key_signatures, mut approvals) = ListSignatures::default();
     let submissions = fragments.iter().flat_map(|fragment| iter_fragment_submissions(fragment));
     for group in &submissions.chunks(PREFETCH_GROUP_SIZE) {
         let group = group.collect::<Option<Vec<_>>>()?;
@@ -87,6 +119,7 @@ fn collect_signatures<'a>(
             if submission.signature.is_some() {
                 signatures.extend(find_signed_message(&ledger, encoded).ok()?);
             }
+            append_approvals(&submission.body, &mut approvals)?;
             if forbids_forged_evidence(epoch, &submission.body) {
                 let is_single = submission.body.count_items() == 1;
                 let claims = if is_single { &mut single_claims } else { &mut shared_claims };
@@ -104,10 +137,14 @@ fn collect_signatures<'a>(
         let opened = open_claims(epoch.config(), shared_claims);
         key_signatures.extend(opened.key_signatures.into_iter().map(|(_, signature)| signature));
     }
-    Some((signatures, key_signatures))
+    Some((signatures, key_signatures, approvals))
 }
 
-fn verify_client_signatures(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) -> bool {
+fn verify_client_signatures(
+    epoch: &Epoch,
+    domain: Domain,
+    mut signatures: Vec<&SignedMessage>,
+) -> bool {
     if signatures.len() > MAX_BATCH_SIZE {
         // This puts the signatures of one key in the same batch.
         let mut buckets = vec![Vec::new(); 256];
@@ -118,7 +155,7 @@ fn verify_client_signatures(epoch: &Epoch, mut signatures: Vec<&SignedMessage>) 
     }
     verify_in_batches(&signatures, |batch| {
         let batch: Vec<_> = batch.iter().map(|&&signed| signed).collect();
-        epoch.identity().verify_signatures(Domain::Submission, &batch)
+        epoch.identity().verify_signatures(domain, &batch)
     })
 }
 

@@ -99,8 +99,14 @@ impl KeyRotation {
     /// Returns whether both signatures are valid. Only the ledger knows whether the key is current.
     #[must_use]
     pub fn verify_approvals(&self, identity: &ChainIdentity) -> bool {
+        let (digest, approvals) = self.list_approvals();
+        identity.verify_approvals(&digest, &approvals)
+    }
+
+    /// Returns both signatures, and the digest that they must sign.
+    pub fn list_approvals(&self) -> (Digest, Vec<Approval>) {
         let &Self { account, key_index, public_key, signature, approval } = self;
         let digest = Self::hash_terms(account, key_index, public_key);
-        identity.verify_approvals(&digest, &[approval, Approval { public_key, signature }])
+        (digest, vec![approval, Approval { public_key, signature }])
     }
 }

@@ -136,16 +136,9 @@ impl AuthorityOperation {
         self.signatures.push(identity.sign_approval(key, &self.compute_digest()));
     }
 
-    /// Returns whether a signature names `public_key`. [`Self::verify_approvals`] checks them.
+    /// Returns whether a signature names `public_key`. [`SubmissionBody::verify_approvals`] checks them.
     pub fn is_approved_by(&self, public_key: &PublicKey) -> bool {
         self.signatures.iter().any(|approval| approval.public_key == *public_key)
-    }
-
-    /// Returns whether the signatures are valid, and at most [`MAX_APPROVALS`].
-    #[must_use]
-    pub fn verify_approvals(&self, identity: &ChainIdentity) -> bool {
-        self.signatures.len() <= MAX_APPROVALS
-            && identity.verify_approvals(&self.compute_digest(), &self.signatures)
     }
 }
 

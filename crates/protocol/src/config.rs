@@ -115,6 +115,8 @@ pub struct ProtocolConfig {
     pub has_tuple_commitments: bool,
     /// Evidence that is valid but for the signature of its key proof voids its fragment.
     pub forbids_forged_evidence: bool,
+    /// An attestation also covers the approvals inside key rotations and authority operations.
+    pub attests_approvals: bool,
     /// One signature can cover many challenges.
     pub has_challenge_batches: bool,
     /// For this many rounds after one of its blocks is ignored, an author's certificates are skipped
@@ -250,6 +252,7 @@ impl ProtocolConfig {
             has_compact_scheme: version >= 3,
             has_tuple_commitments: version >= crate::compact::TUPLE_COMMITMENT_VERSION,
             forbids_forged_evidence: version >= 5,
+            attests_approvals: version >= 6,
             has_challenge_batches: version >= 3,
             offender_rounds: 256,
 

@@ -8,10 +8,11 @@ use macro_rules_attribute::apply;
 
 use crate::compact::ExtentProof;
 use crate::{
-    Account, Amount, AuthorityOperation, Chain, ChainIdentity, ChallengeId, CompactAdoption,
-    CustomerId, CustomerRecord, Digest, Domain, Evidence, KeyIndex, KeyOwner, KeyRotation,
-    Obligation, Period, ProofScheme, ProtocolVersion, ProviderId, ProviderOperation,
-    ProviderRecord, Round, Signature, SigningKey, SlotAcceptance, SlotId, SlotRecord, encode,
+    Account, Amount, Approval, AuthorityOperation, Chain, ChainIdentity, ChallengeId,
+    CompactAdoption, CustomerId, CustomerRecord, Digest, Domain, Evidence, KeyIndex, KeyOwner,
+    KeyRotation, MAX_APPROVALS, Obligation, Period, ProofScheme, ProtocolVersion, ProviderId,
+    ProviderOperation, ProviderRecord, Round, Signature, SigningKey, SlotAcceptance, SlotId,
+    SlotRecord, encode,
 };
 
 /// The most proofs under one signature.
@@ -165,12 +166,21 @@ impl SubmissionBody {
     /// invalid signature, one of them voids a fragment.
     #[must_use]
     pub fn verify_approvals(&self, identity: &ChainIdentity) -> bool {
+        self.list_approvals().is_none_or(|(digest, approvals)| {
+            approvals.len() <= MAX_APPROVALS && identity.verify_approvals(&digest, &approvals)
+        })
+    }
+
+    /// Returns the signatures inside the body and the digest that they must sign, if its kind has any.
+    pub fn list_approvals(&self) -> Option<(Digest, Vec<Approval>)> {
         match self {
-            Self::Authority(operation) => operation.verify_approvals(identity),
-            Self::Market { operation: MarketOperation::RotateKey(rotation), .. } => {
-                rotation.verify_approvals(identity)
+            Self::Authority(operation) => {
+                Some((operation.compute_digest(), operation.signatures.clone()))
             }
-            _ => true,
+            Self::Market { operation: MarketOperation::RotateKey(rotation), .. } => {
+                Some(rotation.list_approvals())
+            }
+            _ => None,
         }
     }
 
