@@ -45,9 +45,13 @@ const COMMITTEE_STREAM: u64 = 1 << 60;
 /// strategies assume one committee, and no restart.
 pub const FIRST_COMMITTEE_SEED: u64 = 1_000_000_000;
 
+/// The schedules of this seed and higher ones change their parameters, beside rotations and exits.
+/// They change their committee too from the sum of both seeds on.
+pub const FIRST_PARAMETER_SEED: u64 = 2 * FIRST_COMMITTEE_SEED;
+
 /// Returns the schedule of `seed`.
 pub fn generate_schedule(seed: u64) -> Schedule {
-    let changes_committee = seed >= FIRST_COMMITTEE_SEED;
+    let changes_committee = seed % FIRST_PARAMETER_SEED >= FIRST_COMMITTEE_SEED;
     // The run seeds its own generator with `seed`, and must not repeat this sequence.
     let mut generator = Generator(Random::seed_from_u64(!seed));
     let profile = match generator.0.random_range(0..100) {
@@ -120,6 +124,9 @@ pub fn generate_schedule(seed: u64) -> Schedule {
     if schedule.parameters.proof_scheme == ProofScheme::Compact && generator.0.random_bool(0.5) {
         schedule
             .add_extents(generator.choose_value([1, 1, 3]), generator.choose_value([1, 2, 4, 9]));
+    }
+    if seed >= FIRST_PARAMETER_SEED {
+        schedule.add_parameter_changes();
     }
     schedule
 }

@@ -27,7 +27,7 @@ pub use coalition::{
     Audience, Clearing, FragmentDefect, Listing, Move, Occasion, ParentSelection, Promising,
     Strategy, StreamStrategy, Voting,
 };
-pub use generator::{FIRST_COMMITTEE_SEED, generate_schedule};
+pub use generator::{FIRST_COMMITTEE_SEED, FIRST_PARAMETER_SEED, generate_schedule};
 pub use report::{CheckedLimit, Counter, Counters, LimitUsage, Report, TimedRequest};
 pub use schedule::*;
 pub use simulation::run_schedule;

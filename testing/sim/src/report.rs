@@ -72,6 +72,9 @@ pub enum Counter {
     LaterEpochSnapshots,
     Handovers,
     CommitteeChanges,
+    /// The handovers whose proposal raises `slash_amount`, and those that lower it.
+    RaisedAmounts,
+    LoweredAmounts,
     /// Certified manifests.
     Migrations,
     Recoveries,

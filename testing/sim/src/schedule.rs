@@ -112,6 +112,9 @@ pub struct Load {
     /// operations. Providers that use the SDK take no part.
     #[serde(default)]
     pub has_lifecycle_operations: bool,
+    /// The authority proposes other parameters whenever none are pending.
+    #[serde(default)]
+    pub changes_parameters: bool,
     /// The extent challenges of each round, once the market has given slots their customers.
     #[serde(default)]
     pub extents_per_round: u32,
@@ -423,6 +426,13 @@ impl Schedule {
         self.parameters.unbonding_periods = Some(1);
     }
 
+    /// Sets `changes_parameters`, with enough periods for two changes.
+    pub fn add_parameter_changes(&mut self) {
+        self.add_lifecycle_operations();
+        self.load.changes_parameters = true;
+        self.load.period_count = self.load.period_count.max(7);
+    }
+
     /// Sets `extents_per_round`, with the scheme and the size of a request that extents need.
     pub fn add_extents(&mut self, extents_per_round: u32, provider_extent_limit: u32) {
         self.load.extents_per_round = extents_per_round;
@@ -478,6 +488,7 @@ impl Schedule {
                 customer_count: 1,
                 has_market_operations: false,
                 has_lifecycle_operations: false,
+                changes_parameters: false,
                 extents_per_round: 0,
                 cheating_probability: 0.1,
                 late_probability: 0.0,

@@ -24,6 +24,10 @@ impl Checker<'_> {
             ensure!(Epoch, result.is_ok(), "a validator stored {handover:?}: {result:?}");
             let is_change = !self.chain.latest_epoch().has_committee_of(&previous);
             self.report.counters.add(Counter::CommitteeChanges, is_change.into());
+            let [old, new] = [&previous, self.chain.latest_epoch()]
+                .map(|epoch| epoch.descriptor().parameters.slash_amount);
+            self.report.counters.add(Counter::RaisedAmounts, (new > old).into());
+            self.report.counters.add(Counter::LoweredAmounts, (new < old).into());
             self.ledger.start_epoch(self.chain.latest_epoch().clone());
             self.save_state();
             self.report.counters.add(Counter::Handovers, 1);

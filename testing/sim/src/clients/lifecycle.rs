@@ -90,6 +90,9 @@ impl Clients {
         let market_keys =
             [0, 1].map(|offset| self.derive_key(KeyOwner::Market, key_index + offset));
         let operation = match (self.random.random_range(0..4), provider) {
+            _ if self.load.changes_parameters && ledger.accepts_parameters() => {
+                AuthorityAction::ProposeParameters(self.draw_parameters(ledger))
+            }
             (0, _) if key_index < MAX_KEY_INDEX => {
                 AuthorityAction::RotateMarketKey { public_key: market_keys[1].public_key() }
             }
@@ -107,6 +110,10 @@ impl Clients {
         };
         let (sequence, expiry_period) =
             (ledger.lifecycle.authority_sequence, ledger.period + LIFETIME_PERIODS);
+        let committee_digest = ledger.epoch.epoch_identity().committee_digest;
+        self.authority_actions.retain(|_, (planned, _)| {
+            planned.get_approving_committee().is_none_or(|digest| digest == committee_digest)
+        });
         let operation =
             self.authority_actions.entry(sequence).or_insert((operation, expiry_period));
         let (operation, expiry_period) = operation.clone();
@@ -117,7 +124,29 @@ impl Clients {
                 signed.add_signature(self.chain.identity(), &key);
             }
         }
+        if signed.operation.get_approving_committee().is_some() {
+            for id in ledger.epoch.roster().iter_validators() {
+                let key = self.seed.derive_validator_seed(id).to_signing_key();
+                signed.add_signature(self.chain.identity(), &key);
+            }
+        }
         SubmissionBody::Authority(Box::new(signed))
+    }
+
+    /// Draws a valid proposal, which raises or lowers each parameter that can change.
+    fn draw_parameters(&mut self, ledger: &ReferenceLedger) -> ParameterProposal {
+        let (random, current) = (&mut self.random, &ledger.epoch.descriptor().parameters);
+        let amounts = [current.slash_amount / 2 + Amount(1), current.slash_amount * 2];
+        ParameterProposal {
+            committee_digest: ledger.epoch.epoch_identity().committee_digest,
+            slash_amount: amounts.into_iter().choose(random),
+            eviction_miss_count: (0..4)
+                .filter(|&it| it != current.eviction_miss_count)
+                .choose(random),
+            provider_extent_limit: current
+                .provider_extent_limit
+                .and([0, 1, 4, 9].into_iter().choose(random)),
+        }
     }
 
     fn draw_provider_operation(

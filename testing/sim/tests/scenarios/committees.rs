@@ -72,6 +72,19 @@ fn random_committee_changes_keep_every_promise() {
     }
 }
 
+#[test]
+fn random_parameter_changes_keep_every_promise() {
+    let with_committees = FIRST_PARAMETER_SEED + FIRST_COMMITTEE_SEED;
+    let seeds = (FIRST_PARAMETER_SEED..).take(12).chain((with_committees..).take(4));
+    let reports = run_in_parallel(&Vec::from_iter(seeds.map(generate_schedule)));
+    use Counter::*;
+    for counter in
+        [RaisedAmounts, LoweredAmounts, Withdrawals, Rotations, Recoveries, CommitteeChanges]
+    {
+        assert!(sum_counter(&reports, counter) > 0, "no schedule had any {counter:?}");
+    }
+}
+
 /// The load lasts until the last 5 rounds of each period, so the candidate must be ready under it.
 #[test]
 fn candidate_joins_at_the_first_due_boundary_under_the_peak_load() {

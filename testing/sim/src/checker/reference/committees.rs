@@ -1,8 +1,8 @@
-//! The reference ledger's rules for committee proposals. The clients send only valid ones.
+//! The reference ledger's rules for proposals of a committee or of parameters. The clients send only valid ones.
 
 use std::collections::BTreeMap;
 
-use proofledger_types::{Member, Period, Round, Stake, ValidatorId};
+use proofledger_types::{Member, ParameterProposal, Period, Round, Stake, ValidatorId};
 
 use super::ReferenceLedger;
 
@@ -12,6 +12,8 @@ const RUNNING_ROUNDS: u64 = 20;
 pub struct Committees {
     /// The pending members, and their first period.
     pub proposal: Option<(Vec<Member>, Period)>,
+    /// The pending parameters, and their first period.
+    pub parameters: Option<(ParameterProposal, Period)>,
     /// The leader round and the ready candidates of each member's last counted block.
     pub reports: BTreeMap<ValidatorId, (Round, Vec<ValidatorId>)>,
     /// The proposals that have taken effect, including that of an epoch that has just closed.
@@ -22,6 +24,22 @@ impl ReferenceLedger {
     pub(super) fn propose_committee(&mut self, members: Vec<Member>) {
         self.committees.proposal = Some((members, self.find_first_period(0)));
         self.committees.reports.clear();
+    }
+
+    pub(super) fn propose_parameters(&mut self, proposal: ParameterProposal) {
+        let notice_end = self.period + 1 + self.epoch.parameters().get_unbonding_periods();
+        self.committees.parameters = Some((proposal, self.find_first_period(notice_end)));
+    }
+
+    /// Returns whether a proposal that is valid for the parameters of `epoch` stays valid.
+    pub fn accepts_parameters(&self) -> bool {
+        self.committees.parameters.is_none() && self.upgrades.next_epoch.is_none()
+    }
+
+    /// Returns the proposal with which `period` opens, if there is one.
+    pub(super) fn find_due_parameters(&self, period: Period) -> Option<ParameterProposal> {
+        let (proposal, first_period) = self.committees.parameters?;
+        (first_period <= period).then_some(proposal)
     }
 
     /// Iterates over the validators that the pending proposal adds.

@@ -35,6 +35,9 @@ impl ReferenceLedger {
         let window_rounds = parameters.response_window_rounds;
         let limit =
             parameters.provider_extent_limit.expect("a schedule with extents sets it") as usize;
+        if limit == 0 {
+            return false;
+        }
         let has_room = |provider: Option<ProviderId>, limit: usize| {
             let unclosed = self.challenges[self.closed_challenge_count..].iter().filter(is_extent);
             let counted =

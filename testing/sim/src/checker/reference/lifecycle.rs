@@ -111,6 +111,8 @@ impl ReferenceLedger {
         };
         if signed.sequence != self.lifecycle.authority_sequence
             || signed.expiry_period < self.period
+            || (signed.operation.get_approving_committee())
+                .is_some_and(|digest| digest != self.epoch.epoch_identity().committee_digest)
             || public_keys.iter().filter(|key| signers.contains(key)).count() < threshold.into()
             || !named_keys.iter().all(|key| public_keys.contains(key) || signers.contains(key))
         {
@@ -136,7 +138,8 @@ impl ReferenceLedger {
             AuthorityAction::ProposeCommittee(ref proposal) => {
                 self.propose_committee(proposal.validators.clone());
             }
-            AuthorityAction::ProposeParameters(_) | AuthorityAction::CancelProposal { .. } => {
+            AuthorityAction::ProposeParameters(proposal) => self.propose_parameters(proposal),
+            AuthorityAction::CancelProposal { .. } => {
                 unreachable!("no client sends {:?}", signed.operation)
             }
         }

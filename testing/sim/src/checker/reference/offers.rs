@@ -26,6 +26,8 @@ pub struct Market {
     pub refunded_slashes: BTreeSet<u64>,
     /// The `slash_amount` of each period that has had a commit.
     pub period_amounts: BTreeMap<Period, Amount>,
+    /// While a period opens, the `slash_amount` that a proposal gives it, and otherwise 0.
+    pub proposed_amount: Amount,
 }
 
 impl Market {
@@ -103,7 +105,11 @@ impl ReferenceLedger {
     /// Returns what a miss of `period` costs, or for the period that is opening, what must cover a slot.
     fn get_slash_amount(&self, period: Period) -> Amount {
         let amount = self.market.period_amounts.get(&period).copied();
-        amount.unwrap_or(self.epoch.parameters().slash_amount)
+        amount.unwrap_or(self.get_covering_amount())
+    }
+
+    fn get_covering_amount(&self) -> Amount {
+        self.epoch.parameters().slash_amount.max(self.market.proposed_amount)
     }
 
     /// A requested withdrawal covers no further slot.
@@ -119,7 +125,7 @@ impl ReferenceLedger {
     ) -> bool {
         let account = &self.market.accounts[provider.to_usize()];
         (account.collateral + account.deposit).saturating_sub(excluded_amount)
-            >= self.epoch.config().parameters.slash_amount * slash_count as u64 + account.debt
+            >= self.get_covering_amount() * slash_count as u64 + account.debt
     }
 
     /// Returns the slots that `provider` owes, plus the slashes that it has yet to pay.

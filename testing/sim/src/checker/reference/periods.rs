@@ -75,14 +75,19 @@ impl ReferenceLedger {
         let unproved: Vec<_> = unproved.map(|(slot, provider)| (slot, period, provider)).collect();
         unproved.iter().for_each(|&miss| self.market.add_miss(miss));
         let eviction_miss_count = parameters.eviction_miss_count;
+        let proposed = self.find_due_parameters(period + 1).and_then(|it| it.slash_amount);
+        self.market.proposed_amount = proposed.unwrap_or_default();
         let mut moves = self.schedule_accepted_offers();
         for slot in self.list_due_releases() {
             self.slots[slot.to_usize()].next_owner.get_or_insert(None);
         }
         for slot in &mut self.slots {
             let is_proved = std::mem::take(&mut slot.is_proved);
-            slot.consecutive_miss_count =
-                if is_proved { 0 } else { slot.consecutive_miss_count + 1 };
+            slot.consecutive_miss_count = if is_proved || eviction_miss_count == 0 {
+                0
+            } else {
+                slot.consecutive_miss_count + 1
+            };
         }
         let is_evicted =
             |slot: &Slot| (1..=slot.consecutive_miss_count).contains(&eviction_miss_count);
@@ -105,6 +110,7 @@ impl ReferenceLedger {
         (self.period, self.period_seed, self.opening_index) = (period + 1, seed, index);
         (self.opening_round, self.announcement_round) = (self.last_commit.2, None);
         self.settle_exits();
+        self.market.proposed_amount = Amount(0);
         self.apply_customer_schedule();
         self.overload.reset_period();
         self.deadline_round = self.checkpoint_round + self.epoch.parameters().period_rounds;

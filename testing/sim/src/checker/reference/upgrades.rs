@@ -74,8 +74,10 @@ impl ReferenceLedger {
             return Some(self.checkpoint_round);
         }
         let is_due = self.upgrades.schedule.is_some_and(|it| it.first_period <= self.period + 1);
-        (is_due && self.has_quorum_support() || self.find_due_committee(self.period + 1).is_some())
-            .then_some(self.deadline_round)
+        (is_due && self.has_quorum_support()
+            || self.find_due_committee(self.period + 1).is_some()
+            || self.find_due_parameters(self.period + 1).is_some())
+        .then_some(self.deadline_round)
     }
 
     /// Returns the index of the epoch to which the open period belongs.
@@ -120,7 +122,7 @@ impl ReferenceLedger {
         Ok(())
     }
 
-    /// Checks that `checkpoint` closes the epoch if and only if an upgrade or another committee is due.
+    /// Checks that `checkpoint` closes the epoch if and only if an upgrade or a proposal is due.
     pub(super) fn close_epoch(&mut self, checkpoint: &Checkpoint, closed_round: Round) -> Checked {
         let (index, epoch) = (checkpoint.index, self.epoch.index());
         ensure!(
@@ -138,7 +140,9 @@ impl ReferenceLedger {
         let members = self.find_due_committee(self.period).cloned();
         let members = members.filter(|_| checkpoint.closed_period.is_some() && !is_upgrade);
         let changes_committee = members.is_some();
-        if !is_upgrade && !changes_committee && actual.is_none() {
+        let proposal = checkpoint.closed_period.and(self.find_due_parameters(self.period));
+        let has_change = is_upgrade || changes_committee || proposal.is_some();
+        if !has_change && actual.is_none() {
             return Ok(());
         }
         let next_epoch = EpochDescriptor {
@@ -147,9 +151,10 @@ impl ReferenceLedger {
             validators: members.unwrap_or_else(|| self.epoch.members().to_vec()),
             first_round: checkpoint.commit_round + 1,
             first_checkpoint: index + 1,
+            parameters: proposal.unwrap_or_default().apply_to(&self.epoch.descriptor().parameters),
             ..self.epoch.descriptor().clone()
         };
-        let expected = (is_upgrade || changes_committee).then(|| next_epoch.compute_digest());
+        let expected = has_change.then(|| next_epoch.compute_digest());
         ensure!(
             Epoch,
             actual == expected,
@@ -158,6 +163,9 @@ impl ReferenceLedger {
         if actual.is_some() {
             self.upgrades.next_epoch = Some(next_epoch);
             self.suspend_challenges(index, closed_round);
+        }
+        if proposal.is_some() {
+            self.committees.parameters = None;
         }
         if changes_committee {
             self.committees.proposal = None;
