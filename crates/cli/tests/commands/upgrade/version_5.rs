@@ -14,10 +14,11 @@
 use std::fs;
 
 use proofledger_types::{CertifiedCheckpoint, LATEST_PROTOCOL_VERSION};
+use rustix::process::Signal;
 
 use super::stored_network::{StoredNetwork, fetch_body};
 use super::{run_under_load, wait_for_version};
-use crate::harness::{BINARY, assert_contains};
+use crate::harness::{BINARY, assert_contains, wait_until};
 
 /// The digests of the last checkpoint of each epoch. Each covers all earlier checkpoints.
 const DIGESTS: [(u64, &str); 4] = [
@@ -84,4 +85,43 @@ fn stored_network_of_version_5_continues_and_upgrades_without_a_slash() {
             "checkpoint {index}"
         );
     }
+}
+
+#[test]
+#[ignore = "needs PROOFLEDGER_V5_BINARY, the absolute path of `proofledger` built from d998935a"]
+fn running_network_of_version_5_upgrades_one_validator_at_a_time() {
+    let old_binary = &std::env::var("PROOFLEDGER_V5_BINARY").expect("PROOFLEDGER_V5_BINARY");
+    let network = StoredNetwork::extract(5);
+    let directory = &network.directory;
+    let mut validators = network.start_validators(old_binary);
+    // Provider 2 accepts its slots again. Its daemon is replaced first, and that of provider 0 last.
+    let mut daemons = [0, 2].map(|provider| network.start_daemon(old_binary, provider));
+    wait_until(|| directory.query_json("slot 5")["provider"] == 2);
+    let old_slashes = directory.run_command("slashes --json");
+    let wait_for_periods = |period_count| {
+        network.wait_for_ledger("period", network.query_ledger(0, "period") + period_count);
+    };
+
+    run_under_load(directory, &[0, 4, 5], || {
+        daemons[1].stop_with_signal(Signal::TERM);
+        daemons[1] = network.start_daemon(BINARY, 2);
+        for (index, signal) in (0..4).zip([Signal::TERM, Signal::KILL].into_iter().cycle()) {
+            wait_for_periods(1);
+            validators[index].stop_with_signal(signal);
+            validators[index] = network.start_validator(BINARY, index);
+            wait_for_version(directory, index as u16, 5);
+        }
+        daemons[0].stop_with_signal(Signal::TERM);
+        daemons[0] = network.start_daemon(BINARY, 0);
+        let schedule = "market schedule-upgrade --protocol-version 6 --first-period 0";
+        wait_until(|| directory.try_command(schedule).is_ok());
+        (0..4).for_each(|validator| _ = wait_for_version(directory, validator, 6));
+        wait_for_periods(2);
+    });
+    wait_for_periods(2);
+    assert!(network.query_ledger(0, "closed_challenge_count") > 100);
+    assert_eq!(directory.run_command("slashes --json"), old_slashes);
+    network.assert_old_history_is_intact();
+    directory.run_command("history export --output archive");
+    directory.run_command("history verify archive");
 }
