@@ -71,12 +71,15 @@ pub fn format_count<T: Display + PartialEq + From<u8>>(
     format!("{count} {}", if count == T::from(1) { singular } else { plural })
 }
 
-/// Returns `path` for a CSV field. A spreadsheet would evaluate a name such as `=1+1`, so that gets
-/// the prefix `./`.
+/// Returns `path` for a CSV field. A spreadsheet would evaluate a name such as `=1+1`, and `500` could be
+/// the end of the size before it, so those get the prefix `./`.
 pub fn format_path_field(path: &Path) -> String {
     let text = path.to_string_lossy();
     let is_formula = text.trim_start().starts_with(['=', '+', '-', '@']);
-    format!("{}{text}", if is_formula { "./" } else { "" })
+    let is_number =
+        text.trim().split('.').all(|part| part.bytes().all(|byte| byte.is_ascii_digit()));
+    let is_group = is_number && text.trim().split('.').next().is_some_and(|part| part.len() == 3);
+    format!("{}{text}", if is_formula || is_group { "./" } else { "" })
 }
 
 /// Prints one aligned line per `(label, value)`.

@@ -6,6 +6,7 @@
 mod numbers;
 mod records;
 mod sections;
+mod totals;
 
 use std::fmt::Display;
 use std::fs::File;
@@ -16,10 +17,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use encoding_rs_io::DecodeReaderBytes;
 use proofledger_types::Digest;
 
+use self::numbers::is_plain_number;
 use self::records::RecordReader;
-use self::sections::{Section, find_sections};
+use self::sections::{Section, find_sections, is_value};
+use self::totals::TotalDetector;
 
 pub const BYTE_ORDER_MARK: char = '\u{feff}';
+/// The columns that people write with thousands separators, unlike identifiers.
+const AMOUNT_COLUMNS: [&str; 3] = ["amount", "collateral", "withdrawn_total"];
+const COUNT_COLUMNS: [&str; 3] = ["size_bytes", "challenge_quota", "extent_quota"];
 
 /// The text of a CSV file, without byte order marks. Each line ends with a line feed.
 pub struct Table {
@@ -33,6 +39,10 @@ pub struct Row<'a> {
     pub number: u64,
     record: &'a RecordReader<'a>,
     section: &'a Section<'a>,
+}
+
+fn is_quantity_column(column: &str) -> bool {
+    AMOUNT_COLUMNS.contains(&column) || COUNT_COLUMNS.contains(&column)
 }
 
 impl Table {
@@ -71,11 +81,12 @@ impl Table {
         let mut parse_sections = || -> Result<Vec<T>> {
             let mut items = Vec::new();
             for section in &find_sections(&self.text, required_columns)? {
-                let mut record = section.create_reader();
+                let (mut record, mut totals) = (section.create_reader(), TotalDetector::default());
                 while record.read_record()? {
                     let row = Row { number: record.row_number, record: &record, section };
                     if record.has_value_from(0) {
-                        items.push(parse_row(&row).with_context(|| format!("row {}", row.number))?);
+                        let item = totals.check_row(&row).and_then(|()| parse_row(&row));
+                        items.push(item.with_context(|| format!("row {}", row.number))?);
                     }
                 }
             }
@@ -124,18 +135,28 @@ impl Row<'_> {
         })
     }
 
-    /// An unquoted `1,000` would be read as 1 if its second half fell into an ignored column.
+    /// An unquoted `1,500` is two fields, and has the length of a row that omits its last column.
     fn check_unsplit(&self, column: &str, index: usize) -> Result<()> {
         let Self { record, section, .. } = self;
-        if section.delimiter != b',' || section.required_indexes.contains(&(index + 1)) {
+        let (text, next) = (record.get_field(index), record.get_field(index + 1));
+        let (digits, fraction) = next.split_once('.').unwrap_or((next, "0"));
+        if section.delimiter != b',' || !is_plain_number(digits) || !is_plain_number(fraction) {
             return Ok(());
         }
-        let (text, next) = (record.get_field(index), record.get_field(index + 1));
-        let digits = next.split('.').next().unwrap_or_default();
-        let is_group = digits.len() == 3 && text.len() <= 3;
-        let is_suspect = numbers::is_plain_number(digits)
-            && (record.fields.len() > section.column_names.len()
-                || is_group && (digits == "000" || section.has_short_row));
+        let is_group = digits.len() == 3 && (1..=3).contains(&text.len());
+        let is_amount = AMOUNT_COLUMNS.contains(&column);
+        let is_quantity = is_quantity_column(column) && !text.starts_with('0');
+        let is_suspect = if section.required_indexes.contains(&(index + 1)) {
+            // With the number joined, each later column has the field after its own.
+            let mut later_indexes = section.required_indexes.iter().filter(|&&other| other > index);
+            is_group
+                && is_quantity
+                && is_amount
+                && later_indexes.all(|other| is_value(record.get_field(other + 1)))
+        } else {
+            record.fields.len() > section.column_names.len()
+                || is_group && (is_quantity || digits == "000" || section.has_short_row)
+        };
         ensure!(
             !(is_suspect && record.text.contains(&format!("{text},{next}"))),
             "{column} is {text}, but {text},{next} may be one number; quote it if so, and \

@@ -134,7 +134,7 @@ fn normalize_column_names(record: &RecordReader) -> Vec<String> {
 }
 
 /// Returns whether `field` is a number, a key or a digest, apart from quotes and currency signs.
-fn is_value(field: &str) -> bool {
+pub fn is_value(field: &str) -> bool {
     let text = field.trim_matches(|character: char| !character.is_alphanumeric());
     is_number(text) || text.len() == 64 && text.bytes().all(|byte| byte.is_ascii_hexdigit())
 }
@@ -183,7 +183,8 @@ impl<'a> Section<'a> {
         );
         self.has_short_row |= actual < expected && record.has_value_from(0);
         for (index, field) in record.fields.iter().enumerate() {
-            match self.required_indexes.contains(&index) {
+            let name = self.column_names.get(index).map_or("", String::as_str);
+            match self.required_indexes.contains(&index) || super::is_quantity_column(name) {
                 true => self.number_format.add_number(field.trim(), record.row_number)?,
                 false => self.number_format.add_ignored_field(field.trim()),
             }

@@ -118,13 +118,16 @@ fn data_rows_are_never_taken_for_titles_or_cells() {
         ("slot,size_bytes,a\n0,1,000,\n", "row 2: size_bytes is 1, but 1,000 may be one number"),
         ("slot,size_bytes,a\n0,12,50,\n", "row 2: size_bytes is 12, but 12,50 may be one"),
         ("slot,size_bytes,a\n0,1,000\n", "row 2: size_bytes is 1, but 1,000 may be one"),
+        ("slot,size_bytes,a\n0,1,500\n", "row 2: size_bytes is 1, but 1,500 may be one"),
+        ("slot,size_bytes,a\n0,7,b\n1,12,500.00\n", "row 3: size_bytes is 12, but 12,500.00 may"),
         ("slot,size_bytes,a\n0,1,500\n1,20\n", "row 2: size_bytes is 1, but 1,500 may be one"),
     ] {
         let error = read_amounts(contents).expect_err(contents);
         assert!(error.contains(expected), "{contents:?} gave {error:?}");
     }
     for contents in [
-        "Slots,2027\nslot,size_bytes,a\n0,1,500\n1,5,5\" disk\n",
+        "Slots,2027\nslot,size_bytes,a\n0,1,50\n1,5,5\" disk\n",
+        "slot,size_bytes,a\n0,1,000.enc\n1,5,\"500\"\n",
         "slot,size_bytes,a\n0,1,\"000\"\n1,5,\"Big\" disk\n",
         "a,slot,size_bytes\n\"b\n\"\"c\"\", d\",0,1\n\"\"\"\",1,5\n",
     ] {
@@ -149,6 +152,55 @@ fn one_file_has_one_number_format() {
             Err(expected) => assert!(actual.expect_err(rows).contains(expected), "{rows}"),
         }
     }
+}
+
+fn read_payments(contents: &str) -> Result<Vec<u64>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, contents).unwrap();
+    let parse_row =
+        |row: &Row| row.parse_integer::<u32>("provider").and(row.parse_integer("amount"));
+    let amounts =
+        Table::read_file(file.path()).unwrap().parse_rows(&["provider", "amount"], parse_row);
+    amounts.map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn amount_is_refused_if_the_row_has_two_readings() {
+    for contents in ["provider,amount,note\n1,1,500", "amount,provider,note\n1,500,2"] {
+        assert!(read_payments(contents).unwrap_err().contains("row 2: amount is 1, but 1,500"));
+    }
+    for contents in [
+        "amount,provider,note\n1,500,first",
+        "amount,provider\n1,500",
+        "provider,amount,note\n500,1,4711",
+        "provider;amount;note\n1;1;500",
+    ] {
+        assert_eq!(read_payments(contents), Ok(vec![1]), "{contents}");
+    }
+}
+
+#[test]
+fn total_row_is_refused() {
+    let build_table = |last_row| format!("note,provider,amount\na,1,1500\nb,2,2500\n{last_row}\n");
+    for row in
+        ["Total,3,4000", "SUMME:,2,9", "Grand total,1,1", "Total May,2,4000", ",3,4000", ",2,4000"]
+    {
+        let error = read_payments(&build_table(row)).unwrap_err();
+        assert!(error.contains("row 4: the row looks like a total"), "{row}: {error}");
+    }
+    for row in ["c,3,4000", "Total Storage Ltd,1,7", ",1,4000", ",3,7"] {
+        assert_eq!(read_payments(&build_table(row)).map(|amounts| amounts.len()), Ok(3), "{row}");
+    }
+    assert_eq!(read_payments("provider,amount\n0,1\n0,1\n0,2"), Ok(vec![1, 1, 2]));
+}
+
+#[test]
+fn optional_size_column_shows_the_number_format() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, "slot;size_bytes\n0;1.250.000\n1;5.000\n").unwrap();
+    let table = Table::read_file(file.path()).unwrap();
+    let sizes = table.parse_rows(&["slot"], |row| row.parse_integer::<u64>("size_bytes"));
+    assert_eq!(sizes.unwrap(), [1_250_000, 5000]);
 }
 
 proptest! {
