@@ -10,13 +10,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use proofledger_client::{Client, ClientError};
 use proofledger_types::api::{AuthorityStatus, Rejection};
-use proofledger_types::{AuthorityAction, AuthorityOperation, Chain, Period, files};
+use proofledger_types::{AuthorityAction, AuthorityOperation, Chain, Period, encode, files};
 use serde_json::json;
 
 use self::description::list_operation_fields;
 pub use self::description::list_values;
 pub use self::file::{create_document, read_document};
-use self::file::{read_operation, replace_operation};
+use self::file::{lock_document, read_operation, replace_operation};
 use self::proposals::describe_missing_validators;
 pub use self::proposals::{describe_committee, describe_parameters};
 use crate::connection::{Connection, open_current_connection, wait_for_certified_commit};
@@ -81,6 +81,7 @@ impl OperationCommand {
             }
             Self::Sign { file, key, json, genesis } => {
                 let chain = genesis.read_chain()?;
+                let _lock = lock_document(&file)?;
                 let mut operation = read_operation(&file, &chain)?;
                 sign_with_file(&chain, &mut operation, &key)?;
                 replace_operation(&file, &chain, &operation)?;
@@ -255,7 +256,35 @@ impl AuthorityState {
         // A validator that has not evaluated a rotation would refuse the next command's key.
         wait_for_certified_commit(client).await;
         print_operation(client.chain(), &operation, is_json)?;
-        print_diagnostic!("The operation is applied.");
+        if sequence == next_sequence {
+            print_diagnostic!("The operation is applied.");
+            return Ok(());
+        }
+        print_diagnostic!("The operation was applied earlier, and not again.");
+        if self.is_ended_proposal(&operation.operation).await? {
+            print_diagnostic!(
+                "Its proposal is no longer pending: it has taken effect, or was replaced or cancelled. \
+                 `proofledger validators` and `proofledger parameters` show the present state."
+            );
+        }
         Ok(())
+    }
+
+    async fn is_ended_proposal(&self, action: &AuthorityAction) -> Result<bool> {
+        let fetch = async |client: Client| {
+            Ok(match action {
+                AuthorityAction::ProposeCommittee(proposal) => {
+                    let pending = client.get_proposals().await?.committee;
+                    pending.is_none_or(|it| encode(&it.proposal) != encode(proposal))
+                }
+                AuthorityAction::ProposeParameters(proposal) => client
+                    .get_proposals()
+                    .await?
+                    .parameters
+                    .is_none_or(|it| it.proposal != *proposal),
+                _ => false,
+            })
+        };
+        self.connection.fetch_agreed(fetch).await.context("cannot read the pending proposals")
     }
 }

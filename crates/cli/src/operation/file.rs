@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -71,6 +72,19 @@ pub fn read_operation(path: &Path, chain: &Chain) -> Result<AuthorityOperation> 
         );
     }
     Ok(operation)
+}
+
+/// Waits until no other signer is between reading and replacing the file at `path`.
+pub fn lock_document(path: &Path) -> Result<File> {
+    let lock_file = || loop {
+        let file = File::open(path)?;
+        file.lock()?;
+        // The previous holder has replaced the file that it locked.
+        if file.metadata()?.ino() == path.metadata()?.ino() {
+            return std::io::Result::Ok(file);
+        }
+    };
+    lock_file().with_context(|| format!("cannot lock {}", path.display()))
 }
 
 pub fn replace_operation(path: &Path, chain: &Chain, operation: &AuthorityOperation) -> Result<()> {
