@@ -10,6 +10,7 @@ mod existing_slots;
 mod grace;
 mod journal;
 mod log;
+mod operation_log;
 mod payments;
 mod plan;
 mod preconditions;
@@ -19,12 +20,14 @@ mod refunds;
 mod request;
 mod results;
 mod rotation;
+mod runs;
 mod scheme;
 mod send_window;
 mod session;
 mod statement;
 mod upgrade;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
@@ -340,7 +343,8 @@ impl OperationOptions for AssignSlot {
              identifier, and otherwise to another name"
         );
         let customer = row.has_value(CUSTOMER_COLUMN).then(|| row.parse_integer(CUSTOMER_COLUMN));
-        Ok(request_row.with_customer(customer.transpose()?.map(CustomerId)))
+        let request_row = request_row.with_customer(customer.transpose()?.map(CustomerId));
+        Ok(request_row.with_details(parse_slot_details(row, latest_columns)?.compute_digest()))
     }
 }
 
@@ -372,6 +376,23 @@ impl OperationOptions for MoveSlot {
             },
             true,
         ))
+    }
+
+    async fn complete_rows(_: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
+        let mut first_rows = HashMap::new();
+        for row in rows.iter() {
+            if let (MarketOperation::MoveSlot { slot, provider }, Some(number)) =
+                (&row.operation, row.number)
+            {
+                let (first_provider, first_number) =
+                    *first_rows.entry(slot).or_insert((provider, number));
+                anyhow::ensure!(
+                    first_provider == provider,
+                    "rows {first_number} and {number} give slot {slot} different providers; delete one"
+                );
+            }
+        }
+        Ok(())
     }
 }
 

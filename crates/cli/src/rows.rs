@@ -104,6 +104,14 @@ pub struct SlotDetails {
     pub earlier_scheme: Option<SlotRecord>,
 }
 
+impl SlotDetails {
+    pub fn compute_digest(&self) -> Digest {
+        let Self { copy_number, is_replacement, other_compact, earlier_scheme } = self;
+        let fields = (*copy_number as u64, is_replacement, other_compact, earlier_scheme);
+        Digest::hash_value("proofledger/v6/slot-details", &fields)
+    }
+}
+
 pub fn parse_slot_details(row: &Row, commitment_columns: &[&str]) -> Result<SlotDetails> {
     let parse_number = |column| row.has_value(column).then(|| row.parse_integer::<u32>(column));
     let copy_number = parse_number(COPY_NUMBER_COLUMN).unwrap_or(Ok(1))? as usize;

@@ -19,6 +19,7 @@ mod committee;
 mod connection;
 mod credentials;
 mod customer;
+mod deposit_reference;
 mod downloads;
 mod endpoint;
 mod epochs;
@@ -61,6 +62,7 @@ pub use client::{Client, ClientConfig, ClientStatistics};
 #[doc(hidden)]
 pub use connection::ApiProbe;
 pub use customer::MarketStatus;
+pub use deposit_reference::{InvalidReference, compute_deposit_reference};
 pub use error::ClientError;
 pub use event_stream::EventStream;
 pub use foreign_text::escape_foreign_text;

@@ -4,7 +4,15 @@ No result depends on the honesty of a single validator. Results are the JSON doc
 dictionaries whose types are in `proofledger.documents`.
 """
 
-from proofledger._native import Client, Retriever, compute_commitment, create_key_file, read_public_key, verify_files
+from proofledger._native import (
+    Client,
+    Retriever,
+    compute_commitment,
+    compute_deposit_reference,
+    create_key_file,
+    read_public_key,
+    verify_files,
+)
 from proofledger.errors import (
     IncompleteError,
     NotFoundError,
@@ -26,6 +34,7 @@ __all__ = [
     "UnknownResultError",
     "VerificationError",
     "compute_commitment",
+    "compute_deposit_reference",
     "create_key_file",
     "read_public_key",
     "verify_files",

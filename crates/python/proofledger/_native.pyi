@@ -111,6 +111,12 @@ def compute_commitment(
 ) -> FileCommitment:
     """Reads the file at `path`. The defaults are `compact` and `keyed`, as for `proofledger commitment`."""
 
+def compute_deposit_reference(text: str) -> str:
+    """Returns the `reference` of a `deposit` for the payment that `text` identifies, as `market add-collateral` does.
+
+    It raises `ValueError` for a text that the command refuses.
+    """
+
 def create_key_file(path: StrPath) -> str:
     """Writes a new secret key that only its owner can read, and returns the public key. It never overwrites a file."""
 

@@ -10,7 +10,10 @@ mod _native {
     #[pymodule_export]
     use super::client::Client;
     #[pymodule_export]
-    use super::offline::{compute_commitment, create_key_file, read_public_key, verify_files};
+    use super::offline::{
+        compute_commitment, compute_deposit_reference, create_key_file, read_public_key,
+        verify_files,
+    };
     #[pymodule_export]
     use super::retriever::Retriever;
 }

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow};
 use proofledger_evidence::{SIMULATION_WARNING, Verification, VerifyOptions, is_simulated};
 use proofledger_types::{ProofScheme, SecretSeed, files};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pythonize::{depythonize, pythonize};
 use serde::Serialize;
@@ -39,6 +40,14 @@ pub fn compute_commitment(
         let mask_key = header.map(|header| header.keys().mask_key());
         Ok(json!({ "content": content, "mask_key": mask_key }))
     })
+}
+
+#[pyfunction]
+pub fn compute_deposit_reference(text: &str) -> PyResult<String> {
+    let reference = proofledger_client::compute_deposit_reference(text);
+    let reference =
+        reference.map_err(|cause| PyValueError::new_err(format!("text is {text:?}: {cause}")));
+    Ok(reference?.to_string())
 }
 
 #[pyfunction]

@@ -87,6 +87,13 @@ def test_query_includes_the_operation_before_it(client, tmp_path):
     assert [it["signed"]["market"]["operation"] for it in operations if it["sequence"] == sequence] == [operation]
 
 
+def test_deposit_reference_is_that_of_the_commands():
+    expected = "fba55e53d186e09226d14104eda2aa54b053b0896996095d661b240006f5b6c9"
+    assert proofledger.compute_deposit_reference("INV 7") == expected
+    with pytest.raises(ValueError, match="placeholder"):
+        proofledger.compute_deposit_reference("N/A")
+
+
 def test_range_is_retrieved_and_a_wrong_key_stores_nothing(client, tmp_path):
     retriever, output = proofledger.Retriever(client, customer=0, key="customer-0.key"), tmp_path / "part"
     with pytest.raises(ValueError, match="mask_key"):

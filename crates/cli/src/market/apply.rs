@@ -9,7 +9,6 @@ use serde::{Serialize, Serializer};
 
 use super::assigned::fetch_offers;
 use super::customers::CUSTOMER_COLUMN;
-use super::journal::OperationKind;
 use super::request::Request;
 use super::results::{Outcome, RowResult, format_table};
 use super::{Input, MarketArguments, OperationOptions};
@@ -42,10 +41,7 @@ impl MarketArguments {
             input.read_request(&session.connection, columns, self.idempotency_key.clone()).await;
         let request = request.map_err(|error| ErrorCode::InvalidInput.attach_to(error));
         let request = request.context("nothing was applied")?;
-        let mut results = match request.source.kind {
-            OperationKind::Payment => session.apply_payments(&request).await?,
-            _ => session.apply_request(&request, Some(state.proof_scheme)).await?,
-        };
+        let mut results = session.apply_request(&request, Some(state.proof_scheme)).await?;
         drop(request);
         report_existing_slots(&results);
         mark_offers(&session.connection, &mut results).await?;
@@ -118,9 +114,11 @@ fn report_existing_slots(results: &[RowResult]) {
     let count = results.iter().filter(|result| result.outcome == Outcome::ExistingSlot).count();
     if count > 0 {
         print_diagnostic!(
-            "Skipping {} whose provider has a slot for that content (existing_slot). A \
-             further copy gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 and so on, and so does a \
-             copy for another {CUSTOMER_COLUMN}. An existing slot without a customer gets that of its row",
+            "Skipping {} whose provider has a slot for that content, or got one from this file \
+             (existing_slot). To order a slot again after its move or release, use a new \
+             --idempotency-key. A further copy gets its own slot with {COPY_NUMBER_COLUMN} 2, 3 and so \
+             on, and so does a copy for another {CUSTOMER_COLUMN}. An existing slot without a customer \
+             gets that of its row",
             format_count(count, "row", "rows")
         );
     }
@@ -177,10 +175,10 @@ impl Summary<'_> {
             .filter(|row| matches!(row.operation, MarketOperation::MoveSlot { .. }))
             .filter(|row| row.needs_acceptance == Some(false))
             .count();
-        text += &if self.needs_acceptance {
-            describe_pending_offers(connection, single_operation.and_then(get_assigned_slot)).await
-        } else if unoffered_move_count == 1 {
-            ", which owes it already; any offer of it is withdrawn.".into()
+        text += &if let Some(assignment) = single_operation.and_then(get_assigned_slot) {
+            describe_assignment(connection, assignment).await
+        } else if self.needs_acceptance {
+            describe_pending_offers("its present provider, if any, owes it")
         } else if count_rows(Outcome::Applied) == 0 || unoffered_move_count > 0 {
             ".".into()
         } else {
@@ -188,7 +186,7 @@ impl Summary<'_> {
         };
         if unoffered_move_count > 0 && single_operation.is_none() {
             text += &format!(
-                " {} no offer, because the provider owes the slot already.",
+                " {} no offer that awaits an acceptance.",
                 format_count(unoffered_move_count, "row makes", "rows make")
             );
         }
@@ -207,18 +205,28 @@ impl Summary<'_> {
     }
 }
 
-async fn describe_pending_offers(
+/// Describes what has become of the offer of `slot` to `provider`, which may be an old one.
+async fn describe_assignment(
     connection: &Connection,
-    single_assignment: Option<(SlotId, ProviderId)>,
+    (slot, provider): (SlotId, ProviderId),
 ) -> String {
-    let mut interim = "its present provider, if any, owes it".to_owned();
-    if let Some((slot, _)) = single_assignment
-        && let Ok(info) =
-            connection.fetch_agreed(async |client: Client| Ok(client.get_slot(slot).await?)).await
-    {
-        interim =
-            info.provider.map_or("nobody owes it".into(), |id| format!("provider {id} owes it"));
+    let fetch = async |client: Client| {
+        let info = client.get_slot(slot).await?;
+        Ok((info.provider, info.offer.map(|offer| offer.provider)))
+    };
+    let Ok((owner, offered_provider)) = connection.fetch_agreed(fetch).await else {
+        return format!(". `proofledger slot {slot}` shows who owes it.");
+    };
+    let ownership = owner.map_or("nobody owes it".into(), |id| format!("provider {id} owes it"));
+    match offered_provider {
+        Some(offered) if offered == provider => describe_pending_offers(&ownership),
+        Some(other) => format!(". It is now offered to provider {other}, and {ownership}."),
+        None if owner == Some(provider) => ", which owes it already; it has no offer.".into(),
+        None => format!(". It has no offer any more, and {ownership}."),
     }
+}
+
+fn describe_pending_offers(interim: &str) -> String {
     format!(
         ", pending acceptance. A provider owes a slot from the period after it accepts it; until \
          then {interim}. `proofledger market offers` lists the pending offers."

@@ -8,13 +8,13 @@ use clap::{ArgGroup, Args, Subcommand};
 use proofledger_client::Client;
 use proofledger_types::api::AuthorityStatus;
 use proofledger_types::{
-    Amount, Authority, AuthorityAction, MAX_AUTHORITY_KEYS, MAX_WITHDRAWN_TOTALS, ProviderId,
-    PublicKey, WithdrawnTotal, files,
+    Amount, Authority, AuthorityAction, Digest, MAX_AUTHORITY_KEYS, MAX_WITHDRAWN_TOTALS,
+    ProviderId, PublicKey, WithdrawnTotal, files,
 };
 use serde_json::json;
 
 use super::MarketArguments;
-use super::journal::get_default_directory;
+use super::journal::{get_default_directory, has_journal, link_directory};
 use crate::operation::{AuthorityOptions, AuthorityState, list_values};
 use crate::output::{print_fields, print_json};
 use crate::rows::parse_public_key;
@@ -171,22 +171,23 @@ impl MarketArguments {
             "key {public_key} is in the authority or was a market key; create another with `proofledger keygen`"
         );
         if let Some(path) = new_key {
-            self.share_journal(path)?;
+            self.share_journal(path, state.connection.client.chain().id())?;
         }
         let action = AuthorityAction::RotateMarketKey { public_key };
         state.issue_action(action, &arguments.options, (&self.key, new_key), self.json).await
     }
 
     /// Links the default journal of `new_key` to that of the old key, so that interrupted and named
-    /// commands still apply once.
-    fn share_journal(&self, new_key: &Path) -> Result<()> {
+    /// commands still apply once. Without that link, the new key's first command finds it or is refused.
+    fn share_journal(&self, new_key: &Path, chain_id: Digest) -> Result<()> {
         let (journal, link) = (get_default_directory(&self.key), get_default_directory(new_key));
-        if self.journal_directory.is_some() || !journal.exists() || link.exists() {
+        if self.journal_directory.is_some()
+            || !has_journal(&journal, chain_id)
+            || has_journal(&link, chain_id)
+        {
             return Ok(());
         }
-        std::os::unix::fs::symlink(std::path::absolute(&journal)?, &link)
-            .and_then(|()| proofledger_directory::sync_parent_directory(new_key))
-            .with_context(|| format!("cannot link {} to {}", link.display(), journal.display()))
+        link_directory(&journal, &link)
     }
 
     async fn set_totals(&self, arguments: &SetWithdrawnTotal) -> Result<()> {

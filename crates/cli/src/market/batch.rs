@@ -1,27 +1,24 @@
-//! Brings the journal's batch to a final result.
+//! Signs and sends one batch, and brings it to a final result.
 //!
-//! The operations after a rejected one stay valid until their sequence numbers are used. So they count
-//! as not applied only after deposits of 0 have used those numbers.
+//! A batch is one request, which a validator orders as a whole. Unless validators confirm all of it,
+//! deposits of 0 use up its remaining sequence numbers, and the event log then has its results.
 
 use std::ops::Range;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
-use proofledger_types::api::{ItemResult, Rejection};
+use anyhow::{Context, Result, anyhow};
+use proofledger_types::api::{DepositState, ItemResult, Rejection};
 use proofledger_types::{MarketOperation, SubmissionBody};
 
-use super::journal::{PlannedOperation, Run};
-use super::session::{OPERATIONS_PER_BATCH, Session};
-use crate::connection::open_current_connection;
+use super::customers::mark_overwritten_values;
+use super::journal::{PlannedOperation, RowRecord};
+use super::operation_log::{LoggedRange, Settlement, get_generation, open_log};
+use super::payments::{fetch_states, get_deposit};
+use super::session::{Session, StalePlan};
 use crate::error::ErrorCode;
+use crate::output::format_count;
 
-const SEQUENCE_USED: ItemResult = ItemResult::Rejected { reason: Rejection::SequenceUsed };
-/// Another command has credited this row, so it counts as applied. It uses its sequence number too.
-const DUPLICATE_DEPOSIT: ItemResult = ItemResult::Rejected { reason: Rejection::DuplicateDeposit };
-
-fn has_taken_effect(result: ItemResult) -> bool {
-    matches!(result, ItemResult::Applied | DUPLICATE_DEPOSIT)
-}
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub fn format_position(
     &PlannedOperation { sequence, row_number, .. }: &PlannedOperation,
@@ -37,179 +34,247 @@ fn report_unknown_result(
     cause: impl std::fmt::Display,
 ) -> anyhow::Error {
     ErrorCode::UnknownResult.attach_to(anyhow!(
-        "at {}, the result is unknown ({cause}); run the same command again, which applies nothing \
+        "at {}, the result is unknown ({cause:#}); run the same command again, which applies nothing \
          twice",
         format_position(planned)
     ))
 }
 
-/// Returns the index and the reason of the first rejection that is not `expected`.
-fn find_rejection(results: &[ItemResult], expected: ItemResult) -> Option<(usize, Rejection)> {
-    results.iter().enumerate().find_map(|(index, &result)| match result {
-        ItemResult::Rejected { reason } if result != expected && !has_taken_effect(result) => {
-            Some((index, reason))
-        }
+fn get_rejection(result: &ItemResult) -> Option<Rejection> {
+    match *result {
+        ItemResult::Rejected { reason } => Some(reason),
         _ => None,
-    })
+    }
 }
 
-/// Returns the index and the reason of the first retryable rejection. Any other is final once the
-/// operation's sequence number is used.
-fn find_retryable(results: &[ItemResult]) -> Option<(usize, Rejection)> {
-    results.iter().enumerate().find_map(|(index, &result)| match result {
-        ItemResult::Rejected { reason } if reason.is_retryable() => Some((index, reason)),
-        _ => None,
-    })
+fn get_sequences(batch: &[PlannedOperation]) -> Range<u64> {
+    batch[0].sequence..batch[batch.len() - 1].sequence + 1
 }
 
 impl Session {
-    /// Signs each of `batch`, or `replacement` with its sequence number, and returns the results.
+    /// Signs `operations` with the sequence numbers from `first_sequence`, and sends them in one request.
     async fn submit_operations(
         &self,
-        batch: &[PlannedOperation],
-        replacement: Option<&MarketOperation>,
+        first_sequence: u64,
+        operations: impl Iterator<Item = MarketOperation>,
     ) -> Result<Vec<ItemResult>> {
         let client = &self.connection.client;
-        let mut results = Vec::with_capacity(batch.len());
-        while results.len() < batch.len() {
-            let (window, unsent) = (self.send_window.get(), &batch[results.len()..]);
-            let operations = &unsent[..window.operation_count.min(unsent.len())];
-            let submissions =
-                operations.iter().map(|&PlannedOperation { ref operation, sequence, .. }| {
-                    let operation = replacement.unwrap_or(operation).clone();
-                    SubmissionBody::Market { sequence, operation }.sign(client.chain(), &self.key)
-                });
-            let (submissions, sent_at) = (submissions.collect(), Instant::now());
-            let outcomes = client.submit(submissions).await;
-            let outcomes = outcomes.map_err(|error| report_unknown_result(&unsent[0], error))?;
-            results.extend(outcomes.into_iter().map(|outcome| outcome.result));
-            if matches!(results.last(), Some(ItemResult::Rejected { reason }) if reason.is_retryable())
+        let submissions = operations.zip(first_sequence..).map(|(operation, sequence)| {
+            SubmissionBody::Market { sequence, operation }.sign(client.chain(), &self.key)
+        });
+        let (submissions, sent_at) = (Vec::from_iter(submissions), Instant::now());
+        let outcomes = client.submit(submissions).await?;
+        let window = self.send_window.get();
+        if outcomes.len() * 2 > window.operation_count {
+            self.send_window.set(window.adjust_to_latency(sent_at.elapsed()));
+        }
+        Ok(outcomes.into_iter().map(|outcome| outcome.result).collect())
+    }
+
+    /// Returns once only a part of `sequences` is used. A request that has stopped there would wait for
+    /// the rest until its timeout.
+    async fn wait_for_partial_use(&self, sequences: Range<u64>) {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if let Ok(state) = self.fetch_state().await
+                && (sequences.start + 1..sequences.end).contains(&state.status.market_sequence)
             {
-                // The others would wait for that sequence number until their own timeouts.
-                let reason = Rejection::FutureSequence;
-                results.resize(batch.len(), ItemResult::Rejected { reason });
-            } else if operations.len() == window.operation_count {
-                self.send_window.set(window.adjust_to_latency(sent_at.elapsed()));
+                return;
             }
         }
-        Ok(results)
     }
 
-    /// Returns whether the chain contains `planned`, whose sequence number must be used and retained.
-    pub async fn is_applied(&self, planned: &PlannedOperation) -> Result<bool> {
-        let results = self.submit_operations(std::slice::from_ref(planned), None).await?;
-        match find_retryable(&results) {
-            Some((_, reason)) => Err(report_unknown_result(planned, reason)),
-            None => Ok(has_taken_effect(results[0])),
-        }
-    }
-
-    /// Applies the journal's batch. If an operation is rejected, it cancels the rest and fails.
-    /// If `is_resumed`, operations may have been cancelled already, and their rows stay pending.
-    pub async fn apply_batch(&mut self, is_resumed: bool) -> Result<()> {
-        let batch = self.journal.state.batch.clone();
-        let results = self.submit_operations(&batch, None).await?;
-        let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) else {
-            self.record_results(&results);
+    /// Numbers, records, signs and applies `batch`. Fails with [`StalePlan`] if it has not followed the
+    /// state that it was planned for, or if the ledger has one of its rows already.
+    pub async fn apply_batch(&mut self, mut batch: Vec<PlannedOperation>) -> Result<()> {
+        batch.iter_mut().zip(self.next_sequence..).for_each(|(it, number)| it.sequence = number);
+        self.journal.state.batch = batch.clone();
+        self.journal.write_state().context("the next operations were not signed")?;
+        report_batch(&batch);
+        let (sequences, operations) =
+            (get_sequences(&batch), batch.iter().map(|planned| planned.operation.clone()));
+        let answers = tokio::select! {
+            answers = self.submit_operations(sequences.start, operations) => Some(answers),
+            () = self.wait_for_partial_use(sequences.clone()), if batch.len() > 1 => None,
+        };
+        let answers =
+            answers.transpose().map_err(|error| report_unknown_result(&batch[0], error))?;
+        let first_rejection = answers.as_ref().map(|answers| {
+            batch.iter().zip(answers).find_map(|(it, answer)| Some((it, get_rejection(answer)?)))
+        });
+        let settlements = match first_rejection {
+            Some(None) => {
+                let settlements = vec![Settlement::Applied; batch.len()];
+                let result = self.record_results(batch.clone(), &settlements);
+                result.map_err(|error| report_unknown_result(&batch[0], error))?;
+                self.next_sequence = sequences.end;
+                self.connection.require_market_sequence(sequences.end);
+                settlements
+            }
+            Some(Some((planned, reason))) if reason.is_retryable() => {
+                return Err(report_unknown_result(planned, reason));
+            }
+            _ => self.settle_batch().await?,
+        };
+        let applied = batch.iter().zip(&settlements).filter(|it| *it.1 == Settlement::Applied);
+        let rows = applied.filter(|(planned, _)| planned.is_row);
+        self.applied_keys.extend(rows.flat_map(|(it, _)| &it.records).map(|record| record.key));
+        if let Some(None) = first_rejection {
             return Ok(());
-        };
-        if reason.is_retryable() {
-            return Err(report_unknown_result(&batch[index], reason));
         }
-        let results = self.cancel_batch().await?;
-        let unapplied = find_rejection(&results, ItemResult::Applied);
-        let is_taken = reason == Rejection::SequenceUsed;
-        let Some((first_index, _)) = unapplied.filter(|_| !(is_resumed && is_taken)) else {
-            return Ok(());
-        };
-        let position = format_position(&batch[first_index]);
-        let cause = match first_index == index {
-            true => format!("was rejected: {reason}"),
-            false => "was cancelled, because an earlier one was refused at first".into(),
-        };
-        let code = ErrorCode::Rejected { reason };
-        if batch[0].row_number.is_none() {
-            return Err(code.attach_to(anyhow!("the operation at {position} {cause}")));
-        }
-        let is_faulty = first_index == index && !is_taken;
-        // The journal recognizes an applied row by its position.
-        let advice = match results[first_index..].iter().copied().any(has_taken_effect) {
-            _ if !is_faulty => "",
-            true => {
-                "correct that row if necessary, but keep it, because later ones are applied, and "
+        let index = settlements.iter().position(|&settlement| settlement != Settlement::Applied);
+        let rejection = index.and_then(|index| match settlements[index] {
+            Settlement::Rejected(reason) => Some((index, reason)),
+            Settlement::Replaced => Some((index, get_rejection(&answers?[index])?)),
+            _ => None,
+        });
+        use Rejection::{ConflictingDeposit, DuplicateDeposit, DuplicateRefund, SequenceUsed};
+        match rejection.filter(|(_, reason)| !reason.is_retryable()) {
+            None
+            | Some((_, SequenceUsed | DuplicateDeposit | ConflictingDeposit | DuplicateRefund)) => {
+                Err(StalePlan.into())
             }
-            false => "correct or delete that row, and ",
-        };
-        let run = self.journal.get_newest_run();
-        Err(code.attach_to(anyhow!(
-            "the operation at {position} {cause}. {} rows of the file are applied; {advice}run the same \
-             command again for the others",
-            run.credited_count + run.count_applied_rows(),
-        )))
+            Some((index, reason)) => Err(self.report_rejection(&batch[index], reason)?),
+        }
     }
 
-    /// Uses up `sequences`, whose operations `recover` has discarded. The journal's batch follows
-    /// them, and can be cancelled only afterwards.
-    pub async fn skip_discarded_sequences(&mut self, sequences: Range<u64>) -> Result<()> {
-        let runs = self.journal.state.runs.iter_mut();
-        for run in runs.filter(|run| run.first_sequence >= Some(sequences.start)) {
-            *run = Run::new(run.source.clone());
+    fn report_rejection(
+        &self,
+        planned: &PlannedOperation,
+        reason: Rejection,
+    ) -> Result<anyhow::Error> {
+        let mut text =
+            format!("the operation at {} was rejected: {reason}", format_position(planned));
+        if planned.row_number.is_some() {
+            text += &format!(
+                ". {} rows of the file are applied; correct or delete that row, and run the same \
+                 command again for the others",
+                self.journal.read_newest_records()?.len()
+            );
         }
-        self.journal.write_state()?;
-        let first = self.journal.state.batch[0].clone();
-        for start in sequences.clone().step_by(OPERATIONS_PER_BATCH) {
-            let batch =
-                Vec::from_iter((start..sequences.end).take(OPERATIONS_PER_BATCH).map(|sequence| {
-                    PlannedOperation { sequence, row_number: None, ..first.clone() }
-                }));
-            let results =
-                self.submit_operations(&batch, Some(&MarketOperation::CANCELLATION)).await?;
-            if let Some((index, reason)) = find_rejection(&results, ItemResult::Applied) {
-                return Err(report_unknown_result(&batch[index], reason));
-            }
-        }
+        Ok(ErrorCode::Rejected { reason }.attach_to(anyhow!(text)))
+    }
+
+    /// Settles the batch that an interrupted command has left, if any.
+    pub async fn settle_interrupted_batch(&mut self) -> Result<()> {
+        let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(()) };
+        let settlements = self.settle_batch().await;
+        let settlements = settlements.context("an interrupted command is not settled")?;
+        let count = |expected| settlements.iter().filter(|&&it| it == expected).count();
+        let (applied_count, unknown_count) =
+            (count(Settlement::Applied), count(Settlement::Unlogged));
+        print_diagnostic!(
+            "An interrupted command had signed {} from {}: {applied_count} applied, {} cancelled \
+             and {unknown_count} unknown",
+            format_count(settlements.len(), "operation", "operations"),
+            format_position(&first),
+            settlements.len() - applied_count - unknown_count
+        );
         Ok(())
     }
 
     /// Makes each operation of the journal's batch that is not applied inapplicable for good.
     /// Records and returns the results.
-    pub async fn cancel_batch(&mut self) -> Result<Vec<ItemResult>> {
-        let batch = self.journal.state.batch.clone();
-        let cancellations =
-            self.submit_operations(&batch, Some(&MarketOperation::CANCELLATION)).await?;
-        let is_cancelled = match find_rejection(&cancellations, SEQUENCE_USED) {
-            None => true,
-            Some((_, Rejection::UnknownProvider)) => false,
-            Some((index, reason)) => return Err(report_unknown_result(&batch[index], reason)),
-        };
-        let results = self.submit_operations(&batch, None).await?;
-        if !is_cancelled {
-            print_diagnostic!(
-                "warning: nothing can be cancelled before a provider is registered, so the \
-                 operations up to {} stay valid until others use their sequence numbers",
-                format_position(&batch[batch.len() - 1])
+    async fn settle_batch(&mut self) -> Result<Vec<Settlement>> {
+        let mut batch = self.journal.state.batch.clone();
+        let first = batch[0].clone();
+        let settle = async {
+            let logged = self.cancel_sequences(get_sequences(&batch)).await?;
+            let mut settlements = Vec::from_iter(
+                batch.iter().map(|it| logged.settle_operation(it.sequence, &it.operation)),
             );
-        } else if let Some((index, reason)) = find_retryable(&results) {
-            return Err(report_unknown_result(&batch[index], reason));
-        }
-        self.record_results(&results);
-        self.journal.write_state()?;
-        self.connection = open_current_connection(&self.connection.client, None).await?;
-        Ok(results)
+            self.settle_unlogged_deposits(&batch, &mut settlements).await?;
+            mark_overwritten_values(&mut batch, &logged);
+            self.record_results(batch, &settlements)?;
+            self.journal.write_state().map(|()| settlements)
+        };
+        settle.await.map_err(|error| report_unknown_result(&first, error))
     }
 
-    pub fn record_results(&mut self, results: &[ItemResult]) {
-        let batch = std::mem::take(&mut self.journal.state.batch);
-        let applied = batch.iter().zip(results).filter(|(_, result)| has_taken_effect(**result));
-        self.journal.state.created.record_batch(applied.map(|(planned, _)| planned));
-        for (planned, result) in batch.iter().zip(results) {
-            if has_taken_effect(*result) {
-                self.journal.get_newest_run().record_applied(planned);
-                if *result == DUPLICATE_DEPOSIT {
-                    self.duplicate_indexes.push(planned.row_index);
-                }
-                self.connection.require_market_sequence(planned.sequence + 1);
+    /// Uses up those of `sequences` that are unused, and returns the operations that have used them.
+    async fn cancel_sequences(&mut self, sequences: Range<u64>) -> Result<LoggedRange> {
+        let status = self.fetch_state().await?.status;
+        // A deposit needs a provider. Without one, the end of a grace changes nothing either.
+        let cancellation = match status.provider_count {
+            0 => MarketOperation::EndGrace,
+            _ => MarketOperation::CANCELLATION,
+        };
+        let mut next_sequence = status.market_sequence;
+        while next_sequence < sequences.end
+            && get_generation(next_sequence) == get_generation(sequences.start)
+        {
+            let window = self.send_window.get().operation_count;
+            let count = window.min((sequences.end - next_sequence) as usize);
+            let operations = std::iter::repeat_n(cancellation.clone(), count);
+            let answers = self.submit_operations(next_sequence, operations).await?;
+            let mut rejections = answers.iter().filter_map(get_rejection);
+            if let Some(reason) = rejections.find(|&reason| reason != Rejection::SequenceUsed) {
+                anyhow::bail!("{reason}");
+            }
+            next_sequence += count as u64;
+        }
+        open_log(&mut self.connection, next_sequence).await?.read_range(sequences).await
+    }
+
+    /// The ledger knows a deposit by its reference, also if the log does not.
+    async fn settle_unlogged_deposits(
+        &self,
+        batch: &[PlannedOperation],
+        settlements: &mut [Settlement],
+    ) -> Result<()> {
+        let unlogged = batch.iter().zip(settlements).filter(|it| *it.1 == Settlement::Unlogged);
+        let (deposits, settlements): (Vec<_>, Vec<_>) =
+            unlogged.filter_map(|(planned, result)| Some((get_deposit(planned)?, result))).unzip();
+        for (state, settlement) in
+            fetch_states(&self.connection, &deposits).await?.into_iter().zip(settlements)
+        {
+            *settlement = match state {
+                DepositState::Credited => Settlement::Applied,
+                _ => Settlement::Replaced,
+            };
+        }
+        Ok(())
+    }
+
+    /// Moves `batch`, which is the journal's, into the newest run.
+    fn record_results(
+        &mut self,
+        batch: Vec<PlannedOperation>,
+        settlements: &[Settlement],
+    ) -> Result<()> {
+        let select_operations = |expected| {
+            let results = batch.iter().zip(settlements);
+            results.filter(move |(_, result)| **result == expected).map(|(planned, _)| planned)
+        };
+        let records = select_operations(Settlement::Applied).flat_map(|planned| {
+            let end_sequence = planned.sequence + 1;
+            planned.records.iter().map(move |&record| RowRecord { end_sequence, ..record })
+        });
+        self.journal.append_records(&Vec::from_iter(records))?;
+        self.journal.state.batch.clear();
+        self.journal.state.created.record_batch(select_operations(Settlement::Applied));
+        let run = self.journal.get_newest_run();
+        for planned in select_operations(Settlement::Applied) {
+            match planned.row_digest {
+                Some(row_digest) => run.record_position(planned, row_digest),
+                None if planned.records.is_empty() => {}
+                None => run.record_operation(planned),
             }
         }
+        if let Some(planned) = select_operations(Settlement::Unlogged).next() {
+            run.unsettled_position = Some(format_position(planned));
+        }
+        Ok(())
+    }
+}
+
+fn report_batch(batch: &[PlannedOperation]) {
+    if batch[0].row_number.is_some() {
+        let count = batch.iter().filter(|planned| !planned.records.is_empty()).count();
+        print_diagnostic!(
+            "Applying {} from {}",
+            format_count(count, "operation", "operations"),
+            format_position(&batch[0])
+        );
     }
 }

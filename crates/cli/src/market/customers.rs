@@ -1,6 +1,6 @@
 //! `market set-customer` and `market set-quota`, and the customers of the slots that `assign` creates.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
@@ -9,9 +9,9 @@ use proofledger_client::Client;
 use proofledger_types::{CustomerId, MAX_SLOTS_PER_OPERATION, MarketOperation, SlotId};
 
 use super::OperationOptions;
-use super::journal::PlannedOperation;
+use super::journal::{PlannedOperation, RowRecord, RowRecords, RowState};
+use super::operation_log::LoggedRange;
 use super::request::{Request, RequestRow};
-use super::session::OPERATIONS_PER_BATCH;
 use crate::connection::Connection;
 use crate::table::Row;
 
@@ -120,7 +120,7 @@ impl SetQuota {
     }
 }
 
-/// `has_identifier` is false for a row without `extent_quota`, which the ledger then supplies.
+/// `has_identifier` is false for a row without `extent_quota`, which its plan then takes from the ledger.
 impl OperationOptions for SetQuota {
     const COLUMNS: &[&str] = &["customer", "challenge_quota"];
     const RESULT_COLUMNS: &[&str] = &["customer", "challenge_quota", "extent_quota"];
@@ -141,7 +141,7 @@ impl OperationOptions for SetQuota {
         Ok(RequestRow::from_csv(row, options.build_operation(), options.extent_quota.is_some()))
     }
 
-    async fn complete_rows(connection: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
+    async fn complete_rows(_: &Connection, rows: &mut Vec<RequestRow>) -> Result<()> {
         let mut first_numbers = HashMap::new();
         for row in rows.iter() {
             if let (MarketOperation::SetQuota { customer, .. }, Some(number)) =
@@ -151,75 +151,164 @@ impl OperationOptions for SetQuota {
                 bail!("rows {first} and {number} both name customer {customer}");
             }
         }
-        let fill_row = async |row: &mut RequestRow| {
-            if let MarketOperation::SetQuota { customer, ref mut extent_quota, .. } = row.operation
-            {
-                let fetch =
-                    async |client: Client| Ok(client.get_customer(customer).await?.next_quota);
-                *extent_quota =
-                    connection.fetch_agreed(fetch).await?.map_or(0, |quota| quota.extent_quota);
-            }
-            Ok(())
-        };
-        let incomplete = rows.iter_mut().filter(|row| !row.has_identifier);
-        stream::iter(incomplete)
-            .map(fill_row)
-            .buffer_unordered(CONCURRENT_QUERIES)
-            .try_collect()
-            .await
+        Ok(())
     }
 }
 
-/// Returns the operations, without sequence numbers, that give each of `slots` the customer of its row.
-fn plan_customers(
+/// Gives each `set_quota` of `plan` whose row has no `extent_quota` the customer's present one.
+pub async fn fill_extent_quotas(
+    connection: &Connection,
+    (request, records): (&Request, &RowRecords),
+    plan: &mut [PlannedOperation],
+) -> Result<()> {
+    let fill_operation = async |planned: &mut PlannedOperation| {
+        let row = &request.rows[planned.row_index];
+        if let MarketOperation::SetQuota { customer, ref mut extent_quota, .. } = planned.operation
+            && !row.has_identifier
+        {
+            let fetch = async |client: Client| Ok(client.get_customer(customer).await?.next_quota);
+            let present = connection.fetch_agreed(fetch).await?.map_or(0, |it| it.extent_quota);
+            *extent_quota = match records.get(&row.key) {
+                Some(&RowRecord {
+                    state: RowState::OverwroteQuota(overwritten), value, ..
+                }) if value == Some(present) => overwritten,
+                _ => present,
+            };
+            (planned.records[0].value, planned.is_conditional) = (Some(*extent_quota), true);
+        }
+        Ok(())
+    };
+    stream::iter(plan).map(fill_operation).buffer_unordered(CONCURRENT_QUERIES).try_collect().await
+}
+
+/// Returns the operations that give the slot of each record its customer, and then record it.
+/// Each entry has the index of the record's row.
+fn group_by_customer(
     request: &Request,
-    slots: impl IntoIterator<Item = (usize, SlotId)>,
+    entries: impl IntoIterator<Item = (Option<CustomerId>, usize, RowRecord)>,
 ) -> Vec<PlannedOperation> {
     let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (row_index, slot) in slots {
-        if let Some(customer) = request.rows[row_index].customer {
-            groups.entry(customer).or_default().push((row_index, slot));
-        }
+    for (customer, row_index, record) in entries {
+        groups.entry(customer).or_default().push((row_index, record));
     }
     let parts = groups.iter().flat_map(|(&customer, entries)| {
         entries.chunks(MAX_SLOTS_PER_OPERATION).map(move |part| (customer, part))
     });
-    let plan_part = |(customer, part): (_, &[(usize, SlotId)])| {
-        let (row_index, slots) = (part[0].0, part.iter().map(|&(_, slot)| slot).collect());
-        let (row_number, row_digest) =
-            (request.rows[row_index].number, request.rows[row_index].digest);
-        let operation = MarketOperation::SetSlotCustomer { customer: Some(customer), slots };
-        PlannedOperation { operation, sequence: 0, row_number, row_index, row_digest }
+    let plan_part = |(customer, part): (_, &[(usize, RowRecord)])| {
+        let (row_index, records) = (part[0].0, Vec::from_iter(part.iter().map(|entry| entry.1)));
+        let slots = records.iter().filter_map(|record| record.value.map(SlotId)).collect();
+        let operation = MarketOperation::SetSlotCustomer { customer, slots };
+        let (row_number, planned) =
+            (request.rows[row_index].number, PlannedOperation::new(operation));
+        PlannedOperation { row_number, row_index, records, is_conditional: true, ..planned }
     };
     parts.map(plan_part).collect()
 }
 
-/// Splits `plan` into steps, and adds the operations that set the customers of its new slots and of
-/// `earlier_slots`, each with the index of its row. All are numbered from `first_sequence`.
-///
-/// A slot's customer is signed only in the step after its creation. Until that is applied, another
-/// command could take the slot's identifier.
-pub fn add_customer_steps(
+/// Returns the operations that give the slot of each record, which has no customer, that of its row.
+pub fn plan_labels(
     request: &Request,
-    plan: Vec<PlannedOperation>,
-    earlier_slots: impl IntoIterator<Item = (usize, SlotId)>,
-    first_sequence: u64,
-) -> Vec<Vec<PlannedOperation>> {
-    if request.rows.iter().all(|row| row.customer.is_none()) {
-        return vec![plan];
+    records: impl IntoIterator<Item = (usize, RowRecord)>,
+) -> Vec<PlannedOperation> {
+    let entries = records.into_iter().filter_map(|(index, record)| {
+        let record = RowRecord { state: RowState::Complete, ..record };
+        Some((Some(request.rows[index].customer?), index, record))
+    });
+    group_by_customer(request, entries)
+}
+
+/// What follows from the present customers of the slots whose rows are not complete.
+#[derive(Default)]
+pub struct LabelReview {
+    /// The slots without a customer, with the index of their row.
+    pub unlabeled: Vec<(usize, RowRecord)>,
+    /// The new records of the rows whose slot has their customer, or another one.
+    pub records: Vec<RowRecord>,
+    /// They undo the customers that the rows have set for a stale plan.
+    pub restorations: Vec<PlannedOperation>,
+}
+
+/// A concurrent command may have taken any slot with its content, also one that was meant for another
+/// row. All incomplete rows with such a content are therefore matched again.
+pub async fn review_labels(
+    connection: &Connection,
+    request: &Request,
+    records: &RowRecords,
+) -> Result<LabelReview> {
+    let rows = request.rows.iter().enumerate().filter_map(|(index, row)| {
+        let record = records.get(&row.key).filter(|record| record.state != RowState::Complete)?;
+        Some((index, *record, SlotId(record.value?), row.customer?))
+    });
+    let fetch_customer = async |row @ (_, _, slot, _)| {
+        let fetch = async |client: Client| Ok(client.get_slot(slot).await?.next_customer);
+        anyhow::Ok((row, connection.fetch_agreed(fetch).await?))
+    };
+    let answers = stream::iter(rows).map(fetch_customer).buffered(CONCURRENT_QUERIES);
+    let answers: Vec<_> = answers.try_collect().await?;
+    let get_content = |index: usize| match request.rows[index].operation {
+        MarketOperation::AssignSlot { record, .. } if !request.rows[index].has_identifier => {
+            request.source.has_orders.then_some(record)
+        }
+        _ => None,
+    };
+    let taken = answers.iter().filter(|&&((_, record, _, customer), present)| {
+        present.is_some_and(|other| other != customer)
+            || matches!(record.state, RowState::OverwroteCustomer(_))
+    });
+    let taken_contents = HashSet::<_>::from_iter(taken.filter_map(|(row, _)| get_content(row.0)));
+    let (mut review, mut restorations) = (LabelReview::default(), Vec::new());
+    for &((index, record, _, customer), present) in &answers {
+        let [complete, pending] =
+            [RowState::Complete, RowState::Pending].map(|state| RowRecord { state, ..record });
+        let is_in_doubt = get_content(index).is_some_and(|it| taken_contents.contains(&it));
+        match (present, record.state) {
+            (None, _) if is_in_doubt => review.records.push(pending),
+            (None, _) => review.unlabeled.push((index, record)),
+            (Some(other), _) if other != customer => review.records.push(pending),
+            (_, RowState::OverwroteCustomer(other)) => {
+                restorations.push((Some(other), index, pending))
+            }
+            (_, RowState::Contested) if is_in_doubt => restorations.push((None, index, pending)),
+            _ => review.records.push(complete),
+        }
     }
-    let mut steps = vec![plan_customers(request, earlier_slots)];
-    // A step is one batch unless its slots have more than about 1,000 customers.
-    for creations in plan.chunks(OPERATIONS_PER_BATCH / 4 * 3) {
-        steps.last_mut().expect("there is a step").extend_from_slice(creations);
-        let slots = creations.iter().filter_map(|planned| match planned.operation {
-            MarketOperation::AssignSlot { slot, .. } => Some((planned.row_index, slot)),
-            _ => None,
-        });
-        steps.push(plan_customers(request, slots));
+    review.restorations = group_by_customer(request, restorations);
+    review.restorations.iter_mut().for_each(|planned| planned.is_conditional = false);
+    Ok(review)
+}
+
+/// Marks the records of each conditional operation of `batch` that follows another command's change of
+/// the same value. The ledger applies the rest of a request whose first sequence numbers are taken, so
+/// the next plan must undo that.
+pub fn mark_overwritten_values(batch: &mut [PlannedOperation], logged: &LoggedRange) {
+    let (mut customers, mut quotas) = (HashMap::new(), HashMap::new());
+    for planned in batch {
+        let logged = logged.operations.get(&planned.sequence);
+        let Some(logged) = logged.filter(|logged| logged.rejection.is_none()) else { continue };
+        let is_own = logged.operation == planned.operation;
+        match logged.operation {
+            _ if is_own && !planned.is_conditional => {}
+            MarketOperation::SetSlotCustomer { customer, ref slots } if is_own => {
+                for (slot, record) in slots.iter().zip(&mut planned.records) {
+                    if let Some(&Some(other)) = customers.get(slot).filter(|&&it| it != customer) {
+                        record.state = RowState::OverwroteCustomer(other);
+                    } else if !customers.is_empty() && !customers.contains_key(slot) {
+                        record.state = RowState::Contested;
+                    }
+                }
+            }
+            MarketOperation::SetSlotCustomer { customer, ref slots } => {
+                customers.extend(slots.iter().map(|&slot| (slot, customer)));
+            }
+            MarketOperation::SetQuota { customer, extent_quota, .. } if is_own => {
+                if let Some(&other) = quotas.get(&customer).filter(|&&it| it != extent_quota) {
+                    planned.records[0].state = RowState::OverwroteQuota(other);
+                }
+            }
+            MarketOperation::SetQuota { customer, extent_quota, .. } => {
+                quotas.insert(customer, extent_quota);
+            }
+            _ => {}
+        }
     }
-    for (planned, sequence) in steps.iter_mut().flatten().zip(first_sequence..) {
-        planned.sequence = sequence;
-    }
-    steps
 }

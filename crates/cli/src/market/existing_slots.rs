@@ -1,7 +1,8 @@
 //! Matches the rows of an `assign` file with the slots that exist, so that it can be applied again.
 //!
-//! The n-th copy of one content at one provider for one customer has the n-th such slot. A slot without a
-//! customer can be any row's, and a row without a customer can have any slot.
+//! A row with a record has the slot of that record. Of the others, the n-th copy of one content at one
+//! provider for one customer has the n-th such slot. A slot without a customer can be any row's, and a row
+//! without a customer can have any slot.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
@@ -11,6 +12,7 @@ use proofledger_client::Client;
 use proofledger_types::api::{ContentQuery, MAX_CONTENTS_PER_REQUEST, SlotInfo};
 use proofledger_types::{CustomerId, MarketOperation, ProofScheme, SlotId, SlotRecord};
 
+use super::journal::RowRecords;
 use super::request::Request;
 use crate::connection::Connection;
 use crate::rows::{COPY_NUMBER_COLUMN, SlotDetails};
@@ -65,17 +67,16 @@ async fn fetch_slots(
     Ok(slots)
 }
 
+/// The slot that fulfills a row, and its customer.
+pub type SlotMatch = (SlotId, Option<CustomerId>);
+
 /// Returns the slot of each pending CSV row without an identifier that has one, by row index.
-///
-/// `unlabeled_slots` are those that may lack the customer of their row, with that row's index. It has
-/// those of the applied rows, and gains those of the pending ones.
 pub async fn match_existing_slots(
     connection: &Connection,
     request: &Request,
-    is_pending: &[bool],
+    (records, is_pending): (&RowRecords, &[bool]),
     slot_count: u32,
-    unlabeled_slots: &mut Vec<(usize, SlotId)>,
-) -> Result<BTreeMap<usize, SlotId>> {
+) -> Result<BTreeMap<usize, SlotMatch>> {
     // Rows that are applied or skipped count too, so that a second copy gets its own slot.
     let mut copies = HashMap::<SlotRecord, Vec<(usize, &SlotDetails)>>::new();
     for (index, row) in request.rows.iter().enumerate() {
@@ -90,14 +91,13 @@ pub async fn match_existing_slots(
     let iter_records = |record: SlotRecord, details: &SlotDetails| {
         [record].into_iter().chain(details.other_compact.clone()).chain(details.earlier_scheme)
     };
-    let records = copies.iter().flat_map(|(&record, rows)| {
+    let contents = copies.iter().flat_map(|(&record, rows)| {
         rows.iter().flat_map(move |(_, details)| iter_records(record, details))
     });
-    let assigned = fetch_slots(connection, records).await?;
+    let assigned = fetch_slots(connection, contents).await?;
     let get_customer = |index: usize| request.rows[index].customer;
-    let planned_customers = HashMap::<_, _>::from_iter(
-        unlabeled_slots.iter().map(|&(index, slot)| (slot, get_customer(index))),
-    );
+    let get_recorded_slot =
+        |index: usize| Some(SlotId(records.get(&request.rows[index].key)?.value?));
 
     let mut existing_slots = BTreeMap::new();
     for (record, mut rows) in copies {
@@ -112,9 +112,11 @@ pub async fn match_existing_slots(
         {
             let slots = record.and_then(|record| assigned.get(&record)).into_iter().flatten();
             for existing in slots.filter(|existing| allows_compact || !existing.is_compact) {
-                let planned = planned_customers.get(&existing.slot).copied().flatten();
-                unclaimed.insert(existing.slot, existing.customer.or(planned));
+                unclaimed.insert(existing.slot, existing.customer);
             }
+        }
+        for slot in rows.iter().filter_map(|&(index, _)| get_recorded_slot(index)) {
+            unclaimed.remove(&slot);
         }
         // The rows without a customer get what the others leave.
         rows.sort_by_key(|&(index, details)| {
@@ -122,21 +124,18 @@ pub async fn match_existing_slots(
         });
         for rows in rows.chunk_by(|left, right| get_customer(left.0) == get_customer(right.0)) {
             let customer = get_customer(rows[0].0);
-            let mut slots = Vec::from_iter(unclaimed.iter().map(|(&slot, &owner)| (slot, owner)));
-            if customer.is_some() {
-                slots.retain(|&(_, owner)| owner.is_none() || owner == customer);
-                slots.sort_by_key(|&(_, owner)| owner.is_none());
-            }
-            let (mut copy_number, mut next_new_number) = (0, slots.len() + 1);
-            for &(index, details) in rows {
+            let is_eligible =
+                |owner: Option<_>| customer.is_none() || owner.is_none_or(|_| owner == customer);
+            let eligible = unclaimed.iter().filter(|(_, owner)| is_eligible(**owner));
+            let mut slots = BTreeMap::from_iter(eligible.map(|(&slot, &owner)| (slot, owner)));
+            // Setting a customer does not change this order, so a copy keeps its number.
+            let recorded_slots = rows.iter().filter_map(|&(index, _)| get_recorded_slot(index));
+            let mut numbered_slots = Vec::from_iter(slots.keys().copied().chain(recorded_slots));
+            numbered_slots.sort_unstable();
+            let (mut copy_number, mut next_new_number) = (0, numbered_slots.len() + 1);
+            let (mut matches, mut unmatched_indexes) = (Vec::new(), Vec::new());
+            for (position, &(index, details)) in rows.iter().enumerate() {
                 copy_number = details.copy_number.max(copy_number + 1);
-                if let Some(&(slot, owner)) = slots.get(copy_number - 1) {
-                    unclaimed.remove(&slot);
-                    existing_slots.extend(is_pending[index].then_some((index, slot)));
-                    unlabeled_slots
-                        .extend((is_pending[index] && owner.is_none()).then_some((index, slot)));
-                    continue;
-                }
                 // After a gap, each repetition of the row would get another slot.
                 ensure_coded!(
                     !is_pending[index] || copy_number <= next_new_number,
@@ -146,7 +145,24 @@ pub async fn match_existing_slots(
                     request.format_position(&request.rows[index]),
                     record.provider
                 );
-                next_new_number = copy_number + 1;
+                next_new_number = next_new_number.max(copy_number + 1);
+                let numbered_slot = numbered_slots.get(copy_number - 1);
+                let Some(slot) = numbered_slot.filter(|_| get_recorded_slot(index).is_none())
+                else {
+                    continue;
+                };
+                // If the file has all earlier copies too, any assignment of the slots is right.
+                match (copy_number > position + 1).then(|| slots.remove_entry(slot)).flatten() {
+                    Some(slot_match) => matches.push((index, slot_match)),
+                    None => unmatched_indexes.push(index),
+                }
+            }
+            let mut slots = Vec::from_iter(slots);
+            slots.sort_by_key(|&(_, owner)| customer.is_some() && owner.is_none());
+            matches.extend(unmatched_indexes.into_iter().zip(slots));
+            for (index, slot_match) in matches {
+                unclaimed.remove(&slot_match.0);
+                existing_slots.extend(is_pending[index].then_some((index, slot_match)));
             }
         }
     }

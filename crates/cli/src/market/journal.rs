@@ -3,9 +3,12 @@
 //! A batch is synced to disk before it is signed, and stays there until the fate of each of its
 //! operations is known. So a row never has two sequence numbers that could both still apply.
 
+mod location;
+mod positions;
+mod records;
+
 use std::collections::HashSet;
 use std::io::ErrorKind;
-use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,17 +16,20 @@ use proofledger_directory::{LockedDirectory, create_directory, replace_file};
 use proofledger_types::{Digest, MarketOperation, files};
 use serde::{Deserialize, Serialize};
 
+pub use self::location::{
+    find_directory, get_default_directory, has_journal, link_directory, register_directory,
+};
+use self::positions::RowPositions;
+use self::records::RecordFile;
+pub use self::records::{RowKey, RowRecord, RowRecords, RowState, index_records};
 use super::created::CreatedIdentifiers;
 
-const FORMAT_VERSION: u32 = 1;
-/// The oldest runs beyond this count are forgotten.
+/// Releases before 0.6.0 wrote version 1, which has no record files.
+const FORMAT_VERSION: u32 = 2;
+/// The oldest runs beyond this count, or beyond this size of their records, are forgotten.
 const MAX_RUN_COUNT: usize = 4096;
+const MAX_RECORD_BYTES: u64 = 1 << 30;
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
-
-/// Returns the directory of the journal for the key file at `key_path`.
-pub fn get_default_directory(key_path: &Path) -> PathBuf {
-    key_path.canonicalize().unwrap_or_else(|_| key_path.into()).with_added_extension("journal")
-}
 
 /// What a second application of an operation does.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -49,22 +55,21 @@ pub struct Source {
     /// Its absolute path, until another file takes that.
     pub path: Option<String>,
     pub rows_digest: Digest,
+    /// It is an `assign` file with rows that an existing slot can fulfill.
+    #[serde(default)]
+    pub has_orders: bool,
 }
 
 /// The progress of one input, over all the commands that were given it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub source: Source,
-    /// The indexes of the applied rows, in the order of their application.
-    pub applied_ranges: Vec<Range<usize>>,
-    /// The hash chain over the digests of those rows.
-    pub applied_digest: Digest,
-    /// The identifiers that those rows created, in the same order. Releases before 0.5.0 omit them.
-    #[serde(default)]
-    pub identifier_ranges: Vec<Range<usize>>,
-    /// The payments of the input that were credited before this run.
-    #[serde(default)]
-    pub credited_count: usize,
+    /// A run of a release before 0.6.0 has `positions` instead.
+    pub record_file: Option<RecordFile>,
+    #[serde(flatten)]
+    pub positions: RowPositions,
+    /// The first signed operation whose result the event log does not have.
+    pub unsettled_position: Option<String>,
     /// Every row is a payment with a reference, so the name identifies none of them.
     #[serde(default)]
     pub has_only_references: bool,
@@ -80,9 +85,35 @@ pub struct PlannedOperation {
     pub sequence: u64,
     /// The CSV row, if any.
     pub row_number: Option<u64>,
-    /// The position among the rows of the input, and the digest of that row.
+    /// The index among the rows of the input.
     pub row_index: usize,
-    pub row_digest: Digest,
+    /// Only releases before 0.6.0 have set it, in place of `records`.
+    pub row_digest: Option<Digest>,
+    /// What the run records if the operation is applied.
+    #[serde(default)]
+    pub records: Vec<RowRecord>,
+    /// It is the operation that its row states, and not the customer of that row's slot.
+    #[serde(default)]
+    pub is_row: bool,
+    /// It writes a customer or a quota that was chosen by the one in the plan's state.
+    #[serde(default)]
+    pub is_conditional: bool,
+}
+
+impl PlannedOperation {
+    /// Returns an operation without a row. Its batch gives it a sequence number.
+    pub fn new(operation: MarketOperation) -> Self {
+        Self {
+            operation,
+            sequence: 0,
+            row_number: None,
+            row_index: 0,
+            row_digest: None,
+            records: Vec::new(),
+            is_row: false,
+            is_conditional: false,
+        }
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -121,13 +152,6 @@ pub fn extend_hash_chain(chain: Digest, row_digest: Digest) -> Digest {
     Digest::hash_value("proofledger/v1/market-journal", &(chain, row_digest))
 }
 
-fn push_value(ranges: &mut Vec<Range<usize>>, value: usize) {
-    match ranges.last_mut() {
-        Some(range) if range.end == value => range.end += 1,
-        _ => ranges.push(value..value + 1),
-    }
-}
-
 /// Returns the identifier of the provider, customer or slot that `operation` creates.
 pub fn get_new_identifier(operation: &mut MarketOperation) -> Option<&mut u32> {
     match operation {
@@ -142,10 +166,9 @@ impl Run {
     pub fn new(source: Source) -> Self {
         Self {
             source,
-            applied_ranges: Vec::new(),
-            applied_digest: Digest::default(),
-            identifier_ranges: Vec::new(),
-            credited_count: 0,
+            record_file: Some(RecordFile::new()),
+            positions: RowPositions::default(),
+            unsettled_position: None,
             has_only_references: false,
             first_sequence: None,
             last_applied: None,
@@ -153,37 +176,37 @@ impl Run {
         }
     }
 
-    pub fn iter_applied_indexes(&self) -> impl Iterator<Item = usize> {
-        self.applied_ranges.iter().cloned().flatten()
-    }
-
-    /// Iterates over the index of each applied row, with the identifier that it created if that is recorded.
-    pub fn iter_applied_rows(&self) -> impl Iterator<Item = (usize, Option<u32>)> {
-        let identifiers = self.identifier_ranges.iter().cloned().flatten();
-        let unrecorded_count = self.count_applied_rows() - identifiers.clone().count();
-        let identifiers = identifiers.map(|identifier| Some(identifier as u32));
-        self.iter_applied_indexes()
-            .zip(std::iter::repeat_n(None, unrecorded_count).chain(identifiers))
-    }
-
-    pub fn count_applied_rows(&self) -> usize {
-        self.applied_ranges.iter().map(Range::len).sum()
-    }
-
-    pub fn record_applied(&mut self, planned: &PlannedOperation) {
-        // The customers that `assign` sets are no rows of their own, and setting one again is harmless.
-        if self.source.kind == OperationKind::Creation
-            && matches!(planned.operation, MarketOperation::SetSlotCustomer { .. })
-        {
-            return;
+    /// Returns the successor of this run for an edited `source`. It needs `records`, which are those of
+    /// this run that still hold, to be appended.
+    pub fn continue_with(self, source: Source, records: &[RowRecord]) -> Self {
+        let end_sequences = HashSet::<_>::from_iter(records.iter().map(|it| it.end_sequence));
+        Self {
+            first_sequence: self.first_sequence.filter(|_| !records.is_empty()),
+            last_applied: self.last_applied.filter(|it| end_sequences.contains(&(it.sequence + 1))),
+            is_reported: self.is_reported,
+            has_only_references: self.has_only_references,
+            ..Self::new(source)
         }
-        push_value(&mut self.applied_ranges, planned.row_index);
-        if let Some(identifier) = get_new_identifier(&mut planned.operation.clone()) {
-            push_value(&mut self.identifier_ranges, *identifier as usize);
-        }
-        self.applied_digest = extend_hash_chain(self.applied_digest, planned.row_digest);
+    }
+
+    pub fn record_operation(&mut self, planned: &PlannedOperation) {
         self.first_sequence.get_or_insert(planned.sequence);
-        self.last_applied = Some(planned.clone());
+        self.last_applied = Some(PlannedOperation { records: Vec::new(), ..planned.clone() });
+    }
+
+    fn count_record_bytes(&self) -> u64 {
+        self.record_file.map_or(0, |file| file.byte_count)
+    }
+
+    pub fn has_results(&self) -> bool {
+        self.last_applied.is_some()
+            || self.unsettled_position.is_some()
+            || self.count_record_bytes() > 0
+    }
+
+    /// Returns whether the run only remembers the slots of a completed `assign` file without a name.
+    fn is_completed_order(&self) -> bool {
+        self.source.has_orders && self.is_reported && self.source.idempotency_key.is_none()
     }
 
     /// Returns whether the record must outlast other commands, to prevent a second application.
@@ -193,11 +216,11 @@ impl Run {
             OperationKind::Payment => false,
             // Only the journal may know which rows of a file an earlier release has credited.
             OperationKind::Deposit => !self.is_reported || file_digest.is_some(),
-            OperationKind::Creation => !self.is_reported,
+            OperationKind::Creation => !self.is_reported || self.source.has_orders,
             // After another command, the same options are a deliberate update.
             OperationKind::Update => !self.is_reported && file_digest.is_some(),
         };
-        self.last_applied.is_some() && (is_guarded || idempotency_key.is_some())
+        self.has_results() && (is_guarded || idempotency_key.is_some())
     }
 }
 
@@ -216,10 +239,10 @@ impl Journal {
         };
         let locked_directory = lock_directory()
             .with_context(|| format!("cannot use {} (--journal-directory)", directory.display()))?;
-        let file_name = format!("{chain_id}.json");
+        let file_name = location::get_file_name(chain_id);
         let (path, locked_path) =
             (directory.join(&file_name), locked_directory.path().join(file_name));
-        let state: JournalState = match files::read_json(&locked_path) {
+        let mut state: JournalState = match files::read_json(&locked_path) {
             Err(error) if error.cause.kind() == ErrorKind::NotFound => {
                 JournalState { version: FORMAT_VERSION, ..Default::default() }
             }
@@ -228,9 +251,10 @@ impl Journal {
         };
         let (version, name) = (state.version, path.display());
         ensure!(
-            version == FORMAT_VERSION,
-            "{name} has format version {version}, expected {FORMAT_VERSION}"
+            (1..=FORMAT_VERSION).contains(&version),
+            "{name} has format version {version}, expected at most {FORMAT_VERSION}"
         );
+        state.version = FORMAT_VERSION;
         ensure!(
             state.batch.is_empty() || !state.runs.is_empty(),
             "{name} has a batch without a run"
@@ -243,23 +267,29 @@ impl Journal {
         self.state.runs.last_mut().expect("a run has started")
     }
 
-    /// Keeps only the newest run of payments with each name, which counts those of the older ones.
+    /// Keeps only the newest run of payments with each name, and the newest completed run of each
+    /// `assign` file. Those have the records of the older ones.
     fn remove_unneeded_runs(&mut self) {
-        let (runs, mut names) = (&mut self.state.runs, HashSet::new());
+        let (runs, mut names, mut files) = (&mut self.state.runs, HashSet::new(), HashSet::new());
         runs.reverse();
         runs.retain(|run| {
+            let Source { kind, idempotency_key, file_digest, path, .. } = &run.source;
             run.is_needed()
-                && (run.source.kind != OperationKind::Payment
-                    || names.insert(run.source.idempotency_key.clone()))
+                && (*kind != OperationKind::Payment || names.insert(idempotency_key.clone()))
+                && (!run.is_completed_order() || files.insert((*file_digest, path.clone())))
         });
         runs.reverse();
     }
 
-    /// Makes `run` the newest one.
+    /// Makes `run` the newest one. Names and unfinished commands are forgotten last.
     pub fn push_run(&mut self, run: Run) {
         self.remove_unneeded_runs();
         let runs = &mut self.state.runs;
-        runs.drain(..(runs.len() + 1).saturating_sub(MAX_RUN_COUNT));
+        let mut byte_count: u64 = runs.iter().map(Run::count_record_bytes).sum();
+        while runs.len() >= MAX_RUN_COUNT || byte_count > MAX_RECORD_BYTES {
+            let index = runs.iter().position(Run::is_completed_order).unwrap_or(0);
+            byte_count -= runs.remove(index).count_record_bytes();
+        }
         runs.push(run);
     }
 
@@ -274,6 +304,7 @@ impl Journal {
         let write_file = || {
             self.directory.verify_location()?;
             replace_file(&self.locked_path, &serde_json::to_vec(&self.state)?)?;
+            self.remove_unused_files()?;
             self.directory.verify_location()
         };
         write_file().with_context(|| format!("cannot write {}", self.path.display()))
@@ -290,8 +321,9 @@ mod tests {
     fn plan_deposit(sequence: u64) -> PlannedOperation {
         let (provider, amount) = (ProviderId(u32::MAX), Amount(u64::MAX));
         let operation = MarketOperation::AddCollateral { provider, amount };
-        let (row_number, row_digest) = (Some(u64::MAX), Digest::default());
-        PlannedOperation { operation, sequence, row_number, row_index: 0, row_digest }
+        let records = vec![RowRecord::new(Digest([255; 32]).into(), None)];
+        let row_number = Some(u64::MAX);
+        PlannedOperation { sequence, row_number, records, ..PlannedOperation::new(operation) }
     }
 
     #[test]
@@ -315,8 +347,9 @@ mod tests {
                 file_digest: Some(Digest::default()),
                 path: Some("x".repeat(4096)),
                 rows_digest: Digest::default(),
+                has_orders: false,
             }));
-            journal.get_newest_run().record_applied(&plan_deposit(sequence));
+            journal.get_newest_run().record_operation(&plan_deposit(sequence));
         }
         journal.state.batch = vec![plan_deposit(u64::MAX); OPERATIONS_PER_BATCH];
         journal.record_report().unwrap();

@@ -11,17 +11,33 @@ use proofledger_client::Client;
 use proofledger_types::api::{DepositQuery, DepositState, MAX_DEPOSITS_PER_REQUEST};
 use proofledger_types::{Digest, MarketOperation};
 
-use super::journal::{Journal, OperationKind, PlannedOperation, Run, Source};
+use self::counts::PaymentCount;
+use super::journal::{
+    Journal, OperationKind, PlannedOperation, RowKey, RowRecord, Run, Source, index_records,
+};
 use super::plan::plan_operations;
 use super::request::{Request, RequestRow};
 use super::results::{Outcome, RowResult};
 use super::send_window::SendWindow;
-use super::session::Session;
+use super::session::{MarketState, Plan, Session, StalePlan};
 use crate::connection::Connection;
+use crate::error::ErrorCode;
 
+mod counts;
 mod earlier_releases;
 
 pub const REFERENCE_COLUMN: &str = "deposit_reference";
+const REUSED_NAME: &str = "--idempotency-key has been used for other operations. Keep every row that \
+                           is credited under a name unchanged, and use a new name for other payments";
+
+struct ContinuedRun {
+    run: Run,
+    /// The payments that are credited under its name.
+    records: Vec<RowRecord>,
+    /// The request has all of those. Otherwise its other rows may be their corrections, or the name was
+    /// reused, and equal rows would go unpaid.
+    has_rows: bool,
+}
 
 fn build_query(row: &RequestRow, reference: Digest) -> DepositQuery {
     let MarketOperation::AddCollateral { provider, amount } = row.operation else {
@@ -122,52 +138,54 @@ pub async fn fetch_states(
 
 impl Session {
     /// Credits the rows of `request` that the ledger has not credited.
-    pub async fn apply_payments(&mut self, request: &Request) -> Result<Vec<RowResult>> {
+    pub async fn apply_payments(
+        &mut self,
+        request: &Request,
+        state: &MarketState,
+    ) -> Result<Vec<RowResult>> {
         let deposits = identify_payments(request).context("nothing was applied")?;
-        let has_batch = !self.journal.state.batch.is_empty();
-        self.settle_batch(|journal, next_sequence| {
-            owns_batch(request, &deposits, journal, next_sequence)
-        })
-        .await?;
-        let planned = self.plan_payments(request, &deposits).await;
-        let (plan, credited_count) = planned.context(match has_batch {
-            true => "nothing more was signed",
-            false => "nothing was applied",
-        })?;
-        let earlier_run = find_named_run(&self.journal, request);
-        let first_sequence = earlier_run.and_then(|run| run.first_sequence);
-        self.journal.push_run(Run {
-            credited_count,
-            first_sequence,
-            has_only_references: has_only_references(request),
-            ..Run::new(request.source.clone())
-        });
-        self.duplicate_indexes.clear();
-        self.apply_plan(&plan, None).await?;
-
-        let mut outcomes = vec![Outcome::AppliedEarlier; deposits.len()];
-        plan.iter().for_each(|planned| outcomes[planned.row_index] = Outcome::Applied);
-        self.duplicate_indexes.iter().for_each(|&index| outcomes[index] = Outcome::AppliedEarlier);
-        let rows = request.rows.iter().zip(outcomes).filter(|(row, _)| request.is_selected(row));
-        Ok(rows.map(|(row, outcome)| RowResult::new(row, outcome)).collect())
+        let planned = self.plan_payments(request, &deposits, state).await;
+        let (operations, markers) = planned.context(self.describe_progress())?;
+        // The markers count credited rows, so they are signed after those.
+        for operations in [operations, markers] {
+            self.apply_plan(request, Plan { operations, ..Plan::default() }, None).await?;
+        }
+        let mut applied_keys = self.applied_keys.clone();
+        let rows = request.rows.iter().zip(deposits).filter(|(row, _)| request.is_selected(row));
+        let results =
+            rows.map(|(row, deposit)| match applied_keys.remove(&deposit.reference.into()) {
+                true => RowResult::new(row, Outcome::Applied),
+                false => RowResult::new(row, Outcome::AppliedEarlier),
+            });
+        Ok(results.collect())
     }
 
-    /// Returns the operations for the rows that are not credited, and the count of credited payments.
+    /// Returns the state of each of `deposits`, also under the references of earlier releases.
+    async fn fetch_payment_states(
+        &mut self,
+        request: &Request,
+        deposits: &[DepositQuery],
+    ) -> Result<Vec<DepositState>> {
+        let mut states = fetch_states(&self.connection, deposits).await?;
+        self.mark_earlier_credits(request, &mut states).await?;
+        Ok(states)
+    }
+
+    /// Starts the run of `request`. Returns the operations for the rows that are not credited, and the
+    /// markers that follow them.
     async fn plan_payments(
         &mut self,
         request: &Request,
         deposits: &[DepositQuery],
-    ) -> Result<(Vec<PlannedOperation>, usize)> {
-        // A deposit that is credited after this takes a sequence number of the plan, which then fails.
-        let state = self.fetch_state().await?;
-        let mut states = fetch_states(&self.connection, deposits).await?;
-        self.mark_earlier_credits(request, &mut states, state.status.market_sequence).await?;
-        let (mut pending_indexes, mut references) = (Vec::new(), HashSet::new());
-        let mut credited_count = 0;
+        state: &MarketState,
+    ) -> Result<(Vec<PlannedOperation>, Vec<PlannedOperation>)> {
+        let states = self.fetch_payment_states(request, deposits).await?;
+        let (mut pending_indexes, mut credited_indexes) = (Vec::new(), Vec::new());
+        let mut references = HashSet::new();
         for (index, row) in request.rows.iter().enumerate() {
-            match states[index] {
-                DepositState::Credited => credited_count += 1,
-                _ if !request.is_selected(row) => {}
+            let indexes = match states[index] {
+                DepositState::Credited => &mut credited_indexes,
+                _ if !request.is_selected(row) => continue,
                 state => {
                     ensure_coded!(
                         state == DepositState::Unused,
@@ -177,46 +195,93 @@ impl Session {
                         request.format_position(row),
                         row.reference.as_ref().map_or("", |reference| &reference.text)
                     );
-                    let is_first = references.insert(deposits[index].reference);
-                    pending_indexes.extend(is_first.then_some(index));
+                    &mut pending_indexes
                 }
-            }
+            };
+            indexes.extend(references.insert(deposits[index].reference).then_some(index));
         }
+        let get_key = |index: usize| RowKey::from(deposits[index].reference);
+        let credited_keys = Vec::from_iter(credited_indexes.iter().copied().map(get_key));
+        let continued = self.continue_named_run(request, &states, &credited_keys).await?;
+        let count_rows = |indexes: &[usize], has_reference| {
+            let rows = indexes.iter().map(|&index| &request.rows[index]);
+            rows.filter(|row| row.reference.is_some() == has_reference).count() as u64
+        };
         if !pending_indexes.is_empty() {
-            self.check_name(request, credited_count).await?;
+            ensure_coded!(continued.has_rows, IdempotencyKeyReused, "{REUSED_NAME}");
             self.check_added_references(request, &pending_indexes).await?;
         }
+        let mut markers = Vec::new();
+        for (name, has_reference) in
+            request.source.idempotency_key.iter().cycle().zip([false, true])
+        {
+            let credited =
+                PaymentCount { has_reference, count: count_rows(&credited_indexes, has_reference) };
+            // Only a row without a reference can be one that has lost its reference.
+            let is_checked = match has_reference {
+                true => count_rows(&pending_indexes, false) > 0,
+                false => !pending_indexes.is_empty(),
+            };
+            if is_checked && credited.is_exceeded(&self.connection, name).await? {
+                // Another command may have credited the missing rows since they were looked up.
+                anyhow::ensure!(
+                    self.fetch_payment_states(request, deposits).await? == states,
+                    StalePlan
+                );
+                return Err(ErrorCode::IdempotencyKeyReused.attach_to(anyhow::anyhow!(REUSED_NAME)));
+            }
+            let count = credited.count + count_rows(&pending_indexes, has_reference);
+            markers.extend(
+                PaymentCount { count, ..credited }.plan_markers(&self.connection, name).await?,
+            );
+        }
         let choose_reference = |index: usize| deposits[index].reference;
-        let plan =
-            plan_operations(&self.connection, request, &pending_indexes, &state, choose_reference);
-        Ok((plan.await?, credited_count))
+        let mut plan =
+            plan_operations(&self.connection, request, &pending_indexes, state, choose_reference)
+                .await?;
+        plan.iter_mut().for_each(|planned| planned.records[0].key = get_key(planned.row_index));
+
+        self.journal.push_run(continued.run);
+        // Without records, this run does not replace the one whose rows the request lacks.
+        if continued.has_rows {
+            self.journal.append_records(&continued.records)?;
+            let mut records = index_records(&continued.records);
+            let new_keys = credited_keys.into_iter().filter(|key| !records.contains_key(key));
+            let observed = new_keys.map(|key| RowRecord::new(key, None)).collect();
+            self.record_observations(observed, &mut records).await?;
+        }
+        Ok((plan, markers))
     }
 
-    /// Fails if the request lacks a payment that was credited under its name. Then its other rows may
-    /// be corrections of that payment, or the name was reused, and equal rows would go unpaid.
-    async fn check_name(&mut self, request: &Request, credited_count: usize) -> Result<()> {
-        let Some(run) = find_named_run(&self.journal, request) else { return Ok(()) };
-        let expected_count = match run.source.kind {
-            OperationKind::Payment if run.has_only_references && has_only_references(request) => {
-                return Ok(());
-            }
-            OperationKind::Payment => run.credited_count + run.count_applied_rows(),
-            OperationKind::Deposit => return Ok(()),
-            OperationKind::Creation | OperationKind::Update => usize::MAX,
+    /// Returns the run for `request`, which continues the journal's run with its name.
+    async fn continue_named_run(
+        &mut self,
+        request: &Request,
+        states: &[DepositState],
+        credited_keys: &[RowKey],
+    ) -> Result<ContinuedRun> {
+        let has_only_references = has_only_references(request);
+        let run = Run { has_only_references, ..Run::new(request.source.clone()) };
+        let mut continued = ContinuedRun { run, records: Vec::new(), has_rows: true };
+        let Some(earlier) = find_named_run(&self.journal, request).cloned() else {
+            return Ok(continued);
         };
-        if credited_count >= expected_count {
-            return Ok(());
+        continued.run.first_sequence = earlier.first_sequence;
+        match earlier.source.kind {
+            OperationKind::Payment if earlier.has_only_references && has_only_references => {}
+            OperationKind::Payment if earlier.record_file.is_some() => {
+                let records = self.load_records(&earlier).await?;
+                let credited_keys = HashSet::<_>::from_iter(credited_keys);
+                continued.has_rows = records.iter().all(|it| credited_keys.contains(&it.key));
+                continued.records = records;
+            }
+            OperationKind::Payment => {
+                continued.has_rows = self.has_rows_of_release_5(request, &earlier, states).await?;
+            }
+            OperationKind::Deposit => {}
+            OperationKind::Creation | OperationKind::Update => continued.has_rows = false,
         }
-        // `recover` discards the latest operations, which must then be applied again.
-        let last_deposit = run.last_applied.as_ref().and_then(get_deposit);
-        let states = fetch_states(&self.connection, last_deposit.as_slice()).await?;
-        ensure_coded!(
-            states == [DepositState::Unused],
-            IdempotencyKeyReused,
-            "--idempotency-key has been used for other operations. Keep every row that is credited \
-             under a name unchanged, and use a new name for other payments"
-        );
-        Ok(())
+        Ok(continued)
     }
 
     /// Fails if a row of `pending_indexes` may have been credited before it got its reference: under
@@ -230,10 +295,7 @@ impl Session {
         let path_run = self.journal.state.runs.iter().rfind(|run| {
             let is_named_file =
                 run.source.kind == OperationKind::Payment && !run.has_only_references;
-            is_named_file
-                && path.is_some()
-                && &run.source.path == path
-                && run.last_applied.is_some()
+            is_named_file && path.is_some() && &run.source.path == path && run.has_results()
         });
         let path_name = path_run.and_then(|run| run.source.idempotency_key.as_ref());
         // These rows account for the first credits of their provider and amount.
@@ -277,22 +339,7 @@ fn has_only_references(request: &Request) -> bool {
 fn find_named_run<'a>(journal: &'a Journal, request: &Request) -> Option<&'a Run> {
     let name = request.source.idempotency_key.as_ref()?;
     let mut runs = journal.state.runs.iter().rev();
-    runs.find(|run| run.source.idempotency_key.as_ref() == Some(name) && run.last_applied.is_some())
-}
-
-/// Returns whether the journal's batch consists of `deposits` that `request` applies. It may skip
-/// those below `next_sequence`, which a resubmission cannot apply.
-fn owns_batch(
-    request: &Request,
-    deposits: &[DepositQuery],
-    journal: &Journal,
-    next_sequence: u64,
-) -> bool {
-    let rows = HashMap::<_, _>::from_iter(deposits.iter().zip(&request.rows));
-    journal.state.batch.iter().all(|planned| {
-        let row = get_deposit(planned).and_then(|deposit| rows.get(&deposit));
-        row.is_some_and(|row| planned.sequence < next_sequence || request.is_selected(row))
-    })
+    runs.find(|run| run.source.idempotency_key.as_ref() == Some(name) && run.has_results())
 }
 
 #[cfg(test)]

@@ -1,11 +1,11 @@
-//! Gives the remaining rows of a request their identifiers and sequence numbers, and checks all of
+//! Gives the remaining rows of a request their identifiers, and checks all of
 //! them before the first is signed.
 
 use anyhow::{Result, anyhow, ensure};
 use proofledger_client::MarketStatus;
 use proofledger_types::{Digest, MarketOperation};
 
-use super::journal::PlannedOperation;
+use super::journal::{PlannedOperation, RowRecord, RowState, get_new_identifier};
 use super::preconditions::{check_deposits, check_new_keys, check_offers};
 use super::request::{Request, RequestRow};
 use super::session::MarketState;
@@ -46,11 +46,14 @@ async fn build_checked_plan(
         check.transpose().map_err(|error| anyhow!("{}{error}", request.format_position(row)))?;
     }
     let plan = row_indexes.iter().map(|&row_index| {
-        let (row, sequence) = (&request.rows[row_index], status.market_sequence);
-        let operation = plan_operation(row, &mut status)
+        let row = &request.rows[row_index];
+        let mut operation = plan_operation(row, &mut status)
             .map_err(|error| anyhow!("{}{error}", request.format_position(row)))?;
-        let (row_number, row_digest) = (row.number, row.digest);
-        Ok(PlannedOperation { operation, sequence, row_number, row_index, row_digest })
+        let state = if row.customer.is_some() { RowState::Unlabeled } else { RowState::Complete };
+        let record = RowRecord::new(row.key, get_new_identifier(&mut operation).copied());
+        let (row_number, records) = (row.number, vec![RowRecord { state, ..record }]);
+        let planned = PlannedOperation::new(operation);
+        Ok(PlannedOperation { row_number, row_index, records, is_row: true, ..planned })
     });
     let plan = plan.collect::<Result<Vec<_>>>()?;
     for planned in &plan {
@@ -70,7 +73,7 @@ async fn build_checked_plan(
 
 /// Checks the identifiers in `row` against `status`, then advances `status` past it.
 fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketOperation> {
-    let MarketStatus { provider_count, customer_count, slot_count, market_sequence } = status;
+    let MarketStatus { provider_count, customer_count, slot_count, .. } = status;
     let allocate_identifier = |kind: &str, identifier: &mut u32, count: &mut u32| {
         ensure!(
             !row.has_identifier || identifier == count,
@@ -122,7 +125,6 @@ fn plan_operation(row: &RequestRow, status: &mut MarketStatus) -> Result<MarketO
         | MarketOperation::RotateKey(_)
         | MarketOperation::AdoptCompactScheme(_) => Ok(()),
     }?;
-    *market_sequence += 1;
     Ok(operation)
 }
 

@@ -1,13 +1,12 @@
 //! The result of each row of a command, as text, CSV or JSON.
 
-use std::collections::BTreeMap;
+use std::collections::HashSet;
 use std::fmt::Write;
 
-use proofledger_types::api::Quota;
 use proofledger_types::{Amount, CustomerId, MarketOperation, ProviderId, SlotId};
 use serde::Serialize;
 
-use super::journal::{Run, get_new_identifier};
+use super::journal::{RowKey, RowRecords, get_new_identifier};
 use super::request::{Request, RequestRow};
 use crate::listing::format_cell;
 
@@ -17,14 +16,14 @@ pub enum Outcome {
     Applied,
     /// An earlier command, or an earlier row with the same reference, has applied the row.
     AppliedEarlier,
-    /// An `assign` row got no new slot, because its provider has one for that content.
+    /// An `assign` row got no new slot, because it has one already.
     ExistingSlot,
 }
 
 pub struct RowResult {
     pub row_number: Option<u64>,
     pub outcome: Outcome,
-    /// With the identifier that the row got, unless `is_identified` is false.
+    /// With the identifier or the `extent_quota` that the row got, unless `is_identified` is false.
     pub operation: MarketOperation,
     /// The journals of earlier releases lack the identifiers of applied rows.
     pub is_identified: bool,
@@ -45,8 +44,10 @@ pub struct RowDocument {
     customer: Option<Option<CustomerId>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     slash: Option<u64>,
-    #[serde(flatten)]
-    quota: Option<Quota>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    challenge_quota: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    extent_quota: Option<Option<u32>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     amount: Option<Amount>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -104,7 +105,8 @@ impl RowResult {
             }
             MarketOperation::SetQuota { customer, challenge_quota, extent_quota } => {
                 document.customer = Some(Some(customer));
-                document.quota = Some(Quota { challenge_quota, extent_quota });
+                document.challenge_quota = Some(challenge_quota);
+                document.extent_quota = Some(self.is_identified.then_some(extent_quota));
             }
             MarketOperation::RefundSlash { slash_sequence, provider, amount, .. } => {
                 (document.slash, document.provider, document.amount) =
@@ -116,34 +118,36 @@ impl RowResult {
     }
 }
 
-/// Returns the results in row order. The first `earlier_count` rows of `run` were applied before.
+/// Returns the results of the selected rows, and of the skipped ones that have a record, in row order.
+/// This command has applied the rows with `applied_keys`.
 pub fn collect_results(
     request: &Request,
-    run: &Run,
-    earlier_count: usize,
-    existing_slots: BTreeMap<usize, SlotId>,
-    refunded_indexes: Vec<usize>,
+    records: &RowRecords,
+    applied_keys: &HashSet<RowKey>,
 ) -> Vec<RowResult> {
-    let applied = run.iter_applied_rows().enumerate().map(|(position, (index, identifier))| {
-        let outcome =
-            if position < earlier_count { Outcome::AppliedEarlier } else { Outcome::Applied };
-        (index, outcome, identifier)
+    let has_result = |row: &&RequestRow| {
+        request.is_selected(row) || records.get(&row.key).is_some_and(|record| !record.is_matched)
+    };
+    let results = request.rows.iter().filter(has_result).flat_map(|row| {
+        // A refund has no record if another command has applied it.
+        let record = records.get(&row.key);
+        let outcome = match record {
+            Some(record) if record.is_matched => Outcome::ExistingSlot,
+            _ if applied_keys.contains(&row.key) => Outcome::Applied,
+            _ => Outcome::AppliedEarlier,
+        };
+        let mut result = RowResult::new(row, outcome);
+        let field = match &mut result.operation {
+            MarketOperation::SetQuota { extent_quota, .. } => Some(extent_quota),
+            operation => get_new_identifier(operation),
+        };
+        match (field, record.and_then(|record| record.value)) {
+            (None, _) => {}
+            (Some(field), Some(value)) => *field = value,
+            (Some(_), None) => result.is_identified = row.has_identifier,
+        }
+        result.split_rows(row)
     });
-    let existing =
-        existing_slots.iter().map(|(&index, slot)| (index, Outcome::ExistingSlot, Some(slot.0)));
-    let refunded = refunded_indexes.into_iter().map(|index| (index, Outcome::AppliedEarlier, None));
-    let results =
-        applied.chain(existing).chain(refunded).flat_map(|(index, outcome, identifier)| {
-            let mut result = RowResult::new(&request.rows[index], outcome);
-            let last_applied = run.last_applied.as_ref().filter(|last| last.row_index == index);
-            match (get_new_identifier(&mut result.operation), identifier, last_applied) {
-                (None, ..) => {}
-                (_, _, Some(last)) => result.operation = last.operation.clone(),
-                (Some(field), Some(identifier), _) => *field = identifier,
-                (Some(_), None, None) => result.is_identified = request.rows[index].has_identifier,
-            }
-            result.split_rows(&request.rows[index])
-        });
     let mut results = Vec::from_iter(results);
     results.sort_by_key(|result| result.row_number);
     results

@@ -1,32 +1,46 @@
 //! Applies a request exactly once, however often its command is interrupted and repeated.
+//!
+//! A plan is made for one market sequence number. If another operation takes one of its numbers, the
+//! command settles its batch and starts again, exactly as its repetition would.
 
 use std::cell::Cell;
+use std::collections::HashSet;
+use std::io::Write;
+use std::path::Path;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use proofledger_client::{Client, MarketStatus};
-use proofledger_types::api::{DepositState, ItemResult, NodeStatus, Rejection};
+use proofledger_types::api::{NodeStatus, Rejection};
 use proofledger_types::{
     CompactAdoption, Digest, MAX_SUBMIT_BYTES, MarketOperation, Period, ProofScheme,
-    ProtocolVersion, SEQUENCES_PER_GENERATION, ScheduledUpgrade, SigningKey, SlotId, encode, files,
+    ProtocolVersion, PublicKey, ScheduledUpgrade, SigningKey, encode, files,
 };
 
 use super::MarketArguments;
 use super::batch::format_position;
-use super::customers::add_customer_steps;
+use super::customers::{fill_extent_quotas, plan_labels, review_labels};
 use super::existing_slots::match_existing_slots;
-use super::journal::{Journal, PlannedOperation, Run, get_default_directory};
-use super::payments::{fetch_states, get_deposit};
+use super::journal::{
+    Journal, OperationKind, PlannedOperation, RowKey, RowRecord, RowRecords, RowState,
+    find_directory, get_default_directory, has_journal, link_directory, register_directory,
+};
 use super::plan::plan_operations;
 use super::refunds::{find_refunded_rows, wait_for_committed_refunds};
 use super::request::{Request, RequestRow};
 use super::results::{RowResult, collect_results};
+use super::runs::ResumedRun;
 use super::send_window::SendWindow;
 use crate::connection::{Connection, open_current_connection};
 use crate::error::ErrorCode;
-use crate::output::{format_count, is_pipe_closed};
+use crate::output::{escape_lines, format_count, is_pipe_closed};
 
 /// A batch fits one request, which a validator orders as a whole. Each waits for its commit.
 pub(super) const OPERATIONS_PER_BATCH: usize = proofledger_types::MAX_SUBMIT_ITEMS;
+/// A command fails after this many consecutive stale plans that have applied no row.
+const MAX_STALE_PLAN_COUNT: u32 = 30;
+/// The random delay before the next plan is at most this long, times the count of those plans.
+const BACKOFF_STEP: Duration = Duration::from_millis(200);
 
 pub struct Session {
     /// It is current, so that nothing is signed for an old state.
@@ -34,9 +48,23 @@ pub struct Session {
     pub key: SigningKey,
     pub journal: Journal,
     pub send_window: Cell<SendWindow>,
-    /// The rows whose deposit another command credited first.
-    pub duplicate_indexes: Vec<usize>,
+    /// That of the plan's state, plus the operations of the plan that are applied.
+    pub next_sequence: u64,
+    /// The rows that this command has applied.
+    pub applied_keys: HashSet<RowKey>,
     idempotency_key: Option<String>,
+}
+
+/// The state for which the plan was made has changed. The journal has no batch.
+#[derive(Debug, thiserror::Error)]
+#[error("other market operations keep taking its sequence numbers")]
+pub struct StalePlan;
+
+#[derive(Default)]
+pub struct Plan {
+    pub operations: Vec<PlannedOperation>,
+    /// They set the customers of slots that exist.
+    pub labels: Vec<PlannedOperation>,
 }
 
 /// What decides the next operations.
@@ -59,38 +87,82 @@ impl MarketArguments {
         let key = seed.to_signing_key();
         let directory =
             self.journal_directory.clone().unwrap_or_else(|| get_default_directory(&self.key));
-        let journal = Journal::open(&directory, client.chain().id())?;
-        let connection = open_current_connection(&client, self.network.validator).await;
-        let connection = connection.context(match journal.state.batch.is_empty() {
-            true => "nothing was applied",
-            false => "nothing was sent, and the result of the previous command is still unknown",
-        })?;
-        self.check_market_key(&connection, &key).await?;
+        let chain_id = client.chain().id();
+        let open_journal = async || {
+            let journal = Journal::open(&directory, chain_id)?;
+            let connection = open_current_connection(&client, self.network.validator).await;
+            let connection = connection.context(match journal.state.batch.is_empty() {
+                true => "nothing was applied",
+                false => {
+                    "nothing was sent, and the result of the previous command is still unknown"
+                }
+            })?;
+            let replaced_keys = self.check_market_key(&connection, &key).await?;
+            anyhow::Ok((journal, connection, replaced_keys))
+        };
+        let (mut journal, mut connection, replaced_keys) = open_journal().await?;
+        if self.journal_directory.is_none() {
+            if !has_journal(&directory, chain_id)
+                && !replaced_keys.is_empty()
+                && connection.fetch_status().await?.ledger.market_sequence > 0
+            {
+                drop(journal);
+                link_earlier_journal(&directory, chain_id, &replaced_keys)?;
+                (journal, connection, _) = open_journal().await?;
+            }
+            // Without this entry, the next key is refused until it is given a journal.
+            _ = register_directory(&directory, chain_id, key.public_key());
+        }
         Ok(Session {
             connection,
             key,
             journal,
             send_window: Cell::default(),
-            duplicate_indexes: Vec::new(),
+            next_sequence: 0,
+            applied_keys: HashSet::new(),
             idempotency_key: self.idempotency_key.clone(),
         })
     }
 
-    async fn check_market_key(&self, connection: &Connection, key: &SigningKey) -> Result<()> {
+    /// Fails unless `key` is the market's. Returns the keys that it has replaced, the oldest first.
+    async fn check_market_key(
+        &self,
+        connection: &Connection,
+        key: &SigningKey,
+    ) -> Result<Vec<PublicKey>> {
         let fetch = async |client: Client| Ok(client.get_authority().await?.market_keys);
         let keys = connection.fetch_agreed(fetch).await.context("cannot read the market's key")?;
-        let (expected, actual) =
-            (keys.last().context("the market has no key")?.public_key, key.public_key());
-        let is_replaced = keys.iter().any(|listed| listed.public_key == actual);
+        let mut keys = Vec::from_iter(keys.iter().map(|listed| listed.public_key));
+        let (expected, actual) = (keys.pop().context("the market has no key")?, key.public_key());
         ensure_coded!(
             actual == expected,
             InvalidInput,
             "{} has public key {actual}, {}but the market's is {expected}",
             self.key.display(),
-            if is_replaced { "which a rotation has replaced, " } else { "" }
+            if keys.contains(&actual) { "which a rotation has replaced, " } else { "" }
         );
-        Ok(())
+        Ok(keys)
     }
+}
+
+/// Links `directory` to the journal of one of `replaced_keys`. An empty journal would apply their named
+/// and interrupted commands again, so it fails if it finds none.
+fn link_earlier_journal(
+    directory: &Path,
+    chain_id: Digest,
+    replaced_keys: &[PublicKey],
+) -> Result<()> {
+    let earlier = replaced_keys.iter().rev().find_map(|&key| find_directory(chain_id, key));
+    let name = directory.display();
+    let earlier = earlier.ok_or_else(|| {
+        ErrorCode::AmbiguousRepetition.attach_to(anyhow!(
+            "nothing was applied: this key has replaced another one, and {name} does not have the \
+             journal of that key. Move the files of its journal there. If this operator has none, \
+             run one command with --journal-directory {name}"
+        ))
+    })?;
+    print_diagnostic!("Linking {name} to the replaced key's journal {}", earlier.display());
+    link_directory(&earlier, directory)
 }
 
 impl Session {
@@ -139,88 +211,220 @@ impl Session {
         request: &Request,
         scheme: Option<ProofScheme>,
     ) -> Result<Vec<RowResult>> {
-        self.settle_batch(|journal, next_sequence| request.owns_batch(journal, next_sequence))
-            .await?;
-        let state = self.fetch_state().await?;
-        let next_sequence = state.status.market_sequence;
-        // `recover` can discard applied operations.
-        self.journal.state.runs.retain(|run| run.first_sequence < Some(next_sequence));
-        request.start_run(&mut self.journal).context("nothing was applied")?;
-        self.check_run(self.journal.state.runs.len() - 1, next_sequence).await?;
-        wait_for_committed_refunds(&mut self.connection, request).await?;
-        let (connection, run) = (&self.connection, self.journal.get_newest_run());
-        let earlier_count = run.count_applied_rows();
-        let mut is_pending =
-            Vec::from_iter(request.rows.iter().map(|row| request.is_selected(row)));
-        run.iter_applied_indexes().for_each(|index| is_pending[index] = false);
-        let created =
-            run.iter_applied_rows().filter_map(|(index, slot)| Some((index, SlotId(slot?))));
-        let mut unlabeled_slots = Vec::from_iter(created.filter(|_| !run.is_reported));
-        let build_plan = async {
-            let refunded = find_refunded_rows(connection, request, &is_pending).await?;
-            refunded.iter().for_each(|&index| is_pending[index] = false);
-            let slot_count = state.status.slot_count;
-            let existing = match_existing_slots(
-                connection,
-                request,
-                &is_pending,
-                slot_count,
-                &mut unlabeled_slots,
-            )
-            .await?;
-            let is_new = |index: &usize| is_pending[*index] && !existing.contains_key(index);
-            let indexes = Vec::from_iter((0..is_pending.len()).filter(is_new));
-            // Equal deposits of two machines must not pass for each other.
-            let draw_reference = |_| Digest(rand::random());
-            let plan =
-                plan_operations(connection, request, &indexes, &state, draw_reference).await?;
-            anyhow::Ok((plan, existing, refunded))
+        let (mut stale_count, mut applied_count) = (0, 0);
+        let error = loop {
+            let result = match self.fetch_plan_state().await {
+                Ok(state) if request.source.kind == OperationKind::Payment => {
+                    self.apply_payments(request, &state).await
+                }
+                Ok(state) => self.apply_rows(request, &state, scheme).await,
+                Err(error) => return Err(error),
+            };
+            match result {
+                Ok(results) => return Ok(results),
+                Err(error) if !error.is::<StalePlan>() => break error,
+                Err(_) => {}
+            }
+            stale_count = if self.applied_keys.len() > applied_count { 1 } else { stale_count + 1 };
+            applied_count = self.applied_keys.len();
+            if stale_count == MAX_STALE_PLAN_COUNT {
+                break ErrorCode::Rejected { reason: Rejection::SequenceUsed }.attach_to(anyhow!(
+                    "the command was rejected after applying {}, because {StalePlan}; run the same \
+                     command again",
+                    format_count(applied_count, "row", "rows")
+                ));
+            }
+            tokio::time::sleep((BACKOFF_STEP * stale_count).mul_f64(rand::random())).await;
+            self.send_window.take();
+            let connection = open_current_connection(&self.connection.client, None).await;
+            self.connection = connection.context("the command is unfinished; run it again")?;
         };
-        let (plan, existing_slots, refunded) =
-            build_plan.await.with_context(|| match earlier_count {
-                0 => "nothing was applied".into(),
-                count => format!(
-                    "{} applied, and nothing more was signed",
-                    format_count(count, "row is", "rows are")
-                ),
-            })?;
-        let check = self.journal.state.created.check_plan(request, &plan);
+        Err(self.report_unlabeled_slots(request, error))
+    }
+
+    /// Adds to the rejection `error` that slots exist without their customer, if any do.
+    fn report_unlabeled_slots(&self, request: &Request, error: anyhow::Error) -> anyhow::Error {
+        let code = ErrorCode::classify_error(&error);
+        if !matches!(code, ErrorCode::Rejected { .. }) {
+            return error;
+        }
+        let records = self.journal.read_newest_records().unwrap_or_default().into_values();
+        let unlabeled = records.filter(|record| record.state == RowState::Unlabeled);
+        let Some(slot) = unlabeled.filter_map(|record| record.value).min() else { return error };
+        let code = if request.source.path.is_some() { code } else { ErrorCode::Incomplete };
+        code.attach_to(anyhow!(
+            "{error:#}. Slot {slot} and any later one of this command are created, and get their \
+             customer only from that repetition"
+        ))
+    }
+
+    /// Returns the state for the next plan, in which no signed operation can still apply.
+    async fn fetch_plan_state(&mut self) -> Result<MarketState> {
+        self.settle_interrupted_batch().await?;
+        let state = self.fetch_state().await?;
+        self.next_sequence = state.status.market_sequence;
+        // What the plan reads must not be older than its sequence number.
+        self.connection.require_market_sequence(self.next_sequence);
+        Ok(state)
+    }
+
+    async fn apply_rows(
+        &mut self,
+        request: &Request,
+        state: &MarketState,
+        scheme: Option<ProofScheme>,
+    ) -> Result<Vec<RowResult>> {
+        let ResumedRun { mut records, created_slots, lacks_matches } =
+            self.start_run(request).await.context(self.describe_progress())?;
+        let review = review_labels(&self.connection, request, &records).await?;
+        self.record_observations(review.records, &mut records).await?;
+        if !review.restorations.is_empty() {
+            let plan = Plan { labels: review.restorations, ..Plan::default() };
+            self.apply_plan(request, plan, None).await?;
+            return Err(StalePlan.into());
+        }
+        wait_for_committed_refunds(&mut self.connection, request).await?;
+        let earlier_count = records.values().filter(|record| !record.is_matched).count();
+        let planned = self.plan_rows(request, state, &records, &created_slots).await;
+        let (mut plan, matches) = planned.with_context(|| match earlier_count {
+            0 => "nothing was applied".into(),
+            count => format!(
+                "{} applied, and nothing more was signed",
+                format_count(count, "row is", "rows are")
+            ),
+        })?;
+        if let Some(first) = plan.operations.first().filter(|_| request.source.has_orders) {
+            ensure_coded!(
+                !lacks_matches,
+                AmbiguousRepetition,
+                "nothing was applied: {}a release before 0.6.0 has completed this name without a new \
+                 slot for this row, and the provider has none for it now. If it is a new order, use \
+                 another --idempotency-key",
+                request.format_position(&request.rows[first.row_index])
+            );
+        }
+        let check = self.journal.state.created.check_plan(request, &plan.operations);
         check
             .map_err(|error| ErrorCode::InvalidInput.attach_to(error))
             .context("nothing was signed")?;
+        plan.labels.extend(plan_labels(request, review.unlabeled));
+        self.record_observations(matches, &mut records).await?;
         let run = self.journal.get_newest_run();
-        if let Some(last) = &run.last_applied {
+        if let Some(last) = run.last_applied.as_ref().filter(|_| self.applied_keys.is_empty()) {
             print_diagnostic!(
                 "Resuming an earlier command, which has applied {earlier_count} operations, up to {}",
                 format_position(last)
             );
         }
-        run.is_reported &= plan.is_empty();
-        for step in add_customer_steps(request, plan, unlabeled_slots, next_sequence) {
-            self.apply_plan(&step, scheme).await?;
-        }
-        let run = self.journal.get_newest_run();
-        Ok(collect_results(request, run, earlier_count, existing_slots, refunded))
+        run.is_reported &= plan.operations.is_empty() && plan.labels.is_empty();
+        drop(records);
+        self.apply_plan(request, plan, scheme).await?;
+        Ok(collect_results(request, &self.journal.read_newest_records()?, &self.applied_keys))
     }
 
-    /// Records, signs and applies `plan` in batches, as part of the journal's newest run.
+    /// Returns the context of an error that precedes the signatures of a plan.
+    pub fn describe_progress(&self) -> &'static str {
+        match self.applied_keys.is_empty() {
+            true => "nothing was applied",
+            false => "some rows are applied, and nothing more was signed",
+        }
+    }
+
+    /// Returns the plan for the rows without a result, and the records of those that need no operation.
+    async fn plan_rows(
+        &self,
+        request: &Request,
+        state: &MarketState,
+        records: &RowRecords,
+        created_slots: &HashSet<u32>,
+    ) -> Result<(Plan, Vec<RowRecord>)> {
+        let connection = &self.connection;
+        let mut is_pending =
+            Vec::from_iter(request.rows.iter().map(|row| match records.get(&row.key) {
+                Some(record) => matches!(record.state, RowState::OverwroteQuota(_)),
+                None => request.is_selected(row),
+            }));
+        for index in find_refunded_rows(connection, request, &is_pending).await? {
+            is_pending[index] = false;
+        }
+        let (mut matches, mut unlabeled) = (Vec::new(), Vec::new());
+        let slot_count = state.status.slot_count;
+        for (index, (slot, customer)) in
+            match_existing_slots(connection, request, (records, &is_pending), slot_count).await?
+        {
+            let row = &request.rows[index];
+            let is_matched = !created_slots.contains(&slot.0);
+            let record = RowRecord { is_matched, ..RowRecord::new(row.key, Some(slot.0)) };
+            match customer.is_none() && row.customer.is_some() {
+                true => unlabeled.push((index, record)),
+                false => matches.push(record),
+            }
+            is_pending[index] = false;
+        }
+        let indexes = Vec::from_iter((0..is_pending.len()).filter(|&index| is_pending[index]));
+        // Equal deposits of two machines must not pass for each other.
+        let draw_reference = |_| Digest(rand::random());
+        let mut operations =
+            plan_operations(connection, request, &indexes, state, draw_reference).await?;
+        fill_extent_quotas(connection, (request, records), &mut operations).await?;
+        Ok((Plan { operations, labels: plan_labels(request, unlabeled) }, matches))
+    }
+
+    /// Adds `observed`, which queries and no operation have established, to the newest run and to `records`.
+    pub async fn record_observations(
+        &mut self,
+        mut observed: Vec<RowRecord>,
+        records: &mut RowRecords,
+    ) -> Result<()> {
+        if observed.is_empty() {
+            return Ok(());
+        }
+        // The answers can include operations that followed the plan's state.
+        let end_sequence = self.fetch_state().await?.status.market_sequence;
+        for record in &mut observed {
+            record.end_sequence = end_sequence;
+            match record.state {
+                RowState::Pending => records.remove(&record.key),
+                _ => records.insert(record.key, *record),
+            };
+        }
+        self.journal.append_records(&observed)
+    }
+
+    /// Applies `plan` in batches, as part of the journal's newest run.
+    ///
+    /// A slot's customer is signed only in a batch after its creation, because until then another
+    /// command can take the slot's identifier.
+    ///
+    /// The ledger applies the rest of a batch whose first sequence numbers another command has taken.
+    /// A creation also needs the next slot identifier, so it cannot apply once any other kind of
+    /// operation has taken one of those numbers. Each batch of an `assign` file therefore starts with
+    /// its creations, and ends with another kind. Two such files then never apply each other's rows.
     pub async fn apply_plan(
         &mut self,
-        mut plan: &[PlannedOperation],
+        request: &Request,
+        Plan { operations, mut labels }: Plan,
         scheme: Option<ProofScheme>,
     ) -> Result<()> {
-        while let Some(batch) =
-            plan.split_off(..count_batch_operations(plan)).filter(|batch| !batch.is_empty())
-        {
-            if let (MarketOperation::AssignSlot { .. }, Some(scheme)) =
-                (&batch[batch.len() - 1].operation, scheme)
+        let mut operations = operations.into_iter();
+        while operations.len() + labels.len() > 0 {
+            let mut capacity = BatchCapacity::new(self.send_window.get());
+            let mut tail = Vec::from_iter(labels.drain(..capacity.reserve_operations(&labels)));
+            if tail.is_empty() && request.source.has_orders {
+                tail.push(PlannedOperation::new(MarketOperation::CANCELLATION));
+                capacity.reserve_operations(&tail);
+            }
+            let count = capacity.reserve_operations(operations.as_slice());
+            let mut batch = Vec::from_iter(operations.by_ref().take(count));
+            if let (Some(MarketOperation::AssignSlot { .. }), Some(scheme)) =
+                (batch.first().map(|planned| &planned.operation), scheme)
             {
                 self.check_scheme(scheme).await?;
             }
-            self.journal.state.batch = batch.to_vec();
-            self.journal.write_state().context("the next operations were not signed")?;
-            report_batch(batch);
-            self.apply_batch(false).await?;
+            let records = batch.iter().filter_map(|it| Some((it.row_index, *it.records.first()?)));
+            labels.extend(plan_labels(request, records));
+            batch.append(&mut tail);
+            self.apply_batch(batch).await?;
         }
         Ok(())
     }
@@ -243,138 +447,53 @@ impl Session {
         Ok(())
     }
 
-    /// Restarts the run at `run_index`, or fails, if the chain no longer contains its last operation.
-    pub async fn check_run(&mut self, run_index: usize, next_sequence: u64) -> Result<()> {
-        let Some(last) = self.journal.state.runs[run_index].last_applied.clone() else {
-            return Ok(());
-        };
-        let is_in_chain = match get_deposit(&last) {
-            _ if last.sequence >= next_sequence => false,
-            Some(deposit) if precedes_recovery(&last, next_sequence) => {
-                fetch_states(&self.connection, &[deposit]).await? != [DepositState::Unused]
-            }
-            _ => !self.is_retained(&last, next_sequence) || self.is_applied(&last).await?,
-        };
-        if is_in_chain {
-            return Ok(());
-        }
-        let run = &mut self.journal.state.runs[run_index];
-        ensure_coded!(
-            run.count_applied_rows() == 1,
-            AmbiguousRepetition,
-            "nothing was applied: an earlier command has applied this file up to {}, which the chain \
-             no longer contains, as after `recover`; find the missing rows, and save them under \
-             another name. {} has the record",
-            format_position(&last),
-            self.journal.path.display()
-        );
-        *run = Run::new(run.source.clone());
-        Ok(())
-    }
-
-    /// Validators recognize an applied operation only while they retain it.
-    fn is_retained(&self, planned: &PlannedOperation, next_sequence: u64) -> bool {
-        use MarketOperation::{AddCollateral, Deposit};
-        let config = self.connection.client.chain().latest_epoch().config();
-        let distance = match precedes_recovery(planned, next_sequence) {
-            // A recovery skips sequence numbers, which leaves only a lower bound of the distance.
-            // That must not decide whether money is paid again.
-            true if matches!(planned.operation, AddCollateral { .. } | Deposit { .. }) => None,
-            true => Some(next_sequence % SEQUENCES_PER_GENERATION),
-            false => next_sequence.checked_sub(planned.sequence),
-        };
-        distance.is_some_and(|distance| distance <= config.retained_operation_count as u64)
-    }
-
-    /// Completes the batch that an interrupted command has left if `owns_batch` holds for the journal
-    /// and the next sequence number, and cancels it otherwise.
-    pub async fn settle_batch(&mut self, owns_batch: impl Fn(&Journal, u64) -> bool) -> Result<()> {
-        let Some(first) = self.journal.state.batch.first().cloned() else { return Ok(()) };
-        let next_sequence = self.fetch_state().await?.status.market_sequence;
-        let follows_gap = first.sequence > next_sequence;
-        if follows_gap {
-            self.skip_discarded_sequences(next_sequence..first.sequence).await?;
-        }
-        if !follows_gap && !self.is_retained(&first, next_sequence) {
-            return self.settle_old_batch(next_sequence).await;
-        }
-        if !follows_gap && owns_batch(&self.journal, next_sequence) {
-            report_batch(&self.journal.state.batch);
-            return self.apply_batch(true).await;
-        }
-        let context =
-            "nothing of this command was signed, because an interrupted one is not settled";
-        let results = self.cancel_batch().await.context(context)?;
-        let applied_count = results.iter().filter(|&&result| result == ItemResult::Applied).count();
-        print_diagnostic!(
-            "warning: an interrupted command had signed {} operations from {}; {applied_count} of \
-             them are applied, and the others are now cancelled",
-            results.len(),
-            format_position(&first)
-        );
-        Ok(())
-    }
-
-    /// Records the results of a batch whose sequence numbers were used too long ago for validators to
-    /// retain them. That is possible only for deposits, by their references.
-    async fn settle_old_batch(&mut self, next_sequence: u64) -> Result<()> {
-        let batch = &self.journal.state.batch;
-        let deposits = Vec::from_iter(batch.iter().filter_map(get_deposit));
-        ensure_coded!(
-            deposits.len() == batch.len(),
-            UnknownResult,
-            "an interrupted command has signed operations from {}, whose results validators no \
-             longer know, because their market sequence is {next_sequence}; compare the ledger with \
-             the `batch` in {}, and set that to []",
-            format_position(&batch[0]),
-            self.journal.path.display()
-        );
-        let states = fetch_states(&self.connection, &deposits).await?;
-        let results = states.into_iter().map(|state| match state {
-            DepositState::Credited => ItemResult::Applied,
-            _ => ItemResult::Rejected { reason: Rejection::SequenceUsed },
-        });
-        self.record_results(&Vec::from_iter(results));
-        self.journal.write_state()
-    }
-
-    /// Prints `text`. Once that is recorded, the same options are a new operation.
+    /// Prints `text`. Once that has succeeded and is recorded, the same options are a new operation.
     pub fn report_success(mut self, text: &str) -> Result<()> {
-        match print_line!("{text}") {
-            Err(error) if is_pipe_closed() => return Err(error.into()),
-            Err(error) => print_diagnostic!("warning: cannot print the result ({error}): {text}"),
-            Ok(()) => {}
-        }
-        if let Err(error) = self.journal.record_report() {
+        let printed = print_line!("{text}").or_else(|error| {
+            if is_pipe_closed() {
+                return Err(error);
+            }
+            let text = escape_lines(text);
+            writeln!(std::io::stderr(), "warning: cannot print the result ({error}): {text}")
+        });
+        let recorded = match printed {
+            Ok(()) => self.journal.record_report(),
+            Err(_) => self.journal.write_state(),
+        };
+        if let Err(error) = recorded {
             print_diagnostic!(
                 "warning: {error:#}; the next command with the same input will only resume this one"
             );
         }
-        Ok(())
+        Ok(printed?)
     }
 }
 
-/// Returns how many operations from the start of `plan` fit one request.
-fn count_batch_operations(plan: &[PlannedOperation]) -> usize {
-    /// The sequence number, the signature and the tags.
-    const ENVELOPE_BYTES: usize = 80;
-    let sizes = plan.iter().take(OPERATIONS_PER_BATCH).scan(0, |byte_count, planned| {
-        *byte_count += ENVELOPE_BYTES + encode(&planned.operation).len();
-        Some(*byte_count)
-    });
-    sizes.take_while(|&byte_count| byte_count <= MAX_SUBMIT_BYTES).count()
+/// What one request can still take.
+struct BatchCapacity {
+    operation_count: usize,
+    byte_count: usize,
 }
 
-fn precedes_recovery(planned: &PlannedOperation, next_sequence: u64) -> bool {
-    planned.sequence / SEQUENCES_PER_GENERATION < next_sequence / SEQUENCES_PER_GENERATION
-}
+impl BatchCapacity {
+    fn new(window: SendWindow) -> Self {
+        const HEADER_BYTES: usize = 8;
+        Self {
+            operation_count: window.operation_count,
+            byte_count: MAX_SUBMIT_BYTES - HEADER_BYTES,
+        }
+    }
 
-fn report_batch(batch: &[PlannedOperation]) {
-    if batch[0].row_number.is_some() {
-        print_diagnostic!(
-            "Applying {} from {}",
-            format_count(batch.len(), "operation", "operations"),
-            format_position(&batch[0])
-        );
+    /// Takes as many operations from the start of `plan` as fit, and returns their count.
+    fn reserve_operations(&mut self, plan: &[PlannedOperation]) -> usize {
+        /// The sequence number, the signature and the tags.
+        const ENVELOPE_BYTES: usize = 80;
+        let fitting = plan.iter().take(self.operation_count).map_while(|planned| {
+            let size = ENVELOPE_BYTES + encode(&planned.operation).len();
+            self.byte_count.checked_sub(size).map(|rest| self.byte_count = rest)
+        });
+        let count = fitting.count();
+        self.operation_count -= count;
+        count
     }
 }

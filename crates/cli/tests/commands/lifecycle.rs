@@ -88,7 +88,8 @@ fn offline_authority_replaces_a_stolen_market_key() {
         (&status["next_sequence"], &status["market_keys"][1]["public_key"]),
         (&2.into(), &new_key.into())
     );
-    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 3);
+    // The named deposit has a marker.
+    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 4);
 }
 
 #[test]

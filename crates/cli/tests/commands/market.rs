@@ -1,5 +1,8 @@
 //! Market operations.
 
+mod contention;
+mod identity;
+mod model;
 mod payments;
 mod results;
 mod resume;
@@ -134,6 +137,46 @@ fn new_customer_is_told_when_its_quota_starts() {
         let command = format!("challenge --customer {customer} --key {customer}.key --slot 0");
         directory.assert_error(&command, expected);
     }
+}
+
+#[test]
+fn holders_that_sign_one_file_at_once_lose_no_signature() {
+    let network = Network::start(ProofScheme::Token);
+    let directory = &network.directory;
+    let keys =
+        Vec::from_iter((0..16).map(|index| directory.run_command(&format!("keygen {index}.key"))));
+    let options = String::from_iter(keys.iter().map(|key| format!(" --public-key {key}")));
+    directory
+        .run_command(&format!("market set-authority --threshold 2 {options} --unsigned a.json"));
+    std::thread::scope(|scope| {
+        for index in 0..keys.len() {
+            scope.spawn(move || {
+                directory.run_command(&format!("operation sign a.json --key {index}.key"))
+            });
+        }
+    });
+    let document = directory.query_json("operation show a.json");
+    assert_eq!(document["operation"]["signatures"].as_array().unwrap().len(), keys.len());
+}
+
+#[test]
+fn resubmitted_proposal_is_not_reported_as_pending_after_its_cancellation() {
+    let network = resume::start_network(ProofScheme::Token);
+    let directory = &network.directory;
+    let keys = String::from_iter(
+        (0..4).map(|index| format!(" --cosign-key validator-{index}/validator.key")),
+    );
+    directory.run_command(&format!(
+        "market propose-parameters --set slash_amount=150 --cosign-key market.key {keys} --unsigned a.json"
+    ));
+    let submit_file = || {
+        let output = directory.build_command("operation submit a.json").output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert_contains(&submit_file(), "The operation is applied.");
+    assert_eq!(submit_file(), "The operation was applied earlier, and not again.\n");
+    directory.run_command("market cancel-proposal parameters");
+    assert_contains(&submit_file(), "Its proposal is no longer pending");
 }
 
 #[test]

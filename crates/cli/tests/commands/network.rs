@@ -80,6 +80,25 @@ impl Network {
         ] {
             files::write_key_file(&directory.get_path(name), &secret_seed).unwrap();
         }
+        Self::start_with_registry(proof_scheme, (directory, seed), &registry, configure)
+    }
+
+    pub fn start_without_accounts() -> Self {
+        let (directory, seed) = (WorkingDirectory::new(), TestnetSeed(rand::random()));
+        Self::start_with_registry(
+            ProofScheme::Token,
+            (directory, seed),
+            &Registry::default(),
+            |_| {},
+        )
+    }
+
+    fn start_with_registry(
+        proof_scheme: ProofScheme,
+        (directory, seed): (WorkingDirectory, TestnetSeed),
+        registry: &Registry,
+        configure: impl FnOnce(&mut DevnetConfig),
+    ) -> Self {
         let parameters = Parameters {
             min_round_interval_ms: 50,
             period_rounds: 160,
@@ -93,7 +112,7 @@ impl Network {
         let mut config =
             DevnetConfig::new(directory.get_path(""), BINARY, seed, parameters, vec![Stake(1); 4]);
         configure(&mut config);
-        let mut devnet = Devnet::create(config, &registry).unwrap();
+        let mut devnet = Devnet::create(config, registry).unwrap();
         devnet.start_all().unwrap();
         wait_until(|| directory.try_command("certificate").is_ok());
         Self { devnet, directory, seed }

@@ -1,13 +1,14 @@
-//! The rows that releases before 0.5.0 have credited. Those identified a row by its position, in the
-//! journal and, from protocol version 4 on, in its reference.
+//! The rows that earlier releases have credited. Those before 0.5.0 identified a row by its position, in
+//! the journal and, from protocol version 4 on, in its reference.
 
 use std::collections::HashSet;
 
 use anyhow::Result;
 use proofledger_types::Digest;
 use proofledger_types::api::{DepositQuery, DepositState};
+use sha2::{Digest as _, Sha256};
 
-use super::{REFERENCE_COLUMN, build_query, fetch_states};
+use super::{REFERENCE_COLUMN, build_query, fetch_states, get_deposit};
 use crate::market::journal::{OperationKind, Run};
 use crate::market::request::{Request, RequestRow};
 use crate::market::session::Session;
@@ -24,23 +25,22 @@ impl Session {
         &mut self,
         request: &Request,
         states: &mut [DepositState],
-        next_sequence: u64,
     ) -> Result<()> {
+        self.mark_python_credits(request, states).await?;
         let name = &request.source.idempotency_key;
         if name.is_some() {
             let mut matched_indexes = HashSet::new();
             let is_named = |run: &Run| is_deposit_run(run) && &run.source.idempotency_key == name;
-            if let Some(run_index) = self.journal.state.runs.iter().position(is_named) {
-                self.check_run(run_index, next_sequence).await?;
-                let run = &self.journal.state.runs[run_index];
+            if let Some(run) = self.journal.state.runs.iter().find(|run| is_named(run)).cloned() {
+                let rows = self.load_positions(&run).await?;
                 ensure_coded!(
-                    request.has_applied_rows_of(run),
+                    rows.is_empty() || request.has_applied_rows_of(&run),
                     IdempotencyKeyReused,
                     "--idempotency-key has been used for other operations, or for rows in another \
                      order, by a release before 0.5.0. Restore those rows and their order, and use \
                      a new name for other payments"
                 );
-                matched_indexes.extend(run.iter_applied_indexes());
+                matched_indexes.extend(rows.iter().map(|row| row.index));
             }
             let credits = self.find_version_4_credits(request, states, name.as_ref(), None).await?;
             matched_indexes.extend(credits);
@@ -51,7 +51,9 @@ impl Session {
         let mut indexes =
             self.find_version_4_credits(request, states, None, Some(file_digest)).await?;
         let runs = self.journal.state.runs.iter().filter(|run| may_be_same_file(request, run));
-        indexes.extend(runs.flat_map(Run::iter_applied_indexes));
+        for run in Vec::from_iter(runs.cloned()) {
+            indexes.extend(self.load_positions(&run).await?.iter().map(|row| row.index));
+        }
         indexes.retain(|&index| {
             states[index] == DepositState::Unused && request.is_selected(&request.rows[index])
         });
@@ -66,6 +68,45 @@ impl Session {
             last_number + 1
         );
         Ok(())
+    }
+
+    /// Sets the `states` of the rows that a program has credited as the Python guide of release 0.5.0
+    /// showed, with the SHA-256 hash of the text as the reference.
+    async fn mark_python_credits(
+        &self,
+        request: &Request,
+        states: &mut [DepositState],
+    ) -> Result<()> {
+        let rows = request.rows.iter().zip(states).filter(|it| *it.1 == DepositState::Unused);
+        let (deposits, states): (Vec<_>, Vec<_>) = rows
+            .filter_map(|(row, state)| {
+                let digest = Sha256::digest(row.reference.as_ref()?.text.as_bytes());
+                Some((build_query(row, Digest(digest.into())), state))
+            })
+            .unzip();
+        let earlier_states = fetch_states(&self.connection, &deposits).await?;
+        states.into_iter().zip(earlier_states).for_each(|(state, earlier)| *state = earlier);
+        Ok(())
+    }
+
+    /// Returns whether `request` has the rows that release 0.5.0 has credited in `run`. That recorded
+    /// only their count, which rows with a reference can make up, and the positions of the last ones.
+    pub(super) async fn has_rows_of_release_5(
+        &mut self,
+        request: &Request,
+        run: &Run,
+        states: &[DepositState],
+    ) -> Result<bool> {
+        let credited = request.rows.iter().zip(states).filter(|it| *it.1 == DepositState::Credited);
+        let row_count = run.positions.count_rows();
+        let has_rows = credited.clone().count() >= run.positions.credited_count + row_count
+            && (credited.clone().all(|(row, _)| row.reference.is_none())
+                || request.has_applied_rows_of(run));
+        // `recover` discards the latest operations, which must then be applied again.
+        let last_deposit = run.last_applied.as_ref().and_then(get_deposit);
+        Ok(has_rows
+            || fetch_states(&self.connection, last_deposit.as_slice()).await?
+                == [DepositState::Unused])
     }
 
     /// Returns the indexes of the unused rows whose reference in release 0.4.0 is credited. That
@@ -144,7 +185,7 @@ fn build_version_4_query(
 
 /// Since 0.5.0, a run of this kind has neither a name nor a file.
 fn is_deposit_run(run: &Run) -> bool {
-    run.source.kind == OperationKind::Deposit && run.last_applied.is_some()
+    run.source.kind == OperationKind::Deposit && run.record_file.is_none() && run.has_results()
 }
 
 /// The file may have got further rows, or the column of references.

@@ -1,14 +1,15 @@
 //! A payment is credited once, however its file is edited, saved, split or repeated.
 
-use proofledger_types::{
-    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, files,
-};
+use proofledger_types::{Amount, Digest, MarketOperation, ProofScheme, ProviderId, files};
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
-use super::resume::{edit_journal, get_deposit, interrupt_after_signing, start_network};
+use super::resume::{
+    displace_results, get_deposit, get_sequence, interrupt_after_commit, interrupt_after_signing,
+    start_network, write_earlier_journal,
+};
 use crate::harness::{BINARY, Process, WorkingDirectory, assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::RewritingProxy;
@@ -21,22 +22,12 @@ fn get_deposits(network: &Network) -> [u64; 2] {
     [0, 1].map(|provider| get_deposit(network, provider))
 }
 
-fn get_sequence(network: &Network) -> Value {
-    network.directory.query_json("status")["ledger"]["market_sequence"].take()
-}
-
-/// Runs the commands at once, each until it succeeds. They may take each other's sequence numbers.
+/// Runs the commands at once. They may take each other's sequence numbers.
 fn run_concurrently(network: &Network, commands: &[String]) {
     let directory = &network.directory;
     std::thread::scope(|scope| {
         for command in commands {
-            scope.spawn(move || {
-                for _ in 0..20 {
-                    let Err(error) = directory.try_command(command) else { return };
-                    assert_contains(&error, "run the same command again");
-                }
-                panic!("`{command}` never succeeded");
-            });
+            scope.spawn(move || directory.run_command(command));
         }
     });
 }
@@ -137,7 +128,7 @@ fn changed_payment_is_refused_before_anything_is_signed() {
         directory.run_command(&format!("{COMMAND} --csv")),
         "row,result,provider,amount\n2,applied_earlier,0,5\n3,applied,1,7\n4,applied_earlier,1,7\n"
     );
-    assert_eq!((get_deposits(&network), get_sequence(&network)), ([5, 7], 2.into()));
+    assert_eq!((get_deposits(&network), get_sequence(&network)), ([5, 7], 2));
 }
 
 /// The new rows could be corrections, or the credited payments under references.
@@ -188,20 +179,60 @@ fn credited_row_is_not_paid_again_after_it_gains_or_loses_its_reference() {
     assert_eq!(get_deposits(&network), [12, 10]);
 }
 
-/// The ledger has only a hash of each credited row's identity, which no edited row yields.
 #[test]
-fn without_the_journal_only_the_edited_row_of_a_named_file_is_a_new_payment() {
+fn edited_row_of_a_named_file_is_refused_without_the_journal() {
     let network = start_network(ProofScheme::Token);
-    for (journal, rows, expected) in [
-        ("a", "0,1\n0,10\n0,100,a\n", 111),
-        ("b", "0,2\n0,10\n0,100,a\n", 111 + 2),
-        ("c", "0,2\n0,10\n0,100\n", 111 + 2 + 100),
-    ] {
-        network.directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
-        let command = format!("{COMMAND} --idempotency-key may --journal-directory {journal}");
-        network.directory.run_command(&command);
-        assert_eq!(get_deposits(&network), [expected, 0]);
+    let build_command =
+        |journal| format!("{COMMAND} --idempotency-key may --journal-directory {journal}");
+    let write_rows = |rows| network.directory.write_file("deposits.csv", format!("{HEADER}{rows}"));
+    write_rows("0,1\n0,10\n0,100,a\n");
+    network.directory.run_command(&build_command(0));
+    network.directory.run_command("market add-collateral --provider 1 --amount 7 --reference b");
+    let edits =
+        ["0,2\n0,10\n0,100,a\n", "0,2\n0,10\n0,100,a\n1,7,b\n", "0,1\n0,10\n0,100\n", "0,3\n"];
+    for (rows, journal) in edits.into_iter().zip(1..) {
+        write_rows(rows);
+        let error = network.directory.query_error(&build_command(journal));
+        assert_eq!(error["code"], "idempotency_key_reused", "{rows}");
     }
+    write_rows("0,1000\n0,100,a\n0,10\n0,1\n");
+    network.directory.run_command(&build_command(9));
+    assert_eq!(get_deposits(&network), [1111, 7]);
+}
+
+/// The command is killed before it records its count in the ledger.
+#[test]
+fn row_with_a_credited_reference_does_not_hide_a_correction() {
+    let network = start_network(ProofScheme::Token);
+    let (directory, command) = (&network.directory, &format!("{COMMAND} --idempotency-key may"));
+    directory.write_file("deposits.csv", format!("{HEADER}0,50\n"));
+    interrupt_after_commit(&network, command);
+    directory.run_command("market add-collateral --provider 1 --amount 7 --reference b");
+    directory.write_file("deposits.csv", format!("{HEADER}0,51\n1,7,b\n"));
+    assert_eq!(directory.query_error(command)["code"], "idempotency_key_reused");
+    assert_eq!(get_deposits(&network), [50, 7]);
+}
+
+#[test]
+fn payment_with_the_reference_of_the_earlier_python_guide_is_not_credited_again() {
+    let network = start_network(ProofScheme::Token);
+    // It is the SHA-256 hash of `abc`.
+    let reference =
+        "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad".parse().unwrap();
+    let deposit =
+        MarketOperation::Deposit { provider: ProviderId(0), amount: Amount(5), reference };
+    let (chain, key) = (network.devnet.chain(), network.seed.derive_market_seed().to_signing_key());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
+        client.apply_market_operation(&key, deposit).await.unwrap();
+    });
+    let command = "market add-collateral --provider 0 --reference abc --amount";
+    network.directory.assert_output(&format!("{command} 5"), "It was applied earlier");
+    assert_eq!(
+        network.directory.query_error(&format!("{command} 6"))["code"],
+        "conflicting_deposit"
+    );
+    assert_eq!(get_deposits(&network), [5, 0]);
 }
 
 #[test]
@@ -218,7 +249,7 @@ fn validator_that_reports_a_payment_as_credited_cannot_suppress_it() {
 }
 
 /// Release 0.4.0 stored this network while a named deposit of 7 to provider 3 was in flight.
-fn start_migrated_network() -> (StoredNetwork, [Process; 4]) {
+pub fn start_migrated_network() -> (StoredNetwork, [Process; 4]) {
     let network = StoredNetwork::extract(4);
     let configs = (0..4).map(|index| format!(" validator-{index}/node.toml"));
     network.directory.run_command(&format!("migrate --config{}", String::from_iter(configs)));
@@ -323,13 +354,13 @@ fn rows_in_the_journal_of_an_earlier_release_are_not_credited_again() {
     write_rows("0,1\n");
     // This run's references are not those of the name that it gets below.
     directory.run_command(&format!("{COMMAND} --idempotency-key other"));
-    let rename_run = |name: Value| {
-        edit_journal(&network, |state| {
-            let source = &mut state["runs"][0]["source"];
-            (source["kind"], source["idempotency_key"]) = (json!("deposit"), name);
+    let write_run = |name: Value| {
+        let row = (json!({"add_collateral": {"provider": 0, "amount": 1}}), true);
+        write_earlier_journal(&network, &[row], |run| {
+            (run["source"]["kind"], run["source"]["idempotency_key"]) = (json!("deposit"), name);
         })
     };
-    rename_run(json!("may"));
+    write_run(json!("may"));
     let named_command = &format!("{COMMAND} --idempotency-key may");
     write_rows("0,10\n0,1\n");
     directory.assert_error(named_command, "or for rows in another order");
@@ -337,33 +368,36 @@ fn rows_in_the_journal_of_an_earlier_release_are_not_credited_again() {
     directory.run_command(named_command);
     assert_eq!(get_deposits(&network), [11, 0]);
 
-    rename_run(Value::Null);
+    write_run(Value::Null);
     write_rows("0,1,a\n0,100,b\n");
     directory.assert_error(COMMAND, "add --first-row 3");
     directory.run_command(&format!("{COMMAND} --first-row 3"));
     assert_eq!(get_deposits(&network), [111, 0]);
 }
 
+#[test]
+fn discarded_rows_in_the_journal_of_an_earlier_release_are_credited() {
+    let mut network = start_network(ProofScheme::Token);
+    network.restart_all(|validator| validator.back_up_data("early"));
+    network.directory.write_file("deposits.csv", format!("{HEADER}0,1\n"));
+    network.directory.run_command(&format!("{COMMAND} --idempotency-key other"));
+    let row = (json!({"add_collateral": {"provider": 0, "amount": 1}}), true);
+    write_earlier_journal(&network, &[row], |run| {
+        (run["source"]["kind"], run["source"]["idempotency_key"]) = (json!("deposit"), Value::Null);
+    });
+    network.recover_from_backup("early");
+    network.directory.run_command(&format!("{COMMAND} --idempotency-key may"));
+    assert_eq!(get_deposits(&network), [1, 0]);
+}
+
 /// Another holder of the key uses more sequence numbers than validators retain results.
 #[test]
-fn interrupted_batch_is_settled_by_its_references_once_its_results_are_forgotten() {
+fn interrupted_batch_is_settled_once_its_results_are_forgotten() {
     let network = start_network(ProofScheme::Token);
     network.directory.write_file("deposits.csv", format!("{HEADER}0,1,a\n0,10,b\n"));
     interrupt_after_signing(&network, COMMAND);
     network.directory.run_command(&format!("{COMMAND} --first-row 3 --journal-directory other"));
-    let (chain, key) = (network.devnet.chain(), network.seed.derive_market_seed().to_signing_key());
-    let retained_count = chain.latest_epoch().config().retained_operation_count as u64;
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
-        for sequences in Vec::from_iter(1..=retained_count).chunks(2048) {
-            let submissions = sequences.iter().map(|&sequence| {
-                SubmissionBody::Market { sequence, operation: MarketOperation::CANCELLATION }
-                    .sign(chain, &key)
-            });
-            client.submit(submissions.collect()).await.unwrap();
-        }
-    });
-    assert!(get_sequence(&network).as_u64() > Some(retained_count));
+    displace_results(&network.directory, "market.key");
     network.directory.run_command(COMMAND);
     assert_eq!(get_deposits(&network), [11, 0]);
 }

@@ -3,7 +3,7 @@
 use proofledger_types::{Digest, ProofScheme};
 use serde_json::json;
 
-use super::resume::{edit_journal, start_network};
+use super::resume::start_network;
 use crate::harness::{WorkingDirectory, assert_contains};
 use crate::network::generate_contents;
 
@@ -47,8 +47,6 @@ fn assign_prints_the_slot_of_each_row() {
     let table = directory.run_command(&named_command);
     directory.run_command("market release --slot 11");
     assert_eq!(directory.run_command(&named_command), table.replace("applied", "applied_earlier"));
-    edit_journal(&network, |state| state["runs"][0]["identifier_ranges"] = json!([]));
-    directory.assert_output(&named_command, "4,applied_earlier,,0,true\n5,applied_earlier,13,0");
 }
 
 #[test]

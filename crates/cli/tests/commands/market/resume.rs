@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use proofledger_types::testnet::INITIAL_COLLATERAL;
 use proofledger_types::{
-    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorId,
+    Amount, Digest, MarketOperation, ProofScheme, ProviderId, SubmissionBody, ValidatorId, files,
 };
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use crate::harness::{assert_contains, wait_until};
+use crate::harness::{WorkingDirectory, assert_contains, wait_until};
 use crate::network::Network;
 use crate::rewriting_proxy::{Request, RewritingProxy, omit_items};
 
@@ -73,9 +73,9 @@ fn undecided_row_is_neither_cancelled_nor_blamed() {
     directory.write_file("deposits.csv", "provider,amount\n0,7\n");
     let command = format!("{DEPOSIT_COMMAND} --genesis proxied.json");
     directory.assert_error(&command, "the result is unknown");
+    assert_eq!(get_sequence(&network), 0);
     directory.run_command(DEPOSIT_COMMAND);
     assert_eq!(get_deposit(&network, 0), 7);
-    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 1);
 }
 
 #[test]
@@ -179,20 +179,12 @@ fn signed_rows_that_were_not_applied_cannot_apply_later() {
         request.forward()
     });
     let command = format!("{DEPOSIT_COMMAND} --genesis proxied.json");
-    directory.assert_error(&command, "row 2 (sequence 4) was rejected");
-    assert_eq!(get_deposit(&network, 0), 110);
-    directory.write_file("deposits.csv", "provider,amount\n0,10\n0,100\n");
-    directory.assert_output(DEPOSIT_COMMAND, "2 of these rows were applied earlier");
-    assert_eq!(get_deposit(&network, 0), 110);
-    directory.write_file("deposits.csv", "provider;amount\n0;2\n0;10\n0;100\n");
-    directory.assert_output(DEPOSIT_COMMAND, "Applied 3 operations");
-    assert_eq!(get_deposit(&network, 0), 112);
+    directory.assert_output(&command, "Applied 3 operations, with effect from the next period.\n");
+    assert_eq!([0, 1].map(|provider| get_deposit(&network, provider)), [111, 10]);
 
-    let get_sequence =
-        || directory.query_json("status")["ledger"]["market_sequence"].as_u64().unwrap();
-    let sequence = get_sequence();
+    let sequence = get_sequence(&network);
     directory.assert_error("market cancel-upgrade", "was rejected: no upgrade is scheduled");
-    assert_eq!(get_sequence(), sequence + 1, "a rejected operation is cancelled");
+    assert_eq!(get_sequence(&network), sequence + 1, "a rejected operation is cancelled");
 }
 
 #[test]
@@ -357,20 +349,109 @@ fn assign_needs_no_commitment_beside_a_column_that_replaces_it() {
     directory.assert_error(command, "expected 64 hexadecimal digits");
 }
 
-/// Kills `command` once it has signed operations, which no validator receives.
-pub fn interrupt_after_signing(network: &Network, command: &str) {
+/// Kills `command` once it has signed operations, which no validator receives. Returns their request.
+pub fn interrupt_after_signing(network: &Network, command: &str) -> Request {
     let proxy = RewritingProxy::start(network, &[0, 1, 2, 3]);
     let withheld = withhold_submissions(&proxy);
     let mut process = network.directory.spawn_command(&format!("{command} --genesis proxied.json"));
     wait_until(|| !withheld.lock().unwrap().is_empty());
     process.stop_with_signal(Signal::KILL);
+    withheld.lock().unwrap()[0].clone()
 }
 
-pub fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Value)) {
+/// Sends the submission `request` until it has used a sequence number.
+pub fn deliver_request(network: &Network, request: &Request) {
+    let sequence = get_sequence(network);
+    wait_until(|| request.forward().0 == 200 && get_sequence(network) > sequence);
+}
+
+/// Kills `command` once it has signed its first batch, and then applies that batch.
+pub fn interrupt_after_commit(network: &Network, command: &str) {
+    deliver_request(network, &interrupt_after_signing(network, command));
+}
+
+pub fn get_sequence(network: &Network) -> u64 {
+    network.directory.query_json("status")["ledger"]["market_sequence"].as_u64().unwrap()
+}
+
+/// Uses more sequence numbers than validators retain results.
+pub fn displace_results(directory: &WorkingDirectory, key_name: &str) {
+    let chain = Arc::new(files::read_chain(&directory.get_path("genesis.json")).unwrap());
+    let key = files::read_key_file(&directory.get_path(key_name)).unwrap().to_signing_key();
+    let get_sequence =
+        || directory.query_json("status")["ledger"]["market_sequence"].as_u64().unwrap();
+    let (first, count) = (get_sequence(), chain.latest_epoch().config().retained_operation_count);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = proofledger_client::Client::new(chain.clone(), Default::default()).unwrap();
+        for sequences in Vec::from_iter((first..).take(count + 1)).chunks(4096) {
+            let submissions = sequences.iter().map(|&sequence| {
+                SubmissionBody::Market { sequence, operation: MarketOperation::CANCELLATION }
+                    .sign(&chain, &key)
+            });
+            client.submit(submissions.collect()).await.unwrap();
+        }
+    });
+    assert!(get_sequence() > first + count as u64);
+}
+
+/// Rewrites the journal as releases before 0.6.0 stored it, with only its newest run. That run has
+/// applied the first rows of its file, each of which is an operation and whether it has its identifier.
+pub fn write_earlier_journal(
+    network: &Network,
+    rows: &[(serde_json::Value, bool)],
+    edit_run: impl FnOnce(&mut serde_json::Value),
+) {
+    let digests = Vec::from_iter(rows.iter().map(|(operation, has_identifier)| {
+        let operation: MarketOperation = serde_json::from_value(operation.clone()).unwrap();
+        Digest::hash_value("proofledger/v1/market-row", &(operation, has_identifier))
+    }));
+    let applied_digest = digests.iter().fold(Digest::default(), |chain, digest| {
+        Digest::hash_value("proofledger/v1/market-journal", &(chain, digest))
+    });
+    edit_journal(network, |state| {
+        let newest = state["runs"].as_array().unwrap().last().unwrap();
+        let select_fields = |name: &str, fields: &[&str]| {
+            serde_json::Value::from_iter(
+                fields.iter().map(|&field| (field, newest[name][field].clone())),
+            )
+        };
+        let mut run = json!({
+            "source": select_fields("source", &["kind", "idempotency_key", "file_digest", "path", "rows_digest"]),
+            "applied_ranges": [{"start": 0, "end": rows.len()}],
+            "applied_digest": applied_digest,
+            "first_sequence": newest["first_sequence"],
+            "last_applied": select_fields("last_applied", &["operation", "sequence", "row_number", "row_index"]),
+            "is_reported": true,
+        });
+        run["last_applied"]["row_digest"] = json!(digests.last());
+        edit_run(&mut run);
+        *state = json!({"version": 1, "runs": [run], "batch": []});
+    });
+}
+
+fn edit_journal(network: &Network, edit_state: impl FnOnce(&mut serde_json::Value)) {
     let name = format!("market.key.journal/{}.json", network.devnet.chain().id());
     let mut state = serde_json::from_slice(&network.directory.read_file(&name)).unwrap();
     edit_state(&mut state);
     network.directory.write_file(&name, state.to_string());
+}
+
+/// A deposit of 0 needs a provider.
+#[test]
+fn signed_rows_are_cancelled_before_a_provider_is_registered() {
+    let network = Network::start_without_accounts();
+    let directory = &network.directory;
+    let keys = [0, 1, 2].map(|index| directory.run_command(&format!("keygen {index}.key")));
+    let rows = format!("customer,challenge_quota,public_key\n0,1,{}1,1,{}", keys[0], keys[1]);
+    directory.write_file("customers.csv", rows);
+    let request =
+        interrupt_after_signing(&network, "market register-customer --from-csv customers.csv");
+    directory.run_command(&format!(
+        "market register-customer --challenge-quota 1 --public-key {}",
+        keys[2]
+    ));
+    assert_eq!(request.forward().0, 200);
+    assert_eq!(directory.query_json("status")["ledger"]["customer_count"], 1);
 }
 
 /// The batch is above the market's sequence, as after a `recover` that has discarded three operations.
@@ -385,7 +466,7 @@ fn batch_after_discarded_operations_is_cancelled_and_the_journal_stays_usable() 
     network.directory.run_command(DEPOSIT_COMMAND);
     network.directory.run_command(named_command);
     assert_eq!([0, 1].map(|provider| get_deposit(&network, provider)), [7, 5]);
-    assert_eq!(network.directory.query_json("status")["ledger"]["market_sequence"], 6);
+    assert_eq!(network.directory.query_json("status")["ledger"]["market_sequence"], 7);
 }
 
 /// The command has locked and read its journal when it sends its first request.
@@ -455,10 +536,9 @@ fn deposits_are_paid_once_without_their_journal() {
         receiver.recv().unwrap();
         directory.run_command(&on_machine(unnamed, "b"));
         drop(guard);
-        assert!(slower.join().unwrap().is_err(), "two equal deposits count as one");
+        slower.join().unwrap().unwrap();
     });
-    directory.run_command(&command);
-    assert_eq!(get_deposit(&network, 1), 3000);
+    assert_eq!(get_deposit(&network, 1), 3000, "two equal deposits count as one");
 }
 
 /// `recover` continues from copies that lack the later commands, and skips sequence numbers.
@@ -507,9 +587,9 @@ fn resumed_file_does_not_undo_a_later_command() {
     assert_eq!(count_offers(), 2, "a finished file is a new operation");
 }
 
-/// A batch is sent in several requests, so an interruption can leave a part of it applied.
+/// A faulty validator can order a part of a request.
 #[test]
-fn first_row_after_the_applied_part_of_a_batch_cancels_nothing() {
+fn first_row_after_the_applied_part_of_a_batch_applies_the_rest() {
     let network = start_network(ProofScheme::Token);
     let directory = &network.directory;
     directory.write_file("deposits.csv", "provider,amount\n0,1\n0,10\n0,100\n");
@@ -525,7 +605,7 @@ fn first_row_after_the_applied_part_of_a_batch_cancels_nothing() {
     let get_sequence = || directory.query_json("status")["ledger"]["market_sequence"].take();
     wait_until(|| request.forward().0 == 200 && get_sequence() == 1);
     directory.run_command(&format!("{DEPOSIT_COMMAND} --first-row 3"));
-    assert_eq!((get_deposit(&network, 0), get_sequence()), (111, 3.into()));
+    assert_eq!(get_deposit(&network, 0), 111);
 }
 
 #[test]
@@ -540,9 +620,10 @@ fn commands_are_repeated_after_the_epoch_has_changed() {
     directory.assert_output(named_assignment, "Assigned slot 6");
     let named_adoption = "market adopt-compact --idempotency-key adoption";
     directory.run_command(named_adoption);
+    let sequence = get_sequence(&network);
     wait_until(|| directory.run_command("status").contains("new slots are compact"));
     directory.assert_output(named_adoption, "New slots need `compact` commitments");
-    assert_eq!(directory.query_json("status")["ledger"]["market_sequence"], 2);
+    assert_eq!(get_sequence(&network), sequence);
     directory.assert_output("market assign --from-csv slots.csv", "Applied 0 operations");
     // The row now stands for another commitment.
     directory.assert_output(named_assignment, "applied_earlier  6");
@@ -578,7 +659,10 @@ fn assignment_around_the_adoption_gets_the_commitment_of_its_scheme() {
     directory.run_command("market adopt-compact --journal-directory other");
     wait_until(|| directory.run_command("status").contains("new slots are compact"));
     // As if the batch had been signed after `adopt-compact`, while new slots were still `merkle`.
-    edit_journal(&network, |state| state["batch"][0]["sequence"] = 1.into());
+    edit_journal(&network, |state| {
+        let batch = state["batch"].as_array_mut().unwrap().iter_mut();
+        batch.zip(1..).for_each(|(planned, sequence)| planned["sequence"] = sequence.into());
+    });
     directory.assert_output(command, "Assigned slot 6");
     assert_eq!(directory.query_json("slot 6")["content"]["commitment"], keyed.to_string());
 }
